@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lodestar</groupId>
+    <artifactId>lodestar</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lodestar-bench</artifactId>
+  <description>The workload runner and the promise checkers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-testkit</artifactId>
+    </dependency>
+  </dependencies>
+</project>

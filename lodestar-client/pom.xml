@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lodestar</groupId>
+    <artifactId>lodestar</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lodestar-client</artifactId>
+  <description>The public API: writes, lookups, streams, scans and administration.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-parquet</artifactId>
+    </dependency>
+  </dependencies>
+</project>

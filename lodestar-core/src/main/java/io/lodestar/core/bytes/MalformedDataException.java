@@ -1,0 +1,14 @@
+package io.lodestar.core.bytes;
+
+/** Bytes from the network or a disk do not follow their format. */
+public final class MalformedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public MalformedDataException(String message) {
+    super(message);
+  }
+
+  public MalformedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

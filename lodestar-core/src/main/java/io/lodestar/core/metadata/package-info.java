@@ -1,0 +1,2 @@
+/** Identifiers and descriptions of tables, buckets and nodes. */
+package io.lodestar.core.metadata;

@@ -1,0 +1,25 @@
+package io.lodestar.core.runtime;
+
+import io.lodestar.core.bytes.ByteWriter;
+
+/** One side of a connection, used only on its event loop. Frames arrive in order or not at all. */
+public interface Connection {
+  /**
+   * Copies a frame to the send queue, which is flushed before the loop sleeps. The caller may reuse
+   * {@code frame} at once. Does nothing on a closed connection.
+   */
+  void send(byte[] frame, int offset, int length);
+
+  default void send(ByteWriter frame) {
+    send(frame.getArray(), 0, frame.getLength());
+  }
+
+  /** Returns false while the send queue is above its high-water mark, or once closed. */
+  boolean isWritable();
+
+  /** Stops or resumes the delivery of frames, which pushes back on the sender. */
+  void setReading(boolean reading);
+
+  /** Closes after sending the queued frames. {@link ConnectionListener#onClose} follows later. */
+  void close();
+}

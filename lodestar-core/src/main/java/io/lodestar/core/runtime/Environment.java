@@ -1,0 +1,21 @@
+package io.lodestar.core.runtime;
+
+import java.util.concurrent.Executor;
+
+/** The source of every thread, clock, random number and connection of one process. */
+public interface Environment {
+  /** Starts an event loop that runs until the environment is closed. */
+  EventLoop newEventLoop(String name);
+
+  /**
+   * Returns an executor for blocking I/O and long computations. A task must be finite and must not
+   * wait for another task, because the simulator runs them one at a time. With a {@code
+   * threadCount} of 1, tasks run in submission order.
+   */
+  Executor newBlockingExecutor(String name, int threadCount);
+
+  Network getNetwork();
+
+  /** Stops the process at once, without flushing anything, after a failure that voids its state. */
+  void halt(String reason, Throwable cause);
+}

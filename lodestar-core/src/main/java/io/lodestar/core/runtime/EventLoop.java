@@ -1,0 +1,28 @@
+package io.lodestar.core.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread that runs tasks in submission order. Only {@link #execute} and the clocks may be
+ * called from other threads. A task that the loop submits to itself runs after the frames that have
+ * already arrived, which makes it the way to batch work.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running, if it has not run yet. */
+    void cancel();
+  }
+
+  /** Runs {@code task} once on this loop after {@code delayNanos}. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Returns a monotonic time for timeouts. */
+  long getNanoTime();
+
+  /** Returns the wall-clock time in microseconds since the epoch. It can jump either way. */
+  long getCurrentTimeMicros();
+
+  RandomGenerator getRandom();
+}

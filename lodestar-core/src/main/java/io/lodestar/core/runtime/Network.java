@@ -1,0 +1,31 @@
+package io.lodestar.core.runtime;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Framed, ordered connections to the endpoints of nodes. An endpoint is a shard or the control
+ * loop.
+ */
+public interface Network {
+  /** The endpoint of a node's control loop. Shards are endpoints 0 to {@code shardCount - 1}. */
+  int CONTROL_ENDPOINT = -1;
+
+  /** Assigns inbound connections to endpoints. */
+  interface Acceptor {
+    /** Returns the loop of {@code endpoint}, or null to refuse it. Called on any thread. */
+    @Nullable EventLoop getEventLoop(int endpoint);
+
+    /** Returns the listener of a new connection. Called on the endpoint's loop. */
+    ConnectionListener accept(int endpoint, Connection connection);
+  }
+
+  /**
+   * Starts to connect, and returns at once. Frames sent meanwhile are queued. A failure reaches
+   * {@link ConnectionListener#onClose}, never during this call. Called on {@code loop}.
+   */
+  Connection connect(EventLoop loop, Address address, int endpoint, ConnectionListener listener);
+
+  /** Accepts connections on {@code address} until the result is closed. */
+  java.io.Closeable listen(Address address, Acceptor acceptor) throws IOException;
+}

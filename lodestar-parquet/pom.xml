@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lodestar</groupId>
+    <artifactId>lodestar</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lodestar-parquet</artifactId>
+  <description>Changelog and base files: writer, reader and as-of evaluation.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

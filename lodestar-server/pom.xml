@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lodestar</groupId>
+    <artifactId>lodestar</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lodestar-server</artifactId>
+  <description>Shards, buckets, streams, tiering, the controller and HTTP.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-history</artifactId>
+    </dependency>
+  </dependencies>
+</project>
