@@ -1,6 +1,7 @@
 package io.lodestar.core.runtime;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.security.Caller;
 
 /** One side of a connection, used only on its event loop. Frames arrive in order or not at all. */
 public interface Connection {
@@ -19,6 +20,11 @@ public interface Connection {
 
   /** Stops or resumes the delivery of frames, which pushes back on the sender. */
   void setReading(boolean reading);
+
+  /** Returns who opened an inbound connection. A transport without authentication trusts all. */
+  default Caller getCaller() {
+    return Caller.UNRESTRICTED;
+  }
 
   /** Closes after sending the queued frames. {@link ConnectionListener#onClose} follows later. */
   void close();

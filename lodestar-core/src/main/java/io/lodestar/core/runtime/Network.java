@@ -11,6 +11,9 @@ public interface Network {
   /** The endpoint of a node's control loop. Shards are endpoints 0 to {@code shardCount - 1}. */
   int CONTROL_ENDPOINT = -1;
 
+  /** The size limit of one frame. A longer frame closes its connection. */
+  int MAX_FRAME_BYTES = 32 << 20;
+
   /** Assigns inbound connections to endpoints. */
   interface Acceptor {
     /** Returns the loop of {@code endpoint}, or null to refuse it. Called on any thread. */

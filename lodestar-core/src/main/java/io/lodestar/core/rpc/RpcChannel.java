@@ -1,0 +1,170 @@
+package io.lodestar.core.rpc;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.HandshakeException;
+import io.lodestar.core.runtime.Network;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The calls in progress on one connection. */
+final class RpcChannel implements ConnectionListener {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private record Call<R>(
+      Class<R> responseType, CompletableFuture<R> result, EventLoop.Timer timer) {
+    void complete(ByteReader reader) {
+      timer.cancel();
+      try {
+        if (reader.readBoolean()) {
+          result.complete(RpcFrames.decodeBody(reader, responseType));
+        } else {
+          result.completeExceptionally(RpcFrames.decodeFailure(reader));
+        }
+      } catch (MalformedDataException e) {
+        result.completeExceptionally(RpcException.from(e));
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final Address address;
+  private final Runnable onDetached;
+  private final Connection connection;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private EventLoop.Timer idleTimer;
+  private long nextCallId;
+  private long receivedFrameCount;
+  private boolean detached;
+
+  RpcChannel(Network network, EventLoop loop, Address address, int endpoint, Runnable onDetached) {
+    this.loop = loop;
+    this.address = address;
+    this.onDetached = onDetached;
+    connection = network.connect(loop, address, endpoint, this);
+    idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> closeIfIdle(0));
+  }
+
+  <Q, R> void call(
+      RpcMethod<Q, R> method, Q request, long timeoutNanos, CompletableFuture<R> result) {
+    long callId = nextCallId++;
+    ByteWriter frame;
+    try {
+      frame = RpcFrames.encodeRequest(callId, method.name(), timeoutNanos, request);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(RpcException.from(e));
+      return;
+    }
+    if (frame.getLength() > Network.MAX_FRAME_BYTES) {
+      result.completeExceptionally(
+          new RpcException(
+              RpcError.INVALID_ARGUMENT,
+              String.format(
+                  "the %s request has %d bytes; the limit is %d",
+                  method.name(), frame.getLength(), Network.MAX_FRAME_BYTES)));
+      return;
+    }
+    long frameCountAtSend = receivedFrameCount;
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeoutNanos, () -> expireCall(callId, method.name(), timeoutNanos, frameCountAtSend));
+    calls.put(callId, new Call<>(method.responseType(), result, timer));
+    connection.send(frame);
+  }
+
+  void close() {
+    close(new RpcException(RpcError.OUTCOME_UNKNOWN, "the connection to " + address + " closed"));
+  }
+
+  @Override
+  public void onFrame(Connection unused, byte[] frame) {
+    var reader = new ByteReader(frame);
+    int frameType = reader.readByte();
+    if (frameType != RpcFrames.RPC_RESPONSE) {
+      throw new MalformedDataException("frame type " + frameType + " is not an RPC response");
+    }
+    receivedFrameCount++;
+    Call<?> call = calls.remove(reader.readVarLong());
+    if (call != null) {
+      call.complete(reader);
+    }
+  }
+
+  @Override
+  public void onClose(Connection unused, @Nullable Throwable cause) {
+    if (cause == null) {
+      close();
+    } else if (cause instanceof HandshakeException refusal) {
+      RpcError error = refusal.isPermanent() ? RpcError.UNAUTHENTICATED : RpcError.UNAVAILABLE;
+      close(new RpcException(error, address + ": " + cause.getMessage()));
+    } else if (cause instanceof ConnectException || cause instanceof UnknownHostException) {
+      close(new RpcException(RpcError.UNAVAILABLE, "cannot connect to " + address));
+    } else {
+      String message = "the connection to " + address + " failed: " + cause.getMessage();
+      close(new RpcException(RpcError.OUTCOME_UNKNOWN, message));
+    }
+  }
+
+  private void expireCall(long callId, String method, long timeoutNanos, long frameCountAtSend) {
+    Call<?> call = calls.remove(callId);
+    if (call == null) {
+      return;
+    }
+    // After a partition, TCP retransmission backoff delays an old connection longer than a new one.
+    if (receivedFrameCount == frameCountAtSend) {
+      retire();
+    }
+    String message =
+        String.format(
+            "%s did not answer %s within %d ms",
+            address, method, TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
+    call.result().completeExceptionally(new RpcException(RpcError.DEADLINE_EXCEEDED, message));
+  }
+
+  /** Takes no further calls, and closes once those in progress have ended. */
+  private void retire() {
+    detach();
+    if (calls.isEmpty()) {
+      close();
+    }
+  }
+
+  private void detach() {
+    if (!detached) {
+      detached = true;
+      onDetached.run();
+    }
+  }
+
+  private void closeIfIdle(long previousCallId) {
+    long currentCallId = nextCallId;
+    if (calls.isEmpty() && currentCallId == previousCallId) {
+      close();
+    } else {
+      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> closeIfIdle(currentCallId));
+    }
+  }
+
+  private void close(RpcException failure) {
+    detach();
+    idleTimer.cancel();
+    connection.close();
+    List<Call<?>> failed = List.copyOf(calls.values());
+    calls.clear();
+    for (Call<?> call : failed) {
+      call.timer().cancel();
+      call.result().completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.lodestar.core.rpc;
+
+import com.google.common.base.Enums;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Encodes RPC frames.
+ *
+ * <pre>
+ * request  = RPC_REQUEST  callId:varlong method:string timeoutMillis:varlong json
+ * response = RPC_RESPONSE callId:varlong (1 json | 0 error:string message:string leaderHint:varint)
+ * </pre>
+ */
+final class RpcFrames {
+  static final int RPC_REQUEST = 1;
+  static final int RPC_RESPONSE = 2;
+
+  private RpcFrames() {}
+
+  static ByteWriter encodeRequest(long callId, String method, long timeoutNanos, Object request) {
+    var frame = new ByteWriter();
+    frame.writeByte(RpcFrames.RPC_REQUEST);
+    frame.writeVarLong(callId);
+    frame.writeString(method);
+    frame.writeVarLong(TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeoutNanos)));
+    frame.writeBytes(Json.encode(request));
+    return frame;
+  }
+
+  static ByteWriter encodeResponse(long callId, Object response) {
+    ByteWriter frame = beginResponse(callId, true);
+    frame.writeBytes(Json.encode(response));
+    return frame;
+  }
+
+  static ByteWriter encodeFailure(long callId, RpcException failure) {
+    ByteWriter frame = beginResponse(callId, false);
+    frame.writeString(failure.getError().name());
+    frame.writeString(failure.getMessage());
+    frame.writeVarInt(failure.getLeaderHint());
+    return frame;
+  }
+
+  static RpcException decodeFailure(ByteReader reader) {
+    RpcError error = Enums.getIfPresent(RpcError.class, reader.readString()).or(RpcError.INTERNAL);
+    return new RpcException(error, reader.readString(), reader.readVarInt());
+  }
+
+  static <T> T decodeBody(ByteReader reader, Class<T> type) {
+    return Json.decode(reader.getArray(), reader.getPosition(), reader.getRemaining(), type);
+  }
+
+  private static ByteWriter beginResponse(long callId, boolean succeeded) {
+    var frame = new ByteWriter();
+    frame.writeByte(RpcFrames.RPC_RESPONSE);
+    frame.writeVarLong(callId);
+    frame.writeBoolean(succeeded);
+    return frame;
+  }
+}

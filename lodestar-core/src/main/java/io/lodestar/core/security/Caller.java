@@ -1,0 +1,50 @@
+package io.lodestar.core.security;
+
+import java.util.List;
+import java.util.Locale;
+
+/** The authenticated identity on the other side of a connection. */
+public record Caller(String name, List<Grant> grants) {
+  /** Every caller of a node that runs without TLS. */
+  public static final Caller UNRESTRICTED = ofNode("anonymous");
+
+  public Caller {
+    grants = List.copyOf(grants);
+  }
+
+  /** Returns a node of the cluster, which holds every permission. */
+  public static Caller ofNode(String name) {
+    return new Caller(name, List.of(new Grant(Permission.NODE, Grant.ALL_TABLES)));
+  }
+
+  /** Returns whether the caller holds {@code permission} on a table. Does not allocate. */
+  public boolean hasPermission(Permission permission, String tableName) {
+    if (permission == Permission.AUTHENTICATED) {
+      return true;
+    }
+    for (int i = 0; i < grants.size(); i++) {
+      if (grants.get(i).allows(permission, tableName)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the caller may see that a table exists, and its schema and routing. */
+  public boolean canDescribe(String tableName) {
+    return hasPermission(Permission.READ, tableName) || hasPermission(Permission.WRITE, tableName);
+  }
+
+  public boolean isNode() {
+    return hasPermission(Permission.NODE, Grant.ALL_TABLES);
+  }
+
+  /** Returns the error message for a refused operation. */
+  public String formatDenial(Permission permission, String tableName) {
+    return String.format(
+        "caller '%s' lacks the %s permission on %s",
+        name,
+        permission.name().toLowerCase(Locale.ROOT),
+        tableName.equals(Grant.ALL_TABLES) ? "the cluster" : "table '" + tableName + "'");
+  }
+}

@@ -1,0 +1,2 @@
+/** Caller identities and their permissions. */
+package io.lodestar.core.security;
