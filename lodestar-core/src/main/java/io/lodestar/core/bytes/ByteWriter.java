@@ -96,13 +96,17 @@ public final class ByteWriter {
 
   /** Writes a long in 1 to 10 bytes. Negative values take 10. */
   public void writeVarLong(long value) {
-    int offset = reserve(10);
+    length = putVarLong(reserve(10), value);
+  }
+
+  @CanIgnoreReturnValue
+  private int putVarLong(int offset, long value) {
     while ((value & ~0x7fL) != 0) {
       array[offset++] = (byte) (value | 0x80);
       value >>>= 7;
     }
     array[offset] = (byte) value;
-    length = offset + 1;
+    return offset + 1;
   }
 
   public void writeBytes(byte[] source) {
@@ -131,6 +135,20 @@ public final class ByteWriter {
   /** Writes a varint length, then UTF-8. */
   public void writeString(String value) {
     writeSizedBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Turns the byte reserved at {@code lengthOffset} into the varint length of everything after it,
+   * for a section whose length was not known beforehand.
+   */
+  public void finishSizedSection(int lengthOffset) {
+    int count = length - lengthOffset - 1;
+    int prefixLength = Bytes.getVarIntLength(count);
+    if (prefixLength > 1) {
+      reserve(prefixLength - 1);
+      System.arraycopy(array, lengthOffset + 1, array, lengthOffset + prefixLength, count);
+    }
+    putVarLong(lengthOffset, count);
   }
 
   public byte[] toByteArray() {

@@ -1,0 +1,50 @@
+package io.lodestar.core.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.Schema;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * The definition of a table. Neither {@code id} nor {@code uuid} is ever reused: a re-created or
+ * restored table gets new ones.
+ *
+ * @param options per-table settings, such as retention
+ */
+public record TableInfo(
+    int id,
+    UUID uuid,
+    String name,
+    Schema schema,
+    int bucketCount,
+    int replicaCount,
+    Map<String, String> options) {
+  public TableInfo {
+    Column.checkName("table", name);
+    checkArgument(
+        bucketCount >= 1 && bucketCount <= Limits.MAX_BUCKET_COUNT,
+        "bucket count %s is outside 1..%s",
+        bucketCount,
+        Limits.MAX_BUCKET_COUNT);
+    checkArgument(replicaCount >= 1, "replica count %s is below 1", replicaCount);
+    options = Collections.unmodifiableMap(new TreeMap<>(options));
+  }
+
+  public TableInfo withSchema(Schema newSchema) {
+    return new TableInfo(id, uuid, name, newSchema, bucketCount, replicaCount, options);
+  }
+
+  public long getGroupId(int bucket) {
+    return GroupIds.of(id, bucket);
+  }
+
+  /** Returns the bucket of an encoded key or bucket key. */
+  public int getBucket(byte[] key, int offset, int length) {
+    return Schema.getBucket(schema.hashBucketKey(key, offset, length), bucketCount);
+  }
+}

@@ -1,0 +1,32 @@
+package io.lodestar.core.protocol;
+
+/** The first byte of every frame. */
+public final class FrameType {
+  // 1 to 15: the transport and RPC.
+
+  // 16 to 31: writes and lookups.
+
+  /**
+   * Asks a shard for a {@link #PONG} with the same bytes, to tell a silent shard from a busy one.
+   */
+  public static final int PING = 16;
+
+  public static final int PONG = 17;
+
+  /** See {@link WriteRequestWriter}. */
+  public static final int WRITE = 18;
+
+  /** See {@link LookupRequests}. */
+  public static final int LOOKUP = 19;
+
+  /** The results of writes and lookups. See {@link Responses}. */
+  public static final int RESPONSE = 20;
+
+  // 32 to 47: streams.
+
+  // 48 to 63: replication.
+
+  // 64 to 79: index transfer.
+
+  private FrameType() {}
+}

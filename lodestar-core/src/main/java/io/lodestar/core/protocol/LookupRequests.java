@@ -1,0 +1,43 @@
+package io.lodestar.core.protocol;
+
+import io.lodestar.core.bytes.ByteWriter;
+
+/**
+ * Encodes {@link FrameType#LOOKUP} frames: the type byte, then any number of requests.
+ *
+ * <pre>
+ * byte KEY,    varlong tag, varlong groupId, varint length, key
+ * byte PREFIX, varlong tag, varlong groupId, varint length, bucket key, varint length, afterKey
+ * </pre>
+ *
+ * Each gets one response that echoes {@code tag}, in any order.
+ */
+public final class LookupRequests {
+  public static final int KEY = 1;
+  public static final int PREFIX = 2;
+
+  private LookupRequests() {}
+
+  public static void writeKeyLookup(
+      ByteWriter frame, long tag, long groupId, byte[] key, int offset, int length) {
+    writeHeader(frame, KEY, tag, groupId);
+    frame.writeSizedBytes(key, offset, length);
+  }
+
+  /**
+   * Asks for one page of the rows of a bucket key. {@code afterKey} is empty, or the last key of
+   * the previous page.
+   */
+  public static void writePrefixLookup(
+      ByteWriter frame, long tag, long groupId, byte[] bucketKey, byte[] afterKey) {
+    writeHeader(frame, PREFIX, tag, groupId);
+    frame.writeSizedBytes(bucketKey);
+    frame.writeSizedBytes(afterKey);
+  }
+
+  private static void writeHeader(ByteWriter frame, int kind, long tag, long groupId) {
+    frame.writeByte(kind);
+    frame.writeVarLong(tag);
+    frame.writeVarLong(groupId);
+  }
+}

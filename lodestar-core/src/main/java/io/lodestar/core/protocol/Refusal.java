@@ -1,0 +1,58 @@
+package io.lodestar.core.protocol;
+
+import io.lodestar.core.bytes.MalformedDataException;
+
+/**
+ * Why a shard did not process a run of writes or a lookup. Except with {@link #LEADERSHIP_LOST},
+ * the refused transmission had no effect, although an earlier transmission of the same writes may
+ * have.
+ */
+public enum Refusal {
+  /** This replica does not lead. The detail is the leader's node id, or 0 if it is unknown. */
+  NOT_LEADER(0),
+
+  /**
+   * The leader stepped down after evaluating the writes, which may still commit. The detail is as
+   * for {@link #NOT_LEADER}.
+   */
+  LEADERSHIP_LOST(1),
+
+  /** This shard has no replica of the bucket: the routing is stale, or the table was dropped. */
+  UNKNOWN_BUCKET(2),
+
+  /**
+   * The leader cannot serve yet, for example before its log has the request's schema. Retry soon.
+   */
+  NOT_READY(3),
+
+  /** A queue, the session table or the disk is full. Retry after a backoff. */
+  OVERLOADED(4),
+
+  /** An earlier write of the session is missing. Resend from the confirmed sequence. */
+  SEQUENCE_GAP(5),
+
+  /** The session cannot be opened or continued. The detail is a stamp for a new session. */
+  SESSION_EXPIRED(6),
+
+  /** The request is invalid or not permitted, and a retry would be too. */
+  INVALID(7);
+
+  private static final Refusal[] BY_CODE = values();
+
+  private final int code;
+
+  Refusal(int code) {
+    this.code = code;
+  }
+
+  public int getCode() {
+    return code;
+  }
+
+  public static Refusal fromCode(int code) {
+    if (code < 0 || code >= BY_CODE.length) {
+      throw new MalformedDataException("unknown refusal " + code);
+    }
+    return BY_CODE[code];
+  }
+}

@@ -1,0 +1,168 @@
+package io.lodestar.core.protocol;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes and decodes {@link FrameType#RESPONSE} frames: the type byte, then any number of
+ * responses, each a kind byte, the request's varlong tag, and:
+ *
+ * <pre>
+ * WRITE_RESULT    varlong sequence, byte status, varlong offset (APPLIED) or string (REJECTED)
+ * WRITE_REFUSAL   varlong firstSequence, varint count, byte refusal, varlong detail, string
+ * ROW             varlong version, varint length, value
+ * NO_ROW
+ * PAGE            byte hasMore, varint count, count × (varlong version, sized key, sized value)
+ * LOOKUP_REFUSAL  byte refusal, varlong detail, string
+ * </pre>
+ */
+public final class Responses {
+  private static final int WRITE_RESULT = 1;
+  private static final int WRITE_REFUSAL = 2;
+  private static final int ROW = 3;
+  private static final int NO_ROW = 4;
+  private static final int PAGE = 5;
+  private static final int LOOKUP_REFUSAL = 6;
+
+  /** An encoded row and the offset of the change that last wrote it. */
+  public record VersionedRow(byte[] key, byte[] value, long version) {}
+
+  /** Receives the responses of a frame, in order. */
+  public interface Handler {
+    /**
+     * {@code offset} is that of the write's first change, and -1 unless the status is {@code
+     * APPLIED}. {@code error} is empty unless it is {@code REJECTED}.
+     */
+    void onWriteResult(long tag, long sequence, WriteStatus status, long offset, String error);
+
+    void onWriteRefusal(
+        long tag, long firstSequence, int count, Refusal refusal, long detail, String message);
+
+    /** The value may have more columns than the client's schema. */
+    void onRow(long tag, long version, byte[] frame, int valueOffset, int valueLength);
+
+    void onNoRow(long tag);
+
+    void onPage(long tag, List<VersionedRow> rows, boolean hasMore);
+
+    void onLookupRefusal(long tag, Refusal refusal, long detail, String message);
+  }
+
+  private Responses() {}
+
+  public static void writeWriteResult(
+      ByteWriter frame, long tag, long sequence, WriteStatus status, long offset, String error) {
+    writeHeader(frame, WRITE_RESULT, tag);
+    frame.writeVarLong(sequence);
+    frame.writeByte(status.getCode());
+    if (status == WriteStatus.APPLIED) {
+      frame.writeVarLong(offset);
+    } else if (status == WriteStatus.REJECTED) {
+      frame.writeString(error);
+    }
+  }
+
+  public static void writeWriteRefusal(
+      ByteWriter frame, WriteRun run, Refusal refusal, long detail, String message) {
+    writeHeader(frame, WRITE_REFUSAL, run.tag());
+    frame.writeVarLong(run.firstSequence());
+    frame.writeVarInt(run.count());
+    writeRefusal(frame, refusal, detail, message);
+  }
+
+  public static void writeRow(
+      ByteWriter frame, long tag, long version, byte[] value, int offset, int length) {
+    writeHeader(frame, ROW, tag);
+    frame.writeVarLong(version);
+    frame.writeSizedBytes(value, offset, length);
+  }
+
+  public static void writeNoRow(ByteWriter frame, long tag) {
+    writeHeader(frame, NO_ROW, tag);
+  }
+
+  public static void writePage(
+      ByteWriter frame, long tag, List<VersionedRow> rows, boolean hasMore) {
+    writeHeader(frame, PAGE, tag);
+    frame.writeBoolean(hasMore);
+    frame.writeVarInt(rows.size());
+    for (VersionedRow row : rows) {
+      frame.writeVarLong(row.version());
+      frame.writeSizedBytes(row.key());
+      frame.writeSizedBytes(row.value());
+    }
+  }
+
+  public static void writeLookupRefusal(
+      ByteWriter frame, long tag, Refusal refusal, long detail, String message) {
+    writeHeader(frame, LOOKUP_REFUSAL, tag);
+    writeRefusal(frame, refusal, detail, message);
+  }
+
+  /** Passes each response of {@code frame}, which starts with its type byte, to {@code handler}. */
+  public static void read(byte[] frame, Handler handler) {
+    ByteReader input = new ByteReader(frame, 1, frame.length - 1);
+    while (input.hasRemaining()) {
+      int kind = input.readByte();
+      long tag = input.readVarLong();
+      switch (kind) {
+        case WRITE_RESULT -> {
+          long sequence = input.readVarLong();
+          WriteStatus status = WriteStatus.fromCode(input.readByte());
+          long offset = status == WriteStatus.APPLIED ? input.readVarLong() : -1;
+          handler.onWriteResult(
+              tag,
+              sequence,
+              status,
+              offset,
+              status == WriteStatus.REJECTED ? input.readString() : "");
+        }
+        case WRITE_REFUSAL ->
+            handler.onWriteRefusal(
+                tag,
+                input.readVarLong(),
+                input.readVarInt(),
+                Refusal.fromCode(input.readByte()),
+                input.readVarLong(),
+                input.readString());
+        case ROW -> {
+          long version = input.readVarLong();
+          int length = input.readVarInt();
+          handler.onRow(tag, version, frame, input.skip(length), length);
+        }
+        case NO_ROW -> handler.onNoRow(tag);
+        case PAGE -> {
+          boolean hasMore = input.readBoolean();
+          handler.onPage(tag, readRows(input), hasMore);
+        }
+        case LOOKUP_REFUSAL ->
+            handler.onLookupRefusal(
+                tag, Refusal.fromCode(input.readByte()), input.readVarLong(), input.readString());
+        default -> throw new MalformedDataException("unknown response kind " + kind);
+      }
+    }
+  }
+
+  private static List<VersionedRow> readRows(ByteReader input) {
+    List<VersionedRow> rows = new ArrayList<>();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      long version = input.readVarLong();
+      rows.add(new VersionedRow(input.readSizedBytes(), input.readSizedBytes(), version));
+    }
+    return rows;
+  }
+
+  private static void writeHeader(ByteWriter frame, int kind, long tag) {
+    frame.writeByte(kind);
+    frame.writeVarLong(tag);
+  }
+
+  private static void writeRefusal(ByteWriter frame, Refusal refusal, long detail, String message) {
+    frame.writeByte(refusal.getCode());
+    frame.writeVarLong(detail);
+    frame.writeString(message);
+  }
+}

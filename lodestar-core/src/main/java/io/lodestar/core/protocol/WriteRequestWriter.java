@@ -1,0 +1,55 @@
+package io.lodestar.core.protocol;
+
+import io.lodestar.core.bytes.ByteWriter;
+
+/**
+ * Encodes {@link FrameType#WRITE} frames: the type byte, then any number of <em>runs</em>. A run is
+ * consecutive writes of one session to one bucket.
+ *
+ * <pre>
+ * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
+ * varlong confirmedSequence, varlong firstSequence, varint count, count × (varint length, operation)
+ * </pre>
+ *
+ * <p><b>Sessions.</b> A session belongs to one client and one bucket. The client draws a random
+ * {@code sessionId}, takes its wall clock in microseconds as {@code sessionStamp}, and numbers its
+ * writes from 0; an atomic batch is one write. The first run to commit opens the session. The
+ * leader evaluates only the next sequence number, and answers a lower one with its original result.
+ *
+ * <p>{@code confirmedSequence} is the lowest sequence whose result the client still awaits. The
+ * bucket forgets the results below it, and never evaluates a write below it, so a write that passed
+ * its deadline leaves no gap.
+ *
+ * <p>A bucket expires an idle session through its log, and raises its stamp floor to that session's
+ * stamp. An unknown session whose stamp is not above the floor gets {@link
+ * Refusal#SESSION_EXPIRED}, so an expired session never reopens, whatever the clocks do. A write
+ * may move to a new session only if each of its transmissions was refused with no effect. Any other
+ * write of that session has an unknown outcome.
+ *
+ * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
+ * echo {@code tag}, which the server does not interpret.
+ */
+public final class WriteRequestWriter {
+  private WriteRequestWriter() {}
+
+  /** Starts a run. {@code count} calls of {@link ByteWriter#writeSizedBytes} must follow. */
+  public static void writeRunHeader(
+      ByteWriter frame,
+      long tag,
+      long groupId,
+      int schemaId,
+      long sessionId,
+      long sessionStamp,
+      long confirmedSequence,
+      long firstSequence,
+      int count) {
+    frame.writeVarLong(tag);
+    frame.writeVarLong(groupId);
+    frame.writeVarInt(schemaId);
+    frame.writeLong(sessionId);
+    frame.writeLong(sessionStamp);
+    frame.writeVarLong(confirmedSequence);
+    frame.writeVarLong(firstSequence);
+    frame.writeVarInt(count);
+  }
+}

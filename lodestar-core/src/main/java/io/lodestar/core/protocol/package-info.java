@@ -1,0 +1,2 @@
+/** The binary frames of writes and lookups. */
+package io.lodestar.core.protocol;

@@ -1,0 +1,199 @@
+package io.lodestar.core.row;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.schema.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of one valid encoded row.
+ *
+ * <pre>
+ * key    the primary-key cells, in primary-key order
+ * value  varint slotCount, a bitmap of the null slots, the cells of the other slots
+ * </pre>
+ *
+ * Columns beyond {@code slotCount} were added later, and are null. The typed getters do not check
+ * the column's type, and must not be called on a null column.
+ */
+public final class RowReader {
+  private static final int NULL = -1;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final Schema schema;
+  private final int[] starts;
+  private final int[] ends;
+  private byte[] keyArray = EMPTY;
+  private byte[] valueArray = EMPTY;
+
+  /** Creates a reader in which every column is null. */
+  public RowReader(Schema schema) {
+    this.schema = schema;
+    starts = new int[schema.getColumnCount()];
+    ends = new int[schema.getColumnCount()];
+    Arrays.fill(starts, NULL);
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  @CanIgnoreReturnValue
+  public RowReader wrap(byte[] key, byte[] value) {
+    wrapKey(key, 0, key.length);
+    wrapValue(value, 0);
+    return this;
+  }
+
+  /**
+   * Locates the key columns. Those beyond {@code length}, as in a projection without the key, are
+   * null.
+   */
+  public void wrapKey(byte[] array, int offset, int length) {
+    keyArray = array;
+    int position = offset;
+    for (int slot = 0; slot < schema.getKeyColumnCount(); slot++) {
+      position =
+          locateCell(schema.getKeyColumn(slot), array, position, position >= offset + length);
+    }
+  }
+
+  /** Locates the value columns. Columns that are newer than this reader's schema are ignored. */
+  public void wrapValue(byte[] array, int offset) {
+    valueArray = array;
+    int slotCount = Bytes.getVarInt(array, offset);
+    int bitmapOffset = offset + Bytes.getVarIntLength(slotCount);
+    int position = bitmapOffset + Bytes.getBitmapLength(slotCount);
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      position =
+          locateCell(
+              schema.getValueColumn(slot),
+              array,
+              position,
+              slot >= slotCount || Bytes.getBit(array, bitmapOffset, slot));
+    }
+  }
+
+  /** Makes every value column null, as in a row that does not exist yet. */
+  public void clearValue() {
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      starts[schema.getValueColumn(slot)] = NULL;
+    }
+  }
+
+  /**
+   * Turns the wrapped after-image into the before-image, given the undo section of an update in the
+   * same array. See {@link io.lodestar.core.change.ChangeReader}.
+   */
+  public void applyUndo(int undoOffset, int slotCount) {
+    int nullsOffset = undoOffset + Bytes.getBitmapLength(slotCount);
+    int position = nullsOffset + Bytes.getBitmapLength(slotCount);
+    for (int slot = 0; slot < Math.min(slotCount, schema.getValueColumnCount()); slot++) {
+      if (Bytes.getBit(valueArray, undoOffset, slot)) {
+        position =
+            locateCell(
+                schema.getValueColumn(slot),
+                valueArray,
+                position,
+                Bytes.getBit(valueArray, nullsOffset, slot));
+      }
+    }
+  }
+
+  public boolean isNull(int column) {
+    return starts[column] == NULL;
+  }
+
+  /** Returns the array that holds the cell of {@code column}. */
+  public byte[] getArray(int column) {
+    return schema.isKeyColumn(column) ? keyArray : valueArray;
+  }
+
+  /** Returns the start of the cell, which includes the length prefix of a string or bytes. */
+  public int getCellOffset(int column) {
+    return starts[column];
+  }
+
+  public int getCellLength(int column) {
+    return ends[column] - starts[column];
+  }
+
+  /** Returns the start of the content of a string or bytes cell. */
+  public int getContentOffset(int column) {
+    return ends[column] - getContentLength(column);
+  }
+
+  public int getContentLength(int column) {
+    return Bytes.getVarInt(getArray(column), starts[column]);
+  }
+
+  public boolean getBoolean(int column) {
+    return getArray(column)[starts[column]] != 0;
+  }
+
+  /** Reads an INT, or the epoch day of a DATE. */
+  public int getInt(int column) {
+    return Bytes.getInt(getArray(column), starts[column]);
+  }
+
+  /** Reads a BIGINT, the microseconds of a TIMESTAMP, or an unscaled DECIMAL with p ≤ 18. */
+  public long getLong(int column) {
+    return Bytes.getLong(getArray(column), starts[column]);
+  }
+
+  public float getFloat(int column) {
+    return Cells.getFloat(getArray(column), starts[column]);
+  }
+
+  public double getDouble(int column) {
+    return Cells.getDouble(getArray(column), starts[column]);
+  }
+
+  public String getString(int column) {
+    return new String(
+        getArray(column),
+        getContentOffset(column),
+        getContentLength(column),
+        StandardCharsets.UTF_8);
+  }
+
+  /** Decodes any column to the class that {@link Values} names for its type. */
+  public @Nullable Object getObject(int column) {
+    return isNull(column)
+        ? null
+        : Cells.read(schema.getType(column), getArray(column), starts[column]);
+  }
+
+  /** Appends the encoded cell of a non-null column. */
+  public void copyCell(int column, ByteWriter output) {
+    output.writeBytes(getArray(column), starts[column], getCellLength(column));
+  }
+
+  /** Returns whether {@code column} is null in both rows, or has the same bytes in both. */
+  public boolean hasSameCell(int column, RowReader other) {
+    if (isNull(column) || other.isNull(column)) {
+      return isNull(column) == other.isNull(column);
+    }
+    return Arrays.equals(
+        getArray(column),
+        starts[column],
+        ends[column],
+        other.getArray(column),
+        other.starts[column],
+        other.ends[column]);
+  }
+
+  private int locateCell(int column, byte[] array, int position, boolean isNull) {
+    if (isNull) {
+      starts[column] = NULL;
+      return position;
+    }
+    starts[column] = position;
+    int end = schema.skipCell(column, array, position);
+    ends[column] = end;
+    return end;
+  }
+}

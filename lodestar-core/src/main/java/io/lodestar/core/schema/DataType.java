@@ -1,0 +1,118 @@
+package io.lodestar.core.schema;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The type of a column. Only {@code DECIMAL} has a precision and a scale. */
+public record DataType(Kind kind, int precision, int scale) {
+  /** The type without its parameters. */
+  public enum Kind {
+    BOOLEAN,
+    INT,
+    BIGINT,
+    FLOAT,
+    DOUBLE,
+    DECIMAL,
+    STRING,
+    BYTES,
+    DATE,
+    TIMESTAMP,
+    UUID
+  }
+
+  public static final DataType BOOLEAN = of(Kind.BOOLEAN);
+  public static final DataType INT = of(Kind.INT);
+  public static final DataType BIGINT = of(Kind.BIGINT);
+  public static final DataType FLOAT = of(Kind.FLOAT);
+  public static final DataType DOUBLE = of(Kind.DOUBLE);
+  public static final DataType STRING = of(Kind.STRING);
+  public static final DataType BYTES = of(Kind.BYTES);
+  public static final DataType DATE = of(Kind.DATE);
+  public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final DataType UUID = of(Kind.UUID);
+
+  /** The result of {@link #getWidth} for strings and bytes. */
+  public static final int VARIABLE_WIDTH = 0;
+
+  /** The greatest precision whose unscaled values fit in a long. */
+  public static final int MAX_COMPACT_PRECISION = 18;
+
+  private static final int MAX_PRECISION = 38;
+  private static final Pattern DECIMAL_SYNTAX =
+      Pattern.compile("DECIMAL\\s*\\(\\s*(\\d{1,4})\\s*(?:,\\s*(\\d{1,4})\\s*)?\\)");
+
+  public DataType {
+    if (kind == Kind.DECIMAL) {
+      checkArgument(
+          precision >= 1 && precision <= MAX_PRECISION,
+          "DECIMAL precision %s is outside 1..%s",
+          precision,
+          MAX_PRECISION);
+      checkArgument(
+          scale >= 0 && scale <= precision, "DECIMAL scale %s is outside 0..%s", scale, precision);
+    } else {
+      checkArgument(precision == 0 && scale == 0, "%s takes no precision or scale", kind);
+    }
+  }
+
+  public static DataType ofDecimal(int precision, int scale) {
+    return new DataType(Kind.DECIMAL, precision, scale);
+  }
+
+  /** Parses a type name in any letter case, such as {@code bigint} or {@code DECIMAL(10,2)}. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static DataType parse(String text) {
+    String name = text.trim().toUpperCase(Locale.ROOT);
+    Matcher decimal = DECIMAL_SYNTAX.matcher(name);
+    if (decimal.matches()) {
+      String scale = decimal.group(2);
+      return ofDecimal(
+          Integer.parseInt(decimal.group(1)), scale == null ? 0 : Integer.parseInt(scale));
+    }
+    for (Kind kind : Kind.values()) {
+      if (kind != Kind.DECIMAL && kind.name().equals(name)) {
+        return of(kind);
+      }
+    }
+    throw new IllegalArgumentException(
+        "unknown type '"
+            + text.trim()
+            + "'; expected BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, DECIMAL(p,s), STRING, BYTES, DATE, TIMESTAMP or UUID");
+  }
+
+  /** Returns the length of an encoded cell in bytes, or {@link #VARIABLE_WIDTH}. */
+  public int getWidth() {
+    return switch (kind) {
+      case BOOLEAN -> 1;
+      case INT, FLOAT, DATE -> 4;
+      case BIGINT, DOUBLE, TIMESTAMP -> 8;
+      case DECIMAL -> precision <= MAX_COMPACT_PRECISION ? 8 : 16;
+      case UUID -> 16;
+      case STRING, BYTES -> VARIABLE_WIDTH;
+    };
+  }
+
+  /** Returns whether a column of this type can be incremented. */
+  public boolean isNumeric() {
+    return switch (kind) {
+      case INT, BIGINT, FLOAT, DOUBLE, DECIMAL -> true;
+      default -> false;
+    };
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+  }
+
+  private static DataType of(Kind kind) {
+    return new DataType(kind, 0, 0);
+  }
+}

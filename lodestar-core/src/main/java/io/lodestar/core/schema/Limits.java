@@ -1,0 +1,22 @@
+package io.lodestar.core.schema;
+
+/** The sizes above which input is refused. */
+public final class Limits {
+  public static final int MAX_COLUMN_COUNT = 1000;
+  public static final int MAX_NAME_LENGTH = 128;
+  public static final int MAX_BUCKET_COUNT = 65_536;
+  public static final int MAX_KEY_BYTES = 8 << 10;
+
+  /** The limit on the encoded key plus the encoded value of one row. */
+  public static final int MAX_ROW_BYTES = 1 << 20;
+
+  public static final int MAX_BATCH_OPERATION_COUNT = 1000;
+
+  /** The limit on one encoded operation or atomic batch, and on the changes that it makes. */
+  public static final int MAX_OPERATION_BYTES = 4 << 20;
+
+  /** The number of writes that one session may have sent to a bucket without confirming them. */
+  public static final int MAX_UNCONFIRMED_WRITE_COUNT = 65_536;
+
+  private Limits() {}
+}

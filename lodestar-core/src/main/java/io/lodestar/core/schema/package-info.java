@@ -1,0 +1,2 @@
+/** Column types, schemas and their limits. */
+package io.lodestar.core.schema;

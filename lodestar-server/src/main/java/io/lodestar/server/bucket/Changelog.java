@@ -1,0 +1,82 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.TableInfo;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * The committed changes of one local replica, for streams, tiering, rebuilds and audits. Every
+ * method is called on the shard's loop. A callback runs there exactly once, possibly during the
+ * call.
+ */
+public interface Changelog {
+  /** The result of a callback when this replica cannot prove that it leads. */
+  long NOT_LEADER = -1;
+
+  /** The result of {@link #findOffset} when the change may be below the hot start offset. */
+  long BELOW_HOT_LOG = -2;
+
+  /** Returns the table, with a schema that decodes every change up to {@link #getEndOffset}. */
+  TableInfo getTable();
+
+  int getBucket();
+
+  default long getGroupId() {
+    return getTable().getGroupId(getBucket());
+  }
+
+  /** Returns whether this replica believes that it leads. That is no proof. */
+  boolean isLeader();
+
+  /** Returns the node id of the leader, or {@code NodeInfo.NO_NODE}. */
+  int getLeaderId();
+
+  /**
+   * Returns the first offset that {@link #readChanges} can return. Everything below it is tiered.
+   */
+  long getHotStartOffset();
+
+  /** Returns the exclusive end of the changes that this replica has applied. */
+  long getEndOffset();
+
+  /** Returns the timestamp of the last applied entry. No later change has an earlier one. */
+  long getLastTimestampMicros();
+
+  /** Returns the greatest value passed to {@link #advanceTieredOffset}, or the hot start offset. */
+  long getTieredOffset();
+
+  /** Returns an estimate of the encoded size of the changes from {@code offset} to the end. */
+  long estimateBytesFrom(long offset);
+
+  /** Allows the deletion of the log below {@code offset}, once its commit marker is durable. */
+  void advanceTieredOffset(long offset);
+
+  /**
+   * Reads contiguous batches that start exactly at {@code fromOffset} and end at an entry boundary,
+   * about {@code maxBytes} in all. The result is empty if {@code fromOffset} is at or above the end
+   * offset, is (or has meanwhile fallen) below the hot start offset, or the replica was closed.
+   */
+  void readChanges(long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback);
+
+  /**
+   * Gives an end offset that covers every write acknowledged before this call, or {@link
+   * #NOT_LEADER}.
+   */
+  void confirmEndOffset(LongConsumer callback);
+
+  /**
+   * Gives the offset of the first applied change whose timestamp is at least {@code
+   * timestampMicros}, the end offset if there is none, or {@link #BELOW_HOT_LOG}.
+   */
+  void findOffset(long timestampMicros, LongConsumer callback);
+
+  /**
+   * Makes sure that an entry with the current time is committed if the last one is not after {@code
+   * timestampMicros}, then gives {@link #getLastTimestampMicros} or {@link #NOT_LEADER}. A result
+   * above {@code timestampMicros} means that the changes up to that time are final; any other means
+   * that the time is still in the future.
+   */
+  void advanceTimestamp(long timestampMicros, LongConsumer callback);
+}

@@ -1,0 +1,21 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.change.ChangeBatch;
+
+/** Observes the replicas of one shard, on its loop. */
+public interface ChangelogListener {
+  /** Called for each replica that opens, and for those already open when the listener is added. */
+  default void onOpen(Changelog changelog) {}
+
+  /**
+   * Called for each committed entry that has changes, on leaders and followers. Batches are in
+   * offset order, and contiguous unless a follower's log was reset. The listener may retain them.
+   */
+  default void onChanges(Changelog changelog, ChangeBatch batch) {}
+
+  /** Called after {@link Changelog#isLeader} changed. */
+  default void onLeadershipChange(Changelog changelog) {}
+
+  /** Called when the replica is dropped or moved away, or the shard stops. */
+  default void onClose(Changelog changelog) {}
+}
