@@ -1,0 +1,116 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Configuration;
+import io.lodestar.raft.Placement;
+import io.lodestar.raft.Snapshot;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one Raft group, used only on the shard's loop. No method calls the {@link
+ * StateMachine} or a callback before it returns.
+ */
+public interface Replica {
+  /** Receives the outcome of {@link #confirmLeadership}, exactly once. */
+  interface ReadCallback {
+    /** Every entry up to {@code readIndex} has been applied, so the state is safe to read. */
+    void onConfirmed(long readIndex);
+
+    /** This replica does not lead, or could not prove it. */
+    void onRefused();
+  }
+
+  /** A proposed payload and its index. */
+  record Command(long index, byte[] payload) {}
+
+  /** The commands in a range of the log that ends just before {@code nextIndex}. */
+  record CommandBatch(List<Command> commands, long nextIndex) {}
+
+  long getGroupId();
+
+  /** Returns true between {@link StateMachine#onLeadershipGained} and its loss. */
+  boolean isLeader();
+
+  /** Returns the node that is believed to lead, or {@code NodeInfo.NO_NODE}. */
+  int getLeaderId();
+
+  long getTerm();
+
+  /** Appends {@code payload} and returns its index. Requires {@link #isLeader}. */
+  long propose(byte[] payload);
+
+  /** Asks for one call of {@link StateMachine#sealEntries} before the next flush. */
+  void requestSeal();
+
+  /** Returns the bytes that this leader has proposed and not yet applied, for backpressure. */
+  long getBacklogBytes();
+
+  /**
+   * Proves with a majority, after this call, that this replica leads (ReadIndex), and waits until
+   * everything that was committed before this call is applied. A replica that has been elected but
+   * has not yet applied its term's first entry holds the callback until it has.
+   */
+  void confirmLeadership(ReadCallback callback);
+
+  /** Returns the index of the last applied entry, counting those that Raft itself appended. */
+  long getAppliedIndex();
+
+  long getCommitIndex();
+
+  long getLastIndex();
+
+  /** Returns the index of {@link #getLogStart}; the log holds the entries after it. */
+  long getLogStartIndex();
+
+  /** Returns the snapshot that replaces the discarded prefix of the log. */
+  Snapshot getLogStart();
+
+  /**
+   * Reads the applied entries from {@code fromIndex} to {@code toIndex} inclusive, stopping early
+   * after about {@code maxBytes} but not before the first entry. The callback gets null if {@code
+   * fromIndex} is no longer in the log.
+   */
+  void readEntries(
+      long fromIndex, long toIndex, int maxBytes, Consumer<@Nullable CommandBatch> callback);
+
+  /**
+   * Discards the entries up to {@code index}, which must be applied, and stores {@code
+   * snapshotPayload} in their place. Does nothing if the log already starts at or after it.
+   */
+  void compactLog(long index, byte[] snapshotPayload);
+
+  /**
+   * Returns the highest index that compaction can discard without forcing a reachable follower to
+   * install a snapshot.
+   */
+  long getReplicatedIndex();
+
+  /** Reports that {@link StateMachine#canApply} or {@link StateMachine#isReady} has changed. */
+  void onStateMachineChanged();
+
+  /** Returns the newest configuration that this replica knows to be committed. */
+  Configuration getCommittedConfiguration();
+
+  /**
+   * Sets the voters that the group should have. Call it on every replica; whichever leads acts on
+   * it. The move is complete when the leader's {@link #getCommittedConfiguration} {@linkplain
+   * Configuration#matches matches} it, and only then may a former member's replica be removed.
+   */
+  void setPlacement(Placement placement);
+
+  /**
+   * Starts to hand over leadership to {@code nodeId}. Proposals are still accepted meanwhile.
+   * Returns false if this replica does not lead or that node is not a reachable, ready voter.
+   */
+  boolean transferLeadership(int nodeId);
+
+  /** Returns true while this replica's disk is not proven current. */
+  boolean isRecovering();
+
+  /**
+   * Returns the nodes whose answers this recovering replica lacks before it may take part. If one
+   * of them is gone for good and the group has no leader, it must be declared lost.
+   */
+  List<Integer> listAwaitedNodes();
+}

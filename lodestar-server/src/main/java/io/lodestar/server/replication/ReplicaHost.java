@@ -1,0 +1,57 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.raft.Placement;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The Raft replicas of one shard and its connections to peer shards. Used only on its loop. */
+public interface ReplicaHost {
+  /** Returns the groups that have a replica in the WAL, open or not, in ascending order. */
+  List<Long> listStoredGroups();
+
+  /**
+   * Opens the stored replica of a group, or creates one. A new replica starts recovering, so this
+   * is equally safe for a new group, a new member and a node that has lost its disk.
+   *
+   * @param stateMachineFactory called once, before this returns, with a replica whose getters and
+   *     {@link Replica#getLogStart} already work
+   * @return the state machine, whose callbacks start in a later task
+   */
+  <S extends StateMachine> S openReplica(
+      long groupId, Placement placement, Function<Replica, S> stateMachineFactory);
+
+  /**
+   * Deletes the replica, open or not, of a group that lives on elsewhere, leaving a tombstone that
+   * answers recovering replicas. Waiting reads are refused; the state machine gets no further call.
+   */
+  void removeReplica(long groupId);
+
+  /** Like {@link #removeReplica}, for a group that no longer exists: it leaves no tombstone. */
+  void deleteGroup(long groupId);
+
+  /** Returns the listener for an inbound connection whose first frame is {@code PEER_HELLO}. */
+  ConnectionListener acceptPeer(Connection connection);
+
+  /**
+   * Sets the nodes that an operator has declared lost; the caller persists them. They are fenced,
+   * and count for no quorum or recovery round. A group that still has such a voter elects a leader
+   * among the others, which removes it and increments the configuration's epoch before {@link
+   * StateMachine#onLeadershipGained}. Every surviving member must be told.
+   */
+  void setLostNodes(Set<Integer> nodeIds);
+
+  /** Returns the sum of {@link Replica#getBacklogBytes}. */
+  long getBacklogBytes();
+
+  /**
+   * Hands over every group that this shard leads, and stops campaigning. Runs {@code onDone} once
+   * it leads no group that has another reachable voter, or after a few seconds.
+   */
+  void handOverLeadership(Runnable onDone);
+
+  /** Closes the connections and stops the timers. The caller closes the WAL. */
+  void close();
+}

@@ -1,0 +1,73 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Configuration;
+import io.lodestar.raft.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica's committed entries are applied to: a bucket or the controller. All methods run on
+ * the shard's loop, never inside a call to {@link Replica}, and may call any method of it.
+ */
+public interface StateMachine {
+  /**
+   * Returns the index of the last entry that the state reflects, or 0. Called once, on opening. If
+   * the log does not cover that index, {@link #installSnapshot} follows with the log's start.
+   */
+  long getAppliedIndex();
+
+  /**
+   * Applies a proposed payload that is committed and fsynced locally. Indexes increase, but skip
+   * the entries that Raft itself appends. The payload may be retained and must not be modified.
+   */
+  void apply(long index, byte[] payload);
+
+  /** Returns false to pause {@link #apply} until {@link Replica#onStateMachineChanged}. */
+  default boolean canApply() {
+    return true;
+  }
+
+  /**
+   * Allows {@link Replica#propose}. Every entry in the log has been applied by now, and until
+   * {@link #onLeadershipLost} the applied entries are exactly the proposed ones, in order.
+   */
+  void onLeadershipGained(long term);
+
+  /** Ends leadership. Proposals that are not yet applied may still commit, or never. */
+  void onLeadershipLost();
+
+  /** Reports a new value of {@link Replica#getLeaderId}. */
+  default void onLeaderChanged(int leaderId) {}
+
+  /** Reports a new value of {@link Replica#getCommittedConfiguration}. */
+  default void onConfigurationCommitted(Configuration configuration) {}
+
+  /**
+   * Proposes the pending changes. Called on the leader just before the flush that follows {@link
+   * Replica#requestSeal}.
+   */
+  default void sealEntries() {}
+
+  /**
+   * Returns a snapshot for a follower that needs entries before the log start, at an index between
+   * the log start and the applied index. Null sends the one last given to {@link
+   * Replica#compactLog} or {@link #installSnapshot}.
+   */
+  default @Nullable Snapshot createSnapshot() {
+    return null;
+  }
+
+  /**
+   * Replaces the whole state; {@link #apply} continues after {@code index}. The snapshot is already
+   * durable in the WAL. Index 0 with an empty payload means the empty state.
+   */
+  void installSnapshot(long index, byte[] payload);
+
+  /**
+   * Returns false while the state cannot serve requests, such as during an index rebuild. An
+   * unready leader hands over to a ready follower, and an unready learner is not promoted. Call
+   * {@link Replica#onStateMachineChanged} when the value changes.
+   */
+  default boolean isReady() {
+    return true;
+  }
+}
