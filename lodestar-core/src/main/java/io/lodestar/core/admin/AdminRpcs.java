@@ -1,0 +1,103 @@
+package io.lodestar.core.admin;
+
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Permission;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The routing and administration calls, which the control endpoint of every node serves. All can be
+ * retried: a call that changes a table carries a random {@code requestId}, and its repetition gets
+ * the original result.
+ */
+public final class AdminRpcs {
+  /**
+   * Asks where the buckets of a table are.
+   *
+   * @param knownVersion the {@link TableRouting#version} that the caller has, or 0 for everything
+   * @param fresh whether the node first fetches the controller's newest metadata, if it can reach
+   *     the controller; use it to open a table or to look for a new column, not after each refusal
+   */
+  public record GetRouting(String table, long knownVersion, boolean fresh) {}
+
+  /** {@code requestId} becomes the table's UUID. */
+  public record CreateTable(
+      UUID requestId,
+      String table,
+      Schema schema,
+      int bucketCount,
+      int replicaCount,
+      Map<String, String> options) {}
+
+  public record DropTable(UUID requestId, String table) {}
+
+  public record AddColumn(UUID requestId, String table, Column column) {}
+
+  /** Sets the named options and keeps the others. An empty value removes its option. */
+  public record SetTableOptions(UUID requestId, String table, Map<String, String> options) {}
+
+  /** The tables that the caller may describe, by name. */
+  public record TableList(List<TableInfo> tables) {}
+
+  /** {@code cancel} returns a draining node to service. */
+  public record DrainNode(int nodeId, boolean cancel) {}
+
+  /**
+   * {@code lost} declares that the node and its disk will never return, which needs no controller
+   * majority. Otherwise the node must hold no replica.
+   */
+  public record RemoveNode(int nodeId, boolean lost) {}
+
+  /** Needs no controller. Fails with {@code NOT_FOUND} for an unknown table. */
+  public static final RpcMethod<GetRouting, TableRouting> GET_ROUTING =
+      RpcMethod.of(
+          "admin.getRouting", GetRouting.class, TableRouting.class, Permission.AUTHENTICATED);
+
+  /** Needs no controller. */
+  public static final RpcMethod<Empty, TableList> LIST_TABLES =
+      RpcMethod.of("admin.listTables", Empty.class, TableList.class, Permission.AUTHENTICATED);
+
+  public static final RpcMethod<CreateTable, TableInfo> CREATE_TABLE =
+      RpcMethod.ofTable(
+          "admin.createTable",
+          CreateTable.class,
+          TableInfo.class,
+          Permission.ADMIN,
+          CreateTable::table);
+
+  /** Returns the table as it was. */
+  public static final RpcMethod<DropTable, TableInfo> DROP_TABLE =
+      RpcMethod.ofTable(
+          "admin.dropTable", DropTable.class, TableInfo.class, Permission.ADMIN, DropTable::table);
+
+  public static final RpcMethod<AddColumn, TableInfo> ADD_COLUMN =
+      RpcMethod.ofTable(
+          "admin.addColumn", AddColumn.class, TableInfo.class, Permission.ADMIN, AddColumn::table);
+
+  public static final RpcMethod<SetTableOptions, TableInfo> SET_TABLE_OPTIONS =
+      RpcMethod.ofTable(
+          "admin.setTableOptions",
+          SetTableOptions.class,
+          TableInfo.class,
+          Permission.ADMIN,
+          SetTableOptions::table);
+
+  /** Lists the nodes and their health. Needs no controller. */
+  public static final RpcMethod<Empty, ClusterStatus> GET_CLUSTER_STATUS =
+      RpcMethod.of(
+          "admin.getClusterStatus", Empty.class, ClusterStatus.class, Permission.AUTHENTICATED);
+
+  /** Starts to move all replicas off a node. {@link #GET_CLUSTER_STATUS} shows the progress. */
+  public static final RpcMethod<DrainNode, Empty> DRAIN_NODE =
+      RpcMethod.of("admin.drainNode", DrainNode.class, Empty.class, Permission.ADMIN);
+
+  public static final RpcMethod<RemoveNode, Empty> REMOVE_NODE =
+      RpcMethod.of("admin.removeNode", RemoveNode.class, Empty.class, Permission.ADMIN);
+
+  private AdminRpcs() {}
+}

@@ -1,0 +1,205 @@
+package io.lodestar.core.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.lodestar.core.admin.MetadataDelta.TableDelta;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.Address;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of the cluster's nodes, tables and placement at one version. Successive views
+ * share the {@link TableMetadata} and {@link BucketPlacement} instances that did not change.
+ *
+ * @param version grows with every change
+ * @param lastTableId the highest table id ever assigned
+ * @param controller the placement of {@link GroupIds#CONTROLLER}
+ * @param nodes by id, removed ones included
+ * @param tables by id
+ */
+public record ClusterMetadata(
+    UUID clusterId,
+    long version,
+    int lastTableId,
+    BucketPlacement controller,
+    SortedMap<Integer, NodeMetadata> nodes,
+    SortedMap<Integer, TableMetadata> tables) {
+
+  /** Receives a group and its placement. */
+  public interface PlacementConsumer {
+    void accept(long groupId, BucketPlacement placement);
+  }
+
+  public ClusterMetadata {
+    nodes = ImmutableSortedMap.copyOfSorted(nodes);
+    tables = ImmutableSortedMap.copyOfSorted(tables);
+  }
+
+  /** Returns version 1 of a new cluster, whose {@code founders} all run the controller. */
+  public static ClusterMetadata createInitial(UUID clusterId, List<NodeInfo> founders) {
+    SortedMap<Integer, NodeMetadata> nodes = new TreeMap<>();
+    founders.forEach(node -> nodes.put(node.id(), new NodeMetadata(node, NodeState.ACTIVE, 1)));
+    var controller = BucketPlacement.createInitial(List.copyOf(nodes.keySet()), 1);
+    return new ClusterMetadata(clusterId, 1, 0, controller, nodes, new TreeMap<>());
+  }
+
+  /** Returns the metadata that a complete delta holds. */
+  public static ClusterMetadata fromDelta(MetadataDelta delta) {
+    return new ClusterMetadata(
+            delta.clusterId(), 0, 0, delta.controller(), new TreeMap<>(), new TreeMap<>())
+        .applyDelta(delta);
+  }
+
+  /** Returns the node with {@code nodeId}, or null if it joined after this version. */
+  public @Nullable NodeInfo findNode(int nodeId) {
+    NodeMetadata node = nodes.get(nodeId);
+    return node == null ? null : node.info();
+  }
+
+  /** Returns a node that a placement of this version names. */
+  public NodeInfo getNode(int nodeId) {
+    NodeInfo node = findNode(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException(
+          "nodeId=" + nodeId + " is not in metadata version " + version);
+    }
+    return node;
+  }
+
+  /** Returns the nodes that have not left the cluster, by id. */
+  public List<NodeMetadata> getMembers() {
+    return nodes.values().stream().filter(node -> node.state().isMember()).toList();
+  }
+
+  /** Returns the member that listens on {@code address}, or null. */
+  public @Nullable NodeInfo findMember(Address address) {
+    return getMembers().stream()
+        .map(NodeMetadata::info)
+        .filter(node -> node.address().equals(address))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code nodeId} is in {@code state}. */
+  public boolean isNodeInState(int nodeId, NodeState state) {
+    NodeMetadata node = nodes.get(nodeId);
+    return node != null && node.state() == state;
+  }
+
+  public @Nullable TableMetadata findTable(int tableId) {
+    return tables.get(tableId);
+  }
+
+  public @Nullable TableMetadata findTable(String name) {
+    for (TableMetadata table : tables.values()) {
+      if (table.info().name().equals(name)) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns true for a dropped table, and false for one that was created after this version. */
+  public boolean isTableDropped(int tableId) {
+    return tableId >= 1 && tableId <= lastTableId && !tables.containsKey(tableId);
+  }
+
+  /** Returns the placement of a bucket or of the controller, or null if there is no such group. */
+  public @Nullable BucketPlacement findPlacement(long groupId) {
+    if (groupId == GroupIds.CONTROLLER) {
+      return controller;
+    }
+    TableMetadata table = tables.get(GroupIds.getTableId(groupId));
+    int bucket = GroupIds.getBucket(groupId);
+    return table == null || bucket < 0 || bucket >= table.buckets().size()
+        ? null
+        : table.buckets().get(bucket);
+  }
+
+  /** Visits every bucket in the order of its group id. The controller's group is not a bucket. */
+  public void forEachBucket(PlacementConsumer consumer) {
+    for (TableMetadata table : tables.values()) {
+      for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
+        consumer.accept(GroupIds.of(table.info().id(), bucket), table.buckets().get(bucket));
+      }
+    }
+  }
+
+  /** Returns the changes after {@code baseVersion}. */
+  public MetadataDelta createDelta(long baseVersion) {
+    List<TableDelta> changedTables = new ArrayList<>();
+    for (TableMetadata table : tables.values()) {
+      if (table.version() > baseVersion) {
+        SortedMap<Integer, BucketPlacement> changedBuckets = new TreeMap<>();
+        for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
+          if (table.buckets().get(bucket).version() > baseVersion) {
+            changedBuckets.put(bucket, table.buckets().get(bucket));
+          }
+        }
+        changedTables.add(new TableDelta(table.info(), changedBuckets, table.version()));
+      }
+    }
+    return new MetadataDelta(
+        clusterId,
+        baseVersion,
+        version,
+        lastTableId,
+        controller,
+        nodes.values().stream().filter(node -> node.version() > baseVersion).toList(),
+        List.copyOf(tables.keySet()),
+        changedTables);
+  }
+
+  /**
+   * Returns the metadata at the version of {@code delta}, or this instance if that is not newer.
+   */
+  public ClusterMetadata applyDelta(MetadataDelta delta) {
+    checkArgument(
+        delta.clusterId().equals(clusterId),
+        "delta of cluster %s cannot be applied to cluster %s",
+        delta.clusterId(),
+        clusterId);
+    checkArgument(
+        delta.baseVersion() <= version,
+        "baseVersion=%s exceeds version=%s",
+        delta.baseVersion(),
+        version);
+    if (delta.version() <= version) {
+      return this;
+    }
+    SortedMap<Integer, NodeMetadata> newNodes = new TreeMap<>(nodes);
+    delta.nodes().forEach(node -> newNodes.put(node.info().id(), node));
+    SortedMap<Integer, TableMetadata> newTables = new TreeMap<>(tables);
+    newTables.keySet().retainAll(new HashSet<>(delta.tableIds()));
+    for (TableDelta table : delta.tables()) {
+      newTables.put(table.info().id(), applyTableDelta(table));
+    }
+    return new ClusterMetadata(
+        clusterId, delta.version(), delta.lastTableId(), delta.controller(), newNodes, newTables);
+  }
+
+  private TableMetadata applyTableDelta(TableDelta delta) {
+    TableMetadata previous = tables.get(delta.info().id());
+    if (previous == null) {
+      checkArgument(
+          delta.buckets().size() == delta.info().bucketCount(),
+          "delta of new table '%s' has %s of %s buckets",
+          delta.info().name(),
+          delta.buckets().size(),
+          delta.info().bucketCount());
+      return new TableMetadata(
+          delta.info(), List.copyOf(delta.buckets().values()), delta.version());
+    }
+    List<BucketPlacement> buckets = new ArrayList<>(previous.buckets());
+    delta.buckets().forEach(buckets::set);
+    return new TableMetadata(delta.info(), buckets, delta.version());
+  }
+}

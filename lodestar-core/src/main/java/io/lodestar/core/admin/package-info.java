@@ -1,0 +1,2 @@
+/** The cluster's versioned metadata, and the routing and administration calls. */
+package io.lodestar.core.admin;

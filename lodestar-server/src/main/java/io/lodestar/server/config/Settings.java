@@ -1,0 +1,180 @@
+package io.lodestar.server.config;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.server.config.SettingType.ofDuration;
+import static io.lodestar.server.config.SettingType.ofInteger;
+import static io.lodestar.server.config.SettingType.ofSize;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Every server setting. {@code docs/configuration.md} is generated from this class. */
+public final class Settings {
+  private static final SortedMap<String, Setting<?>> ALL = new TreeMap<>();
+
+  public static final int DEFAULT_PORT = 7400;
+
+  /** The default distance from a node's port to its HTTP port. */
+  public static final int HTTP_PORT_OFFSET = 80;
+
+  // Node
+
+  public static final Setting<Address> ADDRESS =
+      define(
+          "address",
+          SettingType.ADDRESS,
+          "127.0.0.1:" + DEFAULT_PORT,
+          "The address at which clients and other nodes reach this node. It identifies the node:"
+              + " one that starts with an empty data directory takes over the member with the same"
+              + " address.");
+
+  public static final Setting<Integer> NODE_ID =
+      defineComputed(
+          "node.id",
+          ofInteger(1, 1_000_000),
+          "the next unused id",
+          config -> NodeInfo.NO_NODE,
+          "The id that the node asks for when it joins. Ids are never reused.");
+
+  public static final Setting<Integer> HTTP_PORT =
+      defineComputed(
+          "http.port",
+          ofInteger(0, 65535),
+          "the port of `listen-address` plus " + HTTP_PORT_OFFSET,
+          config -> config.get(Settings.LISTEN_ADDRESS).port() + HTTP_PORT_OFFSET,
+          "The port of the status page, the metrics, the Iceberg catalog and the HTTP API. 0 turns HTTP off.");
+
+  public static final Setting<Address> LISTEN_ADDRESS =
+      defineComputed(
+          "listen-address",
+          SettingType.ADDRESS,
+          "`address`",
+          config -> config.get(ADDRESS),
+          "The address to bind, if it differs from `address`.");
+
+  public static final Setting<List<Address>> SEEDS =
+      defineComputed(
+          "seeds",
+          SettingType.ADDRESSES,
+          "`address`",
+          config -> List.of(config.get(ADDRESS)),
+          "The nodes through which this node finds its cluster, in the same order on every node."
+              + " A new cluster forms once all of them run, with a controller replica on each.");
+
+  public static final Setting<Path> DATA_DIRECTORY =
+      defineComputed(
+          "data-dir",
+          SettingType.PATH,
+          "required",
+          config -> {
+            throw new ConfigException("setting 'data-dir' is required");
+          },
+          "The directory for the node's identity, WAL and index.");
+
+  public static final Setting<String> RACK =
+      define(
+          "rack",
+          SettingType.STRING,
+          "",
+          "The node's failure domain. A bucket's replicas go to different racks where possible."
+              + " A node without a rack is a failure domain of its own.");
+
+  public static final Setting<Integer> SHARD_COUNT =
+      defineComputed(
+          "shards",
+          ofInteger(1, 64),
+          "half the cores, from 1 to 8",
+          config -> Math.clamp(config.getMachine().coreCount() / 2, 1, 8),
+          "The number of event loops that own replicas. Fixed when the node joins.");
+
+  public static final Setting<Duration> SHUTDOWN_TIMEOUT =
+      define(
+          "shutdown.timeout",
+          ofDuration("0"),
+          "10s",
+          "How long a stopping node tries to hand over the buckets that it leads.");
+
+  // Controller
+
+  public static final Setting<Duration> REPAIR_DELAY =
+      define(
+          "repair.delay",
+          ofDuration("100ms"),
+          "10m",
+          "How long a node is down before its replicas are replaced.");
+
+  // WAL
+
+  public static final Setting<Long> WAL_SEGMENT_SIZE =
+      define("wal.segment-size", ofSize("64KiB"), "64MiB", "The size of one WAL file.");
+
+  public static final Setting<Long> WAL_RETAINED_SIZE =
+      define(
+          "wal.retained-size",
+          ofSize("0"),
+          "4GiB",
+          "The node's budget for WAL that is already tiered, which serves readers and replicas"
+              + " that are slightly behind.");
+
+  public static final Setting<Long> WAL_MAX_SIZE =
+      define(
+          "wal.max-size",
+          ofSize("64KiB"),
+          "64GiB",
+          "The node's WAL size above which writes are refused.");
+
+  // History
+
+  public static final Setting<String> BLOB_LOCATION =
+      defineComputed(
+          "blob.location",
+          SettingType.STRING,
+          "required",
+          config -> {
+            throw new ConfigException("setting 'blob.location' is required");
+          },
+          "Where history is stored: `s3://BUCKET/PREFIX`, or a directory that all nodes and"
+              + " clients share.");
+
+  public static final Setting<Duration> TIERING_INTERVAL =
+      define(
+          "tiering.interval",
+          ofDuration("10ms"),
+          "30s",
+          "The longest time for which committed changes wait to be written to the blob store.");
+
+  private Settings() {}
+
+  /** Returns all settings by name. */
+  public static SortedMap<String, Setting<?>> getAll() {
+    return Collections.unmodifiableSortedMap(ALL);
+  }
+
+  private static <T> Setting<T> define(
+      String name, SettingType<T> type, String defaultText, String description) {
+    T value = type.parser().apply(defaultText);
+    String shownDefault = defaultText.isEmpty() ? "none" : "`" + defaultText + "`";
+    return register(new Setting<>(name, type, shownDefault, config -> value, description, false));
+  }
+
+  private static <T> Setting<T> defineComputed(
+      String name,
+      SettingType<T> type,
+      String defaultText,
+      Function<ServerConfig, T> defaultValue,
+      String description) {
+    return register(new Setting<>(name, type, defaultText, defaultValue, description, false));
+  }
+
+  private static <T> Setting<T> register(Setting<T> setting) {
+    checkState(ALL.put(setting.name(), setting) == null, "'%s' is defined twice", setting.name());
+    return setting;
+  }
+}

@@ -1,0 +1,2 @@
+/** Typed server settings, and their parsing and validation. */
+package io.lodestar.server.config;

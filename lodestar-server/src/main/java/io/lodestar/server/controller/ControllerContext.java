@@ -1,0 +1,44 @@
+package io.lodestar.server.controller;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcHandler;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link ControllerModule} can use. Call it on the control loop, where futures complete. */
+public interface ControllerContext {
+  EventLoop getEventLoop();
+
+  /** Returns the metadata as of the last applied command. Valid only on a controller replica. */
+  ClusterMetadata getMetadata();
+
+  /** Returns whether this node believes that it leads. {@link #confirmLeadership} proves it. */
+  boolean isLeader();
+
+  /** Returns the Raft term of the current leadership, which is unique to it. */
+  long getTerm();
+
+  /**
+   * Serves {@code method} on the control endpoint of every node. The handler runs only on the
+   * leader, with the original caller; other nodes forward the call.
+   */
+  <Q, R> void registerLeaderRpc(RpcMethod<Q, R> method, RpcHandler<Q, R> handler);
+
+  /**
+   * Replicates a command of this module, and completes with what {@link
+   * ControllerModule#applyCommand} returned or threw. {@link RpcError#NOT_LEADER} means that the
+   * command will never apply, and {@link RpcError#OUTCOME_UNKNOWN} that it may.
+   */
+  <R> CompletableFuture<R> propose(byte[] command, Class<R> resultType);
+
+  /** Completes once the state reflects every command that was committed before this call. */
+  CompletableFuture<Empty> confirmLeadership();
+
+  /** Returns whether the leader receives the heartbeats of a node. */
+  boolean isNodeLive(int nodeId);
+
+  /** Returns the reported leader of a bucket, or {@link NodeInfo#NO_NODE}. Known to the leader. */
+  int getBucketLeader(long groupId);
+}

@@ -1,0 +1,28 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.controller.ControllerClient;
+import java.util.function.Supplier;
+
+/**
+ * What a node offers to the services that it assembles.
+ *
+ * @param metadata returns the node's newest durable metadata, on any thread
+ * @param rpcServer serves the control endpoint
+ * @param rpcClient calls other nodes; its futures complete on {@code controlLoop}
+ */
+public record NodeContext(
+    NodeInfo self,
+    ServerConfig config,
+    Environment environment,
+    EventLoop controlLoop,
+    Supplier<ClusterMetadata> metadata,
+    RpcServer rpcServer,
+    RpcClient rpcClient,
+    ControllerClient controller) {}
