@@ -1,0 +1,65 @@
+package io.lodestar.core.history;
+
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The history calls of every node's control endpoint. A node answers them from the blob store, so
+ * they need no controller majority. All are idempotent. They fail with {@code NOT_FOUND} for a
+ * dropped table, and with {@code UNAVAILABLE} while the blob store fails or the node does not know
+ * the table yet.
+ */
+public final class HistoryRpcs {
+  /** The greatest number of changelog slices in one plan. */
+  public static final int MAX_SLICE_COUNT = 10_000;
+
+  /** Identifies a table. The UUID protects against an id from another cluster. */
+  public record TableReference(int id, UUID uuid) {
+    public static TableReference of(TableInfo table) {
+      return new TableReference(table.id(), table.uuid());
+    }
+  }
+
+  /** Asks for at most {@code maxSliceCount} changelog slices for each of {@code ranges}. */
+  public record PlanRequest(TableReference table, List<OffsetRange> ranges, int maxSliceCount) {}
+
+  /** Asks where the first change with a timestamp of at least {@code timestampMicros} is. */
+  public record TimeRequest(TableReference table, List<Integer> buckets, long timestampMicros) {}
+
+  /** The bounds of cold history, indexed by bucket. */
+  public record HistoryOffsets(long[] earliestOffsets, long[] tieredOffsets) {}
+
+  public static final RpcMethod<TableReference, HistoryOffsets> GET_OFFSETS =
+      declare("history.getOffsets", TableReference.class, HistoryOffsets.class);
+
+  /** Plans the tiered part of each range. An end offset may be {@link Long#MAX_VALUE}. */
+  public static final RpcMethod<PlanRequest, HistoryPlan> PLAN_CHANGES =
+      declare("history.planChanges", PlanRequest.class, HistoryPlan.class);
+
+  /**
+   * Plans the rows as of each range's end offset: the newest base at or below it, and the tiered
+   * changes from there. The ranges' start offsets are ignored.
+   */
+  public static final RpcMethod<PlanRequest, HistoryPlan> PLAN_SCAN =
+      declare("history.planScan", PlanRequest.class, HistoryPlan.class);
+
+  /**
+   * Narrows a time down to at most one slice per bucket. The offset of the first change at or after
+   * the time is in {@code [startOffset, endOffset]}, and is found in the slice's timestamp column.
+   * Without a slice it is {@code startOffset}; if that equals {@code tieredOffset}, all tiered
+   * changes are older and the search continues in the hot log. {@code expired} means that the
+   * offset is below {@code earliestOffset}.
+   */
+  public static final RpcMethod<TimeRequest, HistoryPlan> PLAN_TIME =
+      declare("history.planTime", TimeRequest.class, HistoryPlan.class);
+
+  private HistoryRpcs() {}
+
+  /** The handler checks the read permission, once it has resolved the table's name. */
+  private static <Q, R> RpcMethod<Q, R> declare(String name, Class<Q> request, Class<R> response) {
+    return RpcMethod.of(name, request, response, Permission.AUTHENTICATED);
+  }
+}
