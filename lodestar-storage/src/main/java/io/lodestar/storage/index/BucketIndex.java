@@ -1,0 +1,105 @@
+package io.lodestar.storage.index;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current rows of one bucket replica. Keys and values are opaque and are copied. Each {@code
+ * bucketKeyHash} is the hash of the key's bucket-key prefix. Every method and callback runs on the
+ * shard's event loop, and no callback runs inside a call to the index.
+ */
+public interface BucketIndex {
+  int MAX_KEY_LENGTH = 65_535;
+
+  /** The result of {@link #probe}. */
+  enum ProbeResult {
+    FOUND,
+    ABSENT,
+    /** The answer is on disk: call {@link #read}. */
+    NEEDS_IO
+  }
+
+  /** The bucket that owns an index. */
+  interface Listener {
+    /**
+     * Returns what must be stored atomically with the rows as they are now, such as the applied
+     * position and the sessions. Called in a loop task of its own, so never within an entry.
+     */
+    byte[] captureState();
+
+    /** Reports that {@code state}, an earlier result of {@link #captureState}, is durable. */
+    void onStateDurable(byte[] state);
+
+    /**
+     * Reports that stored rows are corrupt or unreadable. Until {@link #clear}, reads from disk
+     * fail and nothing of this bucket is flushed.
+     */
+    void onCorruption(Throwable cause);
+  }
+
+  /** Receives the result of {@link #read}. */
+  interface ReadCallback {
+    /** Receives the key's current row, or null if it has none. Valid like a probed row. */
+    void onRow(@Nullable IndexRow row);
+
+    /** Reports that the row could not be read, or that the index was cleared or dropped. */
+    void onFailure(Throwable cause);
+  }
+
+  /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */
+  byte @Nullable [] getDurableState();
+
+  /** Inserts or replaces a row. Consecutive puts are batched across buckets, to overlap misses. */
+  void put(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      long bucketKeyHash,
+      byte[] value,
+      int valueOffset,
+      int valueLength,
+      long version);
+
+  void delete(byte[] key, int keyOffset, int keyLength, long bucketKeyHash);
+
+  /** Puts the rows that a cursor of any replica of this bucket returned. */
+  void putAll(RowBatch rows);
+
+  /**
+   * Announces a {@link #probe}. Announce all keys of a request, of any buckets, and then probe
+   * them: their CPU cache misses then overlap.
+   */
+  void prefetch(byte[] key, int keyOffset, int keyLength, long bucketKeyHash);
+
+  /**
+   * Looks up a key without blocking. On {@code FOUND}, {@code row} points into the index's memory,
+   * and stays valid until the current loop task ends or any bucket of the shard is modified.
+   */
+  ProbeResult probe(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, IndexRow row);
+
+  /**
+   * Reads a key, from disk if necessary. The result reflects every put made before the callback
+   * runs, and is cached for later probes. Reads overlap and complete in any order; the caller
+   * bounds their number.
+   */
+  void read(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadCallback callback);
+
+  /** Opens a snapshot of the rows whose key starts with the encoded bucket key {@code prefix}. */
+  IndexCursor openScan(byte[] prefix, int prefixOffset, int prefixLength, long bucketKeyHash);
+
+  /**
+   * Opens a snapshot of the rows whose {@link IndexRow#getSortKey} is at least {@code
+   * startSortKey}. {@link Long#MIN_VALUE} selects all rows.
+   */
+  IndexCursor openSnapshot(long startSortKey);
+
+  /** Includes this bucket in the next flush even if no row changed, because its state did. */
+  void markStateChanged();
+
+  /**
+   * Starts a flush that includes this bucket. It flushes the whole shard, so do not call it often.
+   */
+  void requestFlush();
+
+  /** Removes all rows and the state. A crash before the next flush restores the old ones. */
+  void clear();
+}

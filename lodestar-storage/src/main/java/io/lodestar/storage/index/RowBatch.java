@@ -1,0 +1,57 @@
+package io.lodestar.storage.index;
+
+import io.lodestar.core.bytes.MalformedDataException;
+
+/**
+ * Consecutive encoded rows in a range of an array, with a read position. Safe to pass to a thread.
+ */
+public final class RowBatch {
+  private final byte[] array;
+  private final int offset;
+  private final int length;
+  private int position;
+
+  public RowBatch(byte[] array, int offset, int length) {
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+    this.position = offset;
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /**
+   * Points {@code row} at the next row. Returns false at the end of the batch.
+   *
+   * @throws MalformedDataException if the row extends beyond the batch
+   */
+  public boolean readRow(IndexRow row) {
+    int remainingLength = offset + length - position;
+    if (remainingLength == 0) {
+      return false;
+    }
+    if (remainingLength < RowLayout.HEADER_LENGTH
+        || Integer.compareUnsigned(RowLayout.getValueLength(array, position), remainingLength) > 0
+        || RowLayout.getLength(array, position) > remainingLength) {
+      throw new MalformedDataException(
+          "index row at offset "
+              + position
+              + " exceeds the remaining "
+              + remainingLength
+              + " bytes");
+    }
+    row.wrap(array, position);
+    position += RowLayout.getLength(array, position);
+    return true;
+  }
+}

@@ -1,0 +1,36 @@
+package io.lodestar.storage.index;
+
+/**
+ * The indexes of one shard's buckets, which share a write buffer, a row cache and their flushes.
+ * Every method and callback runs on the shard's event loop. No callback runs inside a call to the
+ * index.
+ */
+public interface ShardIndex {
+  /** Returns the groups that have an index, in ascending order, whether they are open or not. */
+  long[] getGroupIds();
+
+  /** Opens the index of {@code groupId} as of its last flush, or creates an empty one. */
+  BucketIndex openBucket(long groupId, BucketIndex.Listener listener);
+
+  /**
+   * Closes and deletes the index of {@code groupId}, if there is one. Durable at the next flush.
+   */
+  void dropBucket(long groupId);
+
+  /**
+   * Returns whether flushes or merges are behind. Puts still succeed but exceed the memory budget,
+   * so the caller must stop accepting or applying writes.
+   */
+  boolean isFull();
+
+  /** Runs {@code callback} once, as soon as {@link #isFull} is false. */
+  void whenNotFull(Runnable callback);
+
+  /** Flushes every changed bucket, and runs {@code callback} when that is durable. */
+  void flush(Runnable callback);
+
+  IndexStatistics getStatistics();
+
+  /** Stops background work and closes the files, without flushing. No callback runs afterwards. */
+  void close();
+}

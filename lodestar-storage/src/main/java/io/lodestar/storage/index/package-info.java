@@ -1,0 +1,2 @@
+/** The key index: the current row of every key, in a row cache over an on-disk engine. */
+package io.lodestar.storage.index;
