@@ -7,28 +7,32 @@ import java.util.stream.Stream;
 /**
  * The nodes of one Raft group.
  *
- * @param replicas the target replica set; the first node is the preferred leader
- * @param leaving nodes that keep their replica until the group has reached its target
- * @param voters the newest committed configuration that the controller has recorded, from which a
- *     replica without local state starts; the group's own log may hold a newer one
- * @param configurationIndex the log index of that configuration; 0 for the initial one
- * @param version the metadata version of the last change
+ * @param replicas the voters that the group should have; the first is the preferred leader
+ * @param leaving former replicas, which stay until the group has reached {@code replicas}
+ * @param targetVersion the metadata version at which the set of {@code replicas} last changed
+ * @param version the metadata version of the last change to any field
  */
 public record BucketPlacement(
-    List<Integer> replicas,
-    List<Integer> leaving,
-    List<Integer> voters,
-    long configurationIndex,
-    long version) {
+    List<Integer> replicas, List<Integer> leaving, Phase phase, long targetVersion, long version) {
+
+  /** What the controller knows about the group's own configuration. */
+  public enum Phase {
+    /** No leader has been reported yet, so replicas with empty logs may elect one. */
+    NEW,
+    /** A leader has reported that the committed voters are {@code replicas}. */
+    STABLE,
+    /** The group has yet to reach {@code replicas}. */
+    MOVING
+  }
+
   public BucketPlacement {
     replicas = List.copyOf(replicas);
     leaving = List.copyOf(leaving);
-    voters = List.copyOf(voters);
   }
 
   /** Returns the placement of a new group. */
   public static BucketPlacement createInitial(List<Integer> replicas, long version) {
-    return new BucketPlacement(replicas, List.of(), replicas, 0, version);
+    return new BucketPlacement(replicas, List.of(), Phase.NEW, version, version);
   }
 
   /** Returns whether {@code nodeId} must run a replica of the group. */
@@ -42,11 +46,5 @@ public record BucketPlacement(
     return leaving.isEmpty()
         ? replicas
         : Stream.concat(replicas.stream(), leaving.stream()).toList();
-  }
-
-  /** Returns whether the group has yet to reach its target. */
-  @JsonIgnore
-  public boolean isMoving() {
-    return !leaving.isEmpty() || voters.size() != replicas.size() || !voters.containsAll(replicas);
   }
 }

@@ -4,6 +4,8 @@ package io.lodestar.core.admin;
 public enum NodeState {
   /** Receives replicas. */
   ACTIVE,
+  /** Runs history tasks, and never receives replicas. */
+  WORKER,
   /** Its replicas are being moved to other nodes. */
   DRAINING,
   /** Left the cluster after all its replicas were moved. */
@@ -13,6 +15,6 @@ public enum NodeState {
 
   /** Returns false once the node has left the cluster for good. */
   public boolean isMember() {
-    return this == ACTIVE || this == DRAINING;
+    return this != REMOVED && this != LOST;
   }
 }

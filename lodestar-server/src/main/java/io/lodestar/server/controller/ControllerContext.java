@@ -21,6 +21,12 @@ public interface ControllerContext {
   long getTerm();
 
   /**
+   * Returns how often the controller has continued without a majority of its former replicas. After
+   * an increment, commands that had been committed may be missing from the state.
+   */
+  int getEpoch();
+
+  /**
    * Serves {@code method} on the control endpoint of every node. The handler runs only on the
    * leader, with the original caller; other nodes forward the call.
    */
