@@ -2,7 +2,10 @@ package io.lodestar.core.protocol;
 
 /** The first byte of every frame. */
 public final class FrameType {
-  // 1 to 15: the transport and RPC.
+  // 1 to 15: RPC. See io.lodestar.core.rpc.
+
+  public static final int RPC_REQUEST = 1;
+  public static final int RPC_RESPONSE = 2;
 
   // 16 to 31: writes and lookups.
 

@@ -3,6 +3,7 @@ package io.lodestar.core.rpc;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -91,7 +92,7 @@ final class RpcChannel implements ConnectionListener {
   public void onFrame(Connection unused, byte[] frame) {
     var reader = new ByteReader(frame);
     int frameType = reader.readByte();
-    if (frameType != RpcFrames.RPC_RESPONSE) {
+    if (frameType != FrameType.RPC_RESPONSE) {
       throw new MalformedDataException("frame type " + frameType + " is not an RPC response");
     }
     receivedFrameCount++;

@@ -3,6 +3,7 @@ package io.lodestar.core.rpc;
 import com.google.common.base.Enums;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,14 +15,12 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 final class RpcFrames {
-  static final int RPC_REQUEST = 1;
-  static final int RPC_RESPONSE = 2;
 
   private RpcFrames() {}
 
   static ByteWriter encodeRequest(long callId, String method, long timeoutNanos, Object request) {
     var frame = new ByteWriter();
-    frame.writeByte(RpcFrames.RPC_REQUEST);
+    frame.writeByte(FrameType.RPC_REQUEST);
     frame.writeVarLong(callId);
     frame.writeString(method);
     frame.writeVarLong(TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeoutNanos)));
@@ -54,7 +53,7 @@ final class RpcFrames {
 
   private static ByteWriter beginResponse(long callId, boolean succeeded) {
     var frame = new ByteWriter();
-    frame.writeByte(RpcFrames.RPC_RESPONSE);
+    frame.writeByte(FrameType.RPC_RESPONSE);
     frame.writeVarLong(callId);
     frame.writeBoolean(succeeded);
     return frame;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * that also carries other frames.
  */
 public final class RpcServer implements ConnectionListener {
-  /** Served by every endpoint. Clients use it to tell a slow node from a silent one. */
+  /** Served by every endpoint. It shows that the endpoint's event loop is running. */
   public static final RpcMethod<Empty, Empty> PING =
       RpcMethod.of("ping", Empty.class, Empty.class, Permission.AUTHENTICATED);
 
@@ -84,7 +85,7 @@ public final class RpcServer implements ConnectionListener {
   public void onFrame(Connection connection, byte[] frame) {
     var reader = new ByteReader(frame);
     int frameType = reader.readByte();
-    if (frameType != RpcFrames.RPC_REQUEST) {
+    if (frameType != FrameType.RPC_REQUEST) {
       throw new MalformedDataException("frame type " + frameType + " is not an RPC request");
     }
     long callId = reader.readVarLong();

@@ -1,0 +1,99 @@
+package io.lodestar.core.net;
+
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.core.security.Caller;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The accepting side of the handshake. It runs on the acceptor's thread, so that TLS negotiation
+ * never delays a shard, and then moves the channel to the event loop of its endpoint.
+ */
+final class InboundHandshake extends HandshakeHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
+
+  private final NettyNetwork network;
+  private final Network.Acceptor acceptor;
+
+  InboundHandshake(NettyNetwork network, Network.Acceptor acceptor) {
+    this.network = network;
+    this.acceptor = acceptor;
+  }
+
+  @Override
+  void handleHello(Channel channel, Hello hello, ByteBuf remainder) throws CloseNotice {
+    if (remainder.isReadable()) {
+      throw new MalformedDataException("a frame was sent before the handshake was answered");
+    }
+    Caller caller = network.authenticate(channel, hello.token());
+    UUID clusterId = network.getClusterId();
+    if (clusterId != null && hello.clusterId() != null && !clusterId.equals(hello.clusterId())) {
+      throw new CloseNotice(
+          "this node belongs to cluster " + clusterId + ", not " + hello.clusterId(), true);
+    }
+    if (!(acceptor.getEventLoop(hello.endpoint()) instanceof NettyEventLoop loop)) {
+      throw new CloseNotice("this node does not serve endpoint " + hello.endpoint(), false);
+    }
+    // Clients must not be able to use up the connections that replication needs.
+    if (hello.clusterId() == null || !caller.isNode()) {
+      network.admitClient(channel);
+    }
+    channel.config().setAutoRead(false);
+    var guard = new EarlyFrameGuard();
+    channel.pipeline().addLast(guard);
+    channel
+        .deregister()
+        .addListener(
+            deregistration ->
+                loop.getIoLoop()
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess() && channel.isActive()) {
+                            channel.pipeline().remove(guard);
+                            loop.runTask(() -> accept(channel, loop, caller, hello.endpoint()));
+                          }
+                        }));
+  }
+
+  @Override
+  void handleFailure(Channel channel, Throwable cause) {
+    LOG.debug("Refused the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    if (cause instanceof CloseNotice notice) {
+      channel.writeAndFlush(notice.encode()).addListener(ChannelFutureListener.CLOSE);
+    } else if (cause instanceof MalformedDataException) {
+      handleFailure(channel, new CloseNotice("invalid handshake: " + cause.getMessage(), true));
+    } else {
+      channel.close();
+    }
+  }
+
+  private void accept(Channel channel, NettyEventLoop loop, Caller caller, int endpoint) {
+    channel.writeAndFlush(new Hello(endpoint, network.getClusterId(), "").encode());
+    var connection = new NettyConnection(loop, caller, /* inbound= */ true);
+    connection.setListener(acceptor.accept(endpoint, connection));
+    connection.attach(channel);
+  }
+
+  /** Closes a channel that sends or fails while it moves between loops. */
+  private static final class EarlyFrameGuard extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ReferenceCountUtil.release(message);
+      context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.lodestar.core.net;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Real threads, clocks and sockets. Every thread is a daemon. */
+public final class NettyEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyEnvironment.class);
+  private static final int HALT_EXIT_CODE = 70;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
+  private final BiConsumer<String, Throwable> haltHandler;
+  private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+  private final List<ThreadPoolExecutor> executors = new CopyOnWriteArrayList<>();
+  private final SecureRandom seeds = new SecureRandom();
+  private final NettyNetwork network;
+  private volatile boolean closed;
+
+  /**
+   * Creates an environment whose {@link #halt} calls {@code haltHandler}, as does any exception
+   * that escapes a task or a listener.
+   */
+  public NettyEnvironment(TransportConfig config, BiConsumer<String, Throwable> haltHandler) {
+    this.haltHandler = haltHandler;
+    network =
+        new NettyNetwork(config, () -> startLoop("acceptor"), newBlockingExecutor("resolver", 4));
+  }
+
+  /** Returns an environment in which an uncaught exception stops the process. */
+  public static NettyEnvironment forServer(TransportConfig config) {
+    return new NettyEnvironment(
+        config,
+        (reason, cause) -> {
+          try {
+            LOG.error("Halting: {}", reason, cause);
+          } finally {
+            Runtime.getRuntime().halt(HALT_EXIT_CODE);
+          }
+        });
+  }
+
+  /** Returns an environment that logs uncaught exceptions, since it does not own the process. */
+  public static NettyEnvironment forClient(TransportConfig config) {
+    return new NettyEnvironment(config, (reason, cause) -> LOG.error(reason, cause));
+  }
+
+  /** From now on, refuses connections from and to the nodes of any other cluster. */
+  public void setClusterId(UUID clusterId) {
+    network.setClusterId(clusterId);
+  }
+
+  /** Returns the number of open inbound connections of clients. */
+  public int getClientConnectionCount() {
+    return network.getClientConnectionCount();
+  }
+
+  /** Returns whether the current thread is one of this environment's event loops. */
+  public boolean isOnEventLoop() {
+    return loops.stream().anyMatch(loop -> loop.getIoLoop().inEventLoop());
+  }
+
+  @Override
+  public EventLoop newEventLoop(String name) {
+    return startLoop(name);
+  }
+
+  @Override
+  public Executor newBlockingExecutor(String name, int threadCount) {
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, /* daemon= */ true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    executors.add(executor);
+    return task ->
+        executor.execute(
+            () -> {
+              try {
+                task.run();
+              } catch (Throwable e) {
+                reportFailure(name, e);
+              }
+            });
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    haltHandler.accept(reason, cause);
+  }
+
+  /** Closes every connection and stops every thread. Tasks submitted afterwards are dropped. */
+  @Override
+  public void close() {
+    closed = true;
+    loops.forEach(NettyEventLoop::shutDown);
+    executors.forEach(ThreadPoolExecutor::shutdown);
+    if (isOnEventLoop()) {
+      return;
+    }
+    for (NettyEventLoop loop : loops) {
+      loop.getIoLoop().terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+    }
+    for (ThreadPoolExecutor executor : executors) {
+      if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT)) {
+        LOG.warn("{} blocking tasks are still running after close", executor.getActiveCount());
+      }
+    }
+  }
+
+  private NettyEventLoop startLoop(String name) {
+    var loop =
+        new NettyEventLoop(
+            name,
+            NettyNetwork.newIoHandlerFactory(),
+            seeds.nextLong(),
+            failure -> reportFailure(name, failure));
+    loops.add(loop);
+    return loop;
+  }
+
+  private void reportFailure(String threadName, Throwable failure) {
+    if (closed) {
+      LOG.debug("Uncaught exception on {} during shutdown", threadName, failure);
+    } else {
+      halt("uncaught exception on " + threadName, failure);
+    }
+  }
+}

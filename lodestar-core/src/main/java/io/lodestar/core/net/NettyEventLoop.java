@@ -1,0 +1,141 @@
+package io.lodestar.core.net;
+
+import io.lodestar.core.runtime.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.util.internal.PlatformDependent;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread whose iteration reads the sockets, runs the timers, runs the tasks that were queued
+ * before it began running tasks, and then flushes each connection once.
+ *
+ * <p>Tasks have their own queue because Netty drains its queue until it is empty: a task that
+ * resubmits itself would keep the sockets waiting.
+ */
+final class NettyEventLoop implements EventLoop {
+  private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
+  private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final Set<NettyConnection> connections = new LinkedHashSet<>();
+  private final RandomGenerator random;
+  private final Consumer<Throwable> failureHandler;
+  private final IoLoop ioLoop;
+
+  NettyEventLoop(
+      String name, IoHandlerFactory handlerFactory, long seed, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    random = new SplittableRandom(seed);
+    ioLoop = new IoLoop(name, handlerFactory);
+    ioLoop.execute(() -> {}); // Netty starts the thread on the first task.
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    ioLoop.wakeUp();
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    try {
+      ScheduledFuture<?> future =
+          ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+      return () -> future.cancel(false);
+    } catch (RejectedExecutionException shutDown) {
+      return () -> {};
+    }
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getCurrentTimeMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  SingleThreadIoEventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  void addConnection(NettyConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(NettyConnection connection) {
+    connections.remove(connection);
+  }
+
+  void requestFlush(NettyConnection connection) {
+    unflushedConnections.add(connection);
+  }
+
+  void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      reportFailure(e);
+    }
+  }
+
+  void reportFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
+  /** Sends the queued frames, closes the connections, and lets the thread end. */
+  void shutDown() {
+    execute(
+        () -> {
+          List.copyOf(connections).forEach(NettyConnection::close);
+          ioLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
+  }
+
+  private final class IoLoop extends SingleThreadIoEventLoop {
+    IoLoop(String name, IoHandlerFactory handlerFactory) {
+      super(null, new DefaultThreadFactory(name, /* daemon= */ true), handlerFactory);
+    }
+
+    void wakeUp() {
+      if (!inEventLoop() && !isTerminated()) {
+        wakeup(false);
+      }
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks() || !tasks.isEmpty() || !unflushedConnections.isEmpty();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      for (int remaining = tasks.size(); remaining > 0; remaining--) {
+        runTask(tasks.remove());
+      }
+      for (int remaining = unflushedConnections.size(); remaining > 0; remaining--) {
+        unflushedConnections.remove().flush();
+      }
+    }
+  }
+}

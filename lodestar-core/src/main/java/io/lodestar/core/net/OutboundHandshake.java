@@ -1,0 +1,58 @@
+package io.lodestar.core.net;
+
+import com.google.common.base.Throwables;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.runtime.HandshakeException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import javax.net.ssl.SSLHandshakeException;
+
+/** The connecting side of the handshake. Frames stay queued until the acceptor has answered. */
+final class OutboundHandshake extends HandshakeHandler {
+  private final Hello hello;
+  private final NettyConnection connection;
+
+  OutboundHandshake(Hello hello, NettyConnection connection) {
+    this.hello = hello;
+    this.connection = connection;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(hello.encode());
+  }
+
+  @Override
+  void handleHello(Channel channel, Hello reply, ByteBuf remainder) {
+    connection.attach(channel);
+    if (remainder.isReadable()) {
+      connection.receive(remainder.retain());
+    }
+  }
+
+  @Override
+  void handleFailure(Channel channel, Throwable cause) {
+    connection.abort(describeFailure(cause));
+    channel.close();
+  }
+
+  private static HandshakeException describeFailure(Throwable cause) {
+    for (Throwable link : Throwables.getCausalChain(cause)) {
+      if (link instanceof CloseNotice notice) {
+        return new HandshakeException(String.valueOf(notice.getMessage()), notice.isPermanent());
+      } else if (link instanceof MalformedDataException) {
+        return new HandshakeException("not a Lodestar server: " + link.getMessage(), true);
+      } else if (link instanceof NotSslRecordException) {
+        return new HandshakeException("credentials were given, but the server has no TLS", true);
+      } else if (link instanceof SSLHandshakeException
+          && !(link instanceof SslHandshakeTimeoutException)) {
+        String reason = Throwables.getRootCause(link).getMessage();
+        return new HandshakeException("the TLS handshake failed: " + reason, true);
+      }
+    }
+    return new HandshakeException(String.valueOf(cause.getMessage()), false);
+  }
+}

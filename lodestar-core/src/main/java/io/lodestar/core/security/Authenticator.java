@@ -1,0 +1,69 @@
+package io.lodestar.core.security;
+
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * Derives a {@link Caller} from a token or a client certificate. In a certificate's subject, the
+ * common name is the caller's name, and each organizational unit is a grant or {@link #NODE_UNIT}.
+ * Thread-safe.
+ */
+public final class Authenticator {
+  /** The organizational unit that marks the certificate of a node. */
+  public static final String NODE_UNIT = "lodestar-node";
+
+  private final List<PublicKey> authorityKeys;
+  private final Set<String> revokedCallers;
+
+  public Authenticator(Credentials credentials, Set<String> revokedCallers) {
+    authorityKeys =
+        Credentials.readCertificates(credentials.getAuthorityFile()).stream()
+            .map(X509Certificate::getPublicKey)
+            .toList();
+    this.revokedCallers = revokedCallers;
+  }
+
+  /** Uses {@code token} unless it is empty, and else the certificate that TLS has verified. */
+  public Caller authenticate(SSLSession session, String token, Instant now)
+      throws AuthenticationException {
+    Caller caller =
+        token.isEmpty() ? readCertificate(session) : Tokens.verify(token, authorityKeys, now);
+    if (revokedCallers.contains(caller.name())) {
+      throw new AuthenticationException("the credentials of '" + caller.name() + "' are revoked");
+    }
+    return caller;
+  }
+
+  private static Caller readCertificate(SSLSession session) throws AuthenticationException {
+    try {
+      String name = "";
+      List<Grant> grants = new ArrayList<>();
+      for (Rdn part : new LdapName(session.getPeerPrincipal().getName()).getRdns()) {
+        String value = part.getValue().toString();
+        if (part.getType().equals("CN")) {
+          name = value;
+        } else if (part.getType().equals("OU")) {
+          grants.add(
+              value.equals(NODE_UNIT)
+                  ? new Grant(Permission.NODE, Grant.ALL_TABLES)
+                  : Grant.parse(value));
+        }
+      }
+      return new Caller(name, grants);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new AuthenticationException(
+          "the caller presented neither a token nor a certificate of this cluster's authority");
+    } catch (InvalidNameException | IllegalArgumentException e) {
+      throw new AuthenticationException("invalid certificate subject: " + e.getMessage());
+    }
+  }
+}

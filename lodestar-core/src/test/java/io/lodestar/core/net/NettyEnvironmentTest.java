@@ -1,0 +1,278 @@
+package io.lodestar.core.net;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.HandshakeException;
+import io.lodestar.core.runtime.Network;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyEnvironmentTest {
+  private final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
+  private final NettyEnvironment server =
+      new NettyEnvironment(
+          new TransportConfig(null, Set.of(), 2), (reason, cause) -> uncaughtExceptions.add(cause));
+  private final NettyEnvironment client =
+      new NettyEnvironment(
+          TransportConfig.DEFAULT, (reason, cause) -> uncaughtExceptions.add(cause));
+  private final List<EventLoop> shards =
+      List.of(server.newEventLoop("shard-a"), server.newEventLoop("shard-b"));
+  private final EventLoop clientLoop = client.newEventLoop("client");
+  private final Address address = findFreeAddress();
+
+  @AfterEach
+  void close() {
+    client.close();
+    server.close();
+    assertThat(uncaughtExceptions).isEmpty();
+  }
+
+  @Test
+  void deliversFramesOfEverySizeInOrder() throws Exception {
+    listen((connection, frame) -> connection.send(frame, 0, frame.length));
+    var peer = connect(0);
+    var random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      frames.add(new byte[i == 7 ? Network.MAX_FRAME_BYTES : 1 + random.nextInt(2 << (i % 20))]);
+      random.nextBytes(frames.get(i));
+    }
+    frames.forEach(peer::send);
+    for (byte[] expected : frames) {
+      assertThat(Arrays.equals(peer.frames.take(), expected)).isTrue();
+    }
+  }
+
+  @Test
+  void movesConnectionToLoopOfItsEndpoint() throws Exception {
+    listen(
+        (connection, frame) -> {
+          byte[] name = Thread.currentThread().getName().getBytes(US_ASCII);
+          connection.send(name, 0, name.length);
+        });
+    var peer = connect(1);
+    peer.send(new byte[] {1});
+    assertThat(new String(peer.frames.take(), US_ASCII)).startsWith("shard-b");
+  }
+
+  @Test
+  void pausedReceiverPushesBackAndResumesWithoutLoss() throws Exception {
+    var paused = new CompletableFuture<Connection>();
+    BlockingQueue<Byte> received = new LinkedBlockingQueue<>();
+    listen(
+        (connection, frame) -> {
+          received.add(frame[0]);
+          if (paused.complete(connection)) {
+            connection.setReading(false);
+          }
+        });
+    var peer = connect(0);
+    for (int i = 0; i < 64; i++) {
+      byte[] frame = new byte[i < 8 ? 1 : 1 << 20];
+      frame[0] = (byte) i;
+      peer.send(frame);
+    }
+    Connection serverSide = paused.get();
+    assertThat(CompletableFuture.supplyAsync(peer.connection::isWritable, clientLoop).get())
+        .isFalse();
+    assertThat(received).hasSize(1);
+    shards.get(0).execute(() -> serverSide.setReading(true));
+    for (int i = 0; i < 64; i++) {
+      assertThat(received.take()).isEqualTo((byte) i);
+    }
+    peer.becameWritable.get();
+  }
+
+  @Test
+  void taskThatResubmitsItselfDoesNotStarveSockets() throws Exception {
+    listen((connection, frame) -> connection.send(frame, 0, frame.length));
+    EventLoop shard = shards.get(0);
+    shard.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            shard.execute(this);
+          }
+        });
+    var peer = connect(0);
+    for (byte i = 0; i < 100; i++) {
+      peer.send(new byte[] {i});
+      assertThat(peer.frames.take()).containsExactly(i);
+    }
+  }
+
+  @Test
+  void malformedFrameClosesOnlyItsConnectionAndNamesCause() throws Exception {
+    listen(
+        (connection, frame) -> {
+          if (frame[0] == 9) {
+            throw new MalformedDataException("unknown frame type 9");
+          }
+          connection.send(frame, 0, frame.length);
+        });
+    var healthy = connect(0);
+    var malformed = connect(0);
+    malformed.send(new byte[] {9});
+    assertThat(malformed.closeCause.get()).hasMessage("malformed frame: unknown frame type 9");
+    healthy.send(new byte[] {1});
+    assertThat(healthy.frames.take()).containsExactly(1);
+  }
+
+  @Test
+  void refusesOversizedFrameAndForeignProtocol() throws Exception {
+    listen((connection, frame) -> {});
+    try (var socket = new Socket(address.host(), address.port())) {
+      byte[] hello = ByteBufUtil.getBytes(new Hello(0, null, "").encode());
+      socket.getOutputStream().write(hello);
+      assertThat(socket.getInputStream().readNBytes(hello.length)).isEqualTo(hello);
+      socket.getOutputStream().write(new byte[] {1, 0, 0, 2});
+      assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+          .contains("frame length 33554433 is outside 1..33554432");
+    }
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+          .contains("invalid handshake");
+    }
+  }
+
+  @Test
+  void refusesUnknownEndpointAndOtherCluster() throws Exception {
+    listen((connection, frame) -> {});
+    assertThat(connect(5).closeCause.get()).hasMessageContaining("does not serve endpoint 5");
+    server.setClusterId(new UUID(1, 1));
+    client.setClusterId(new UUID(2, 2));
+    assertThat(connect(0).closeCause.get())
+        .isInstanceOfSatisfying(HandshakeException.class, e -> assertThat(e.isPermanent()).isTrue())
+        .hasMessageContaining("belongs to cluster");
+  }
+
+  @Test
+  void limitsConnectionsOfClientsButNotOfNodes() throws Exception {
+    listen((connection, frame) -> connection.send(frame, 0, frame.length));
+    for (int i = 0; i < 2; i++) {
+      var peer = connect(0);
+      peer.send(new byte[] {1});
+      peer.frames.take();
+    }
+    assertThat(connect(0).closeCause.get()).hasMessageContaining("limit of 2 client connections");
+    client.setClusterId(new UUID(1, 1));
+    var node = connect(0);
+    node.send(new byte[] {1});
+    assertThat(node.frames.take()).containsExactly(1);
+  }
+
+  @Test
+  void closeSendsQueuedFramesFirst() throws Exception {
+    listen(
+        (connection, frame) -> {
+          connection.send(frame, 0, frame.length);
+          connection.close();
+        });
+    var peer = connect(0);
+    peer.send(new byte[] {4});
+    assertThat(peer.closeCause.get()).isNull();
+    assertThat(peer.frames).hasSize(1);
+  }
+
+  @Test
+  void reportsRefusedConnection() throws Exception {
+    assertThat(connect(0).closeCause.get(30, SECONDS)).isInstanceOf(ConnectException.class);
+  }
+
+  private static Address findFreeAddress() {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void listen(BiConsumer<Connection, byte[]> frameHandler) throws IOException {
+    var listener =
+        new ConnectionListener() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            frameHandler.accept(connection, frame);
+          }
+
+          @Override
+          public void onClose(Connection connection, Throwable cause) {}
+        };
+    var acceptor =
+        new Network.Acceptor() {
+          @Override
+          public EventLoop getEventLoop(int endpoint) {
+            return endpoint < shards.size() ? shards.get(endpoint) : null;
+          }
+
+          @Override
+          public ConnectionListener accept(int endpoint, Connection connection) {
+            return listener;
+          }
+        };
+    server.getNetwork().listen(address, acceptor);
+  }
+
+  private Peer connect(int endpoint) throws Exception {
+    var peer = new Peer();
+    peer.connection =
+        CompletableFuture.supplyAsync(
+                () -> client.getNetwork().connect(clientLoop, address, endpoint, peer), clientLoop)
+            .get();
+    return peer;
+  }
+
+  private final class Peer implements ConnectionListener {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CompletableFuture<Throwable> closeCause = new CompletableFuture<>();
+    final CompletableFuture<Void> becameWritable = new CompletableFuture<>();
+    Connection connection;
+
+    void send(byte[] frame) {
+      clientLoop.execute(() -> connection.send(frame, 0, frame.length));
+    }
+
+    @Override
+    public void onFrame(Connection unused, byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void onWritable(Connection unused) {
+      becameWritable.complete(null);
+    }
+
+    @Override
+    public void onClose(Connection unused, Throwable cause) {
+      closeCause.complete(cause);
+    }
+  }
+}
