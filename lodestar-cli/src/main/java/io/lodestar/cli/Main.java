@@ -1,0 +1,132 @@
+package io.lodestar.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.cli.output.OutputClosedException;
+import io.lodestar.core.runtime.Address;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point. A command is a picocli {@code Callable<Integer>} that returns its exit code. */
+@Command(
+    name = "lodestar",
+    description = "A primary-key table that is a change stream, a lookup store and a history.",
+    synopsisSubcommandLabel = "COMMAND",
+    usageHelpAutoWidth = true)
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          // One command per line, in the order of the help text.
+          CommandLine.HelpCommand.class);
+
+  private final StandardStreams streams;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean helpRequested;
+
+  private Main(StandardStreams streams) {
+    this.streams = streams;
+  }
+
+  public static void main(String[] args) {
+    System.exit(run(StandardStreams.ofProcess(), args));
+  }
+
+  /** Runs one command line and returns its exit code. */
+  public static int run(StandardStreams streams, String... args) {
+    var commandLine = new CommandLine(new Main(streams));
+    selectCommands(args).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setOut(new PrintWriter(streams.out(), true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(streams.err(), true, StandardCharsets.UTF_8))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Address.class, text -> convert(Address::parse, text))
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, failed, _) -> reportFailure(failure, failed.getErr()))
+        .execute(args);
+  }
+
+  StandardStreams getStreams() {
+    return streams;
+  }
+
+  /** Registers only the command that runs, because introspecting all of them slows the start. */
+  private static List<Class<?>> selectCommands(String[] args) {
+    if (args.length == 0 || args[0].equals("help")) {
+      return COMMANDS;
+    }
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
+  }
+
+  private static <T> T convert(Function<String, T> parser, String text) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    command.getErr().println("error: " + failure.getMessage());
+    UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return ExitCodes.INVALID_INPUT;
+  }
+
+  private static int reportFailure(Throwable failure, PrintWriter err) {
+    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
+        && failure.getCause() != null) {
+      return reportFailure(failure.getCause(), err);
+    }
+    if (failure instanceof OutputClosedException) {
+      return ExitCodes.SUCCESS;
+    }
+    if (ExitCodes.isExpected(failure)) {
+      err.println("error: " + describe(failure));
+    } else {
+      err.println("internal error:");
+      failure.printStackTrace(err);
+    }
+    return ExitCodes.of(failure);
+  }
+
+  private static String describe(Throwable failure) {
+    return switch (failure) {
+      case UncheckedIOException wrapper
+          when String.valueOf(wrapper.getCause()).equals(wrapper.getMessage()) ->
+          describe(requireNonNull(wrapper.getCause()));
+      case NoSuchFileException missing -> "no such file: " + missing.getMessage();
+      case AccessDeniedException denied -> "access denied: " + denied.getMessage();
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+}

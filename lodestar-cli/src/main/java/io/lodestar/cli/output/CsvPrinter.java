@@ -1,0 +1,73 @@
+package io.lodestar.cli.output;
+
+import com.google.common.base.CharMatcher;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** CSV with a header line. Null is an empty cell, and the empty string is {@code ""}. */
+final class CsvPrinter extends ResultPrinter {
+  private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf(",;\"\t\r\n");
+  private static final CharMatcher STARTS_FORMULA = CharMatcher.anyOf("=+-@\t\r");
+  private static final Pattern SIGNED_NUMBER = Pattern.compile("[+-]\\d+(\\.\\d+)?");
+
+  private final Writer writer;
+  private final boolean verbatim;
+  private @Nullable List<String> unwrittenHeader;
+
+  CsvPrinter(OutputStream out, List<String> fieldNames, boolean verbatim) {
+    writer = new BufferedWriter(new OutputStreamWriter(out, StandardCharsets.UTF_8), 64 << 10);
+    this.verbatim = verbatim;
+    unwrittenHeader = fieldNames;
+  }
+
+  @Override
+  void writeResult(@Nullable Object[] values) throws IOException {
+    writeHeader();
+    for (int i = 0; i < values.length; i++) {
+      if (i > 0) {
+        writer.write(',');
+      }
+      writeCell(values[i]);
+    }
+    writer.write('\n');
+  }
+
+  @Override
+  void flushResults() throws IOException {
+    writeHeader();
+    writer.flush();
+  }
+
+  private void writeHeader() throws IOException {
+    if (unwrittenHeader != null) {
+      Object[] names = unwrittenHeader.toArray();
+      unwrittenHeader = null;
+      writeResult(names);
+    }
+  }
+
+  private void writeCell(@Nullable Object value) throws IOException {
+    String text = formatCell(value);
+    if (value instanceof String && !verbatim && isFormula(text)) {
+      text = "'" + text;
+    }
+    boolean isEmptyValue = text.isEmpty() && value != null && !ABSENT.equals(value);
+    writer.write(
+        isEmptyValue || NEEDS_QUOTES.matchesAnyOf(text)
+            ? '"' + text.replace("\"", "\"\"") + '"'
+            : text);
+  }
+
+  private static boolean isFormula(String text) {
+    return !text.isEmpty()
+        && STARTS_FORMULA.matches(text.charAt(0))
+        && !SIGNED_NUMBER.matcher(text).matches();
+  }
+}

@@ -1,0 +1,2 @@
+/** Prints results as an aligned table, JSON Lines or CSV. */
+package io.lodestar.cli.output;
