@@ -1,0 +1,121 @@
+package io.lodestar.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The operating system's file system. */
+public final class LocalDisk implements Disk {
+  /** The JDK keeps a direct buffer per thread that is as large as its largest transfer. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  @Override
+  public DiskFile createFile(Path file) throws IOException {
+    return new LocalFile(file, FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE));
+  }
+
+  @Override
+  public DiskFile openFile(Path file) throws IOException {
+    return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    return Files.exists(path);
+  }
+
+  @Override
+  public List<String> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.map(child -> child.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  @Override
+  public void renameFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void deleteFile(Path file) throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.toAbsolutePath(), READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    @Override
+    public void read(long position, byte[] target, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        int count = channel.read(wrapRange(target, offset + done, length - done), position + done);
+        if (count < 0) {
+          throw new EOFException(
+              path + " ends before the " + length + " bytes at position " + position);
+        }
+        done += count;
+      }
+    }
+
+    @Override
+    public void write(long position, byte[] source, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        done += channel.write(wrapRange(source, offset + done, length - done), position + done);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer wrapRange(byte[] array, int offset, int length) {
+      return ByteBuffer.wrap(array, offset, Math.min(length, MAX_TRANSFER_BYTES));
+    }
+  }
+}

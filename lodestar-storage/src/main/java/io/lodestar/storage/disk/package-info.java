@@ -1,0 +1,2 @@
+/** Blocking file access behind an interface, with a local and a fault-injecting implementation. */
+package io.lodestar.storage.disk;

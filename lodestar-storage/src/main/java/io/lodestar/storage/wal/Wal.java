@@ -1,0 +1,60 @@
+package io.lodestar.storage.wal;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of all Raft groups of a shard, in shared segment files with one group commit. It is used
+ * only on the shard's event loop, and callbacks run there, never during the call that takes them.
+ *
+ * <p>Every change is visible at once and durable after {@link #sync}. A crash keeps a prefix of the
+ * unsynced changes. A failed fsync, or a checksum mismatch on a read, halts the process.
+ */
+public interface Wal {
+  /** Returns the log of {@code groupId}, or null if there is none. */
+  @Nullable GroupLog getGroup(long groupId);
+
+  /** Returns a copy of the list of groups, ordered by id. */
+  List<GroupLog> listGroups();
+
+  /** Creates a log with no entries, log start (0, 0), an empty snapshot and empty hard state. */
+  GroupLog createGroup(long groupId);
+
+  /** Deletes a log, if it exists. Its {@link GroupLog} must not be changed afterwards. */
+  void dropGroup(long groupId);
+
+  /**
+   * Runs {@code callback} once all earlier changes are durable and in the witness. Callbacks run in
+   * order. A flush starts at once, or when the one in progress ends.
+   */
+  void sync(Runnable callback);
+
+  /**
+   * Returns whether the witness and the checksums proved that this WAL holds everything that it
+   * ever reported as synced. If not, groups may be missing or older than they were, also older than
+   * their state machines. The caller then marks every group as recovering in its hard state, and
+   * calls {@link #markCurrent}.
+   */
+  boolean isCurrent();
+
+  /** Writes a new witness with the next sync, after the changes made so far are durable. */
+  void markCurrent();
+
+  /** Returns the bytes in the segments that are not yet deleted. */
+  long getSizeBytes();
+
+  /** Returns the bytes that are not yet durable. The caller stops appending to bound them. */
+  long getUnsyncedBytes();
+
+  /**
+   * Returns whether new writes must be refused, because the WAL exceeds its maximum size or the
+   * disk is nearly full. Changes are still accepted, since compaction needs them to free space.
+   */
+  boolean isFull();
+
+  /** Returns for how long the current flush has been in progress, or 0 if none is. */
+  long getStallNanos();
+
+  /** Syncs, closes the files and runs {@code callback}. No other call may follow. */
+  void close(Runnable callback);
+}

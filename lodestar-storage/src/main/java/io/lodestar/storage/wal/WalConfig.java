@@ -1,0 +1,31 @@
+package io.lodestar.storage.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+
+/**
+ * The settings of one shard's WAL. Sizes are in bytes.
+ *
+ * @param directory holds the segments and nothing else
+ * @param segmentSize reduced to an eighth of {@code maxSize}, since only whole segments are freed
+ * @param maxSize the size above which {@link Wal#isFull} is true
+ * @param cacheSize the memory for recent entries
+ */
+public record WalConfig(Path directory, int segmentSize, long maxSize, long cacheSize) {
+  private static final int MIN_SEGMENT_SIZE = 4096;
+  private static final int MAX_SEGMENT_SIZE = 1 << 30;
+
+  public WalConfig {
+    checkArgument(
+        segmentSize >= MIN_SEGMENT_SIZE && segmentSize <= MAX_SEGMENT_SIZE,
+        "segmentSize=%s is outside %s..%s",
+        segmentSize,
+        MIN_SEGMENT_SIZE,
+        MAX_SEGMENT_SIZE);
+    checkArgument(
+        maxSize >= 8 * MIN_SEGMENT_SIZE, "maxSize=%s is below %s", maxSize, 8 * MIN_SEGMENT_SIZE);
+    checkArgument(cacheSize >= 0, "cacheSize=%s is negative", cacheSize);
+    segmentSize = (int) Math.min(segmentSize, maxSize / 8);
+  }
+}

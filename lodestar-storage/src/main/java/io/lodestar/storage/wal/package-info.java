@@ -1,0 +1,2 @@
+/** The write-ahead log that all Raft groups of a shard share. */
+package io.lodestar.storage.wal;
