@@ -1,0 +1,158 @@
+package io.lodestar.storage.wal;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.runtime.EventLoop;
+import java.io.IOException;
+import java.io.SyncFailedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and syncs the buffered records, one flush at a time, on a thread of its own. */
+final class GroupCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCommitter.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int PAGE_SIZE = 4096;
+
+  private record Flush(
+      List<SegmentLog.Chunk> chunks,
+      long endPosition,
+      boolean updatesWitness,
+      List<Runnable> callbacks) {}
+
+  private final SegmentLog log;
+  private final SegmentFiles files;
+  private final Witness witness;
+  private final EventLoop loop;
+  private final Executor executor;
+  private final BiConsumer<String, Throwable> failureHandler;
+  private final Runnable flushListener;
+  private List<Runnable> waitingCallbacks = new ArrayList<>();
+  private boolean witnessEnabled;
+  private boolean witnessOutdated;
+  private boolean flushing;
+  private boolean writeFailing;
+  private long flushStartNanos;
+
+  GroupCommitter(
+      SegmentLog log,
+      SegmentFiles files,
+      Witness witness,
+      EventLoop loop,
+      Executor executor,
+      BiConsumer<String, Throwable> failureHandler,
+      Runnable flushListener) {
+    this.log = log;
+    this.files = files;
+    this.witness = witness;
+    this.loop = loop;
+    this.executor = executor;
+    this.failureHandler = failureHandler;
+    this.flushListener = flushListener;
+  }
+
+  void sync(Runnable callback) {
+    waitingCallbacks.add(callback);
+    if (!flushing) {
+      startFlush();
+    }
+  }
+
+  /** Makes the flushes that start from now on update the witness. */
+  void enableWitness() {
+    witnessOutdated |= !witnessEnabled;
+    witnessEnabled = true;
+  }
+
+  boolean isWitnessEnabled() {
+    return witnessEnabled;
+  }
+
+  boolean isWriteFailing() {
+    return writeFailing;
+  }
+
+  long getStallNanos() {
+    return flushing ? loop.getNanoTime() - flushStartNanos : 0;
+  }
+
+  private void startFlush() {
+    flushing = true;
+    flushStartNanos = loop.getNanoTime();
+    var flush = new Flush(log.takeChunks(), log.getEndPosition(), witnessEnabled, waitingCallbacks);
+    waitingCallbacks = new ArrayList<>();
+    if (flush.chunks().isEmpty() && !witnessOutdated) {
+      loop.execute(() -> completeFlush(flush));
+    } else {
+      witnessOutdated = false;
+      submitFlush(flush, 0);
+    }
+  }
+
+  private void submitFlush(Flush flush, int firstChunkIndex) {
+    long startId = log.getActiveSegment().header.startId();
+    executor.execute(
+        () -> {
+          int chunkIndex = firstChunkIndex;
+          try {
+            for (; chunkIndex < flush.chunks().size(); chunkIndex++) {
+              writeChunk(flush.chunks().get(chunkIndex));
+            }
+            if (flush.updatesWitness()) {
+              witness.write(new Witness.State(startId, flush.endPosition()));
+            }
+            loop.execute(() -> completeFlush(flush));
+          } catch (SyncFailedException | RuntimeException e) {
+            failureHandler.accept("the WAL could not be synced", e);
+          } catch (IOException e) {
+            int failedChunkIndex = chunkIndex;
+            loop.execute(() -> scheduleRetry(flush, failedChunkIndex, e));
+          }
+        });
+  }
+
+  /** Each segment is synced before the next exists, so only the last can have a torn tail. */
+  private void writeChunk(SegmentLog.Chunk chunk) throws IOException {
+    Segment segment = chunk.segment();
+    if (segment.file == null) {
+      segment.file = files.createSegment(segment.header);
+    }
+    ByteWriter records = chunk.records();
+    int length = records.getLength();
+    RecordFormat.sealRecords(records.getArray(), length, segment.salt, chunk.offset());
+    // Writing part of an uncached page would make the kernel read it first.
+    records.writeZeros(-(chunk.offset() + length) & (PAGE_SIZE - 1));
+    int paddedLength = records.getLength();
+    records.truncate(length);
+    segment.getFile().write(chunk.offset(), records.getArray(), 0, paddedLength);
+    SegmentFiles.syncFile(segment.getFile());
+  }
+
+  private void scheduleRetry(Flush flush, int chunkIndex, IOException cause) {
+    if (!writeFailing) {
+      LOG.error("Cannot write the WAL; refusing writes and retrying: {}", cause.toString());
+      writeFailing = true;
+    }
+    loop.schedule(RETRY_DELAY_NANOS, () -> submitFlush(flush, chunkIndex));
+  }
+
+  private void completeFlush(Flush flush) {
+    if (writeFailing) {
+      LOG.info("The WAL is writable again");
+      writeFailing = false;
+    }
+    log.completeFlush(flush.chunks(), flush.endPosition());
+    flushStartNanos = loop.getNanoTime();
+    // The callbacks run before the next flush starts, so that it includes what they append.
+    flush.callbacks().forEach(Runnable::run);
+    flushing = false;
+    if (!waitingCallbacks.isEmpty()) {
+      startFlush();
+    }
+    flushListener.run();
+  }
+}

@@ -1,0 +1,192 @@
+package io.lodestar.storage.wal;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.runtime.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees segments, oldest first, after moving the few records that pin them. It also prepares the
+ * next segment's file and watches the free space. One step runs at a time.
+ */
+final class SegmentCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentCollector.class);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_MOVED_BYTES_PER_STEP = 1 << 20;
+
+  /** Writes are refused below this much free space, which is left for compaction and followers. */
+  private static final int RESERVED_SEGMENT_COUNT = 4;
+
+  private final WalConfig config;
+  private final SegmentLog log;
+  private final SegmentFiles files;
+  private final Collection<SharedGroupLog> groups;
+  private final GroupCommitter committer;
+  private final EventLoop loop;
+  private final Executor executor;
+  private final BiConsumer<String, Throwable> failureHandler;
+  private @Nullable Runnable stopCallback;
+  private EventLoop.@Nullable Timer timer;
+  private int pendingMoveCount;
+  private boolean lowOnSpace;
+
+  SegmentCollector(
+      WalConfig config,
+      SegmentLog log,
+      SegmentFiles files,
+      Collection<SharedGroupLog> groups,
+      GroupCommitter committer,
+      EventLoop loop,
+      Executor executor,
+      BiConsumer<String, Throwable> failureHandler) {
+    this.config = config;
+    this.log = log;
+    this.files = files;
+    this.groups = groups;
+    this.committer = committer;
+    this.loop = loop;
+    this.executor = executor;
+    this.failureHandler = failureHandler;
+  }
+
+  boolean isFull() {
+    return lowOnSpace || log.getSizeBytes() > config.maxSize();
+  }
+
+  /** Runs {@code callback} when the step in progress has ended, and starts no further step. */
+  void stop(Runnable callback) {
+    stopCallback = callback;
+    if (timer != null) {
+      timer.cancel();
+      runStep();
+    }
+  }
+
+  /** Records that the segments before {@code sequence} may be missing. */
+  static void appendFirstSegmentRecord(SegmentLog log, int sequence) {
+    var body = new ByteWriter();
+    body.writeInt(sequence);
+    log.appendRecord(RecordFormat.FIRST_SEGMENT, 0, 0, body.toByteArray());
+  }
+
+  void runStep() {
+    timer = null;
+    if (stopCallback != null) {
+      stopCallback.run();
+      return;
+    }
+    List<Segment> obsoleteSegments = new ArrayList<>();
+    for (Segment segment : log.getSegments()) {
+      if (!isSealed(segment) || segment.liveBytes > 0 || segment.readerCount > 0) {
+        // The records that made them obsolete must be durable first.
+        if (!obsoleteSegments.isEmpty()) {
+          appendFirstSegmentRecord(log, segment.header.sequence());
+          committer.sync(() -> recycleSegments(obsoleteSegments));
+        } else if (isSealed(segment) && segment.liveBytes > 0 && isWorthMoving(segment)) {
+          moveRecords(segment.header.sequence());
+        } else {
+          maintainFiles(() -> timer = loop.schedule(INTERVAL_NANOS, this::runStep));
+        }
+        return;
+      }
+      obsoleteSegments.add(segment);
+    }
+  }
+
+  private boolean isSealed(Segment segment) {
+    return segment.header.sequence() < Segment.getSequence(log.getSyncedPosition());
+  }
+
+  /**
+   * A segment that is mostly live is normally about to be compacted, so copying it would be wasted,
+   * unless it holds back much garbage behind it.
+   */
+  private boolean isWorthMoving(Segment segment) {
+    if (segment.liveBytes <= config.segmentSize() / 8) {
+      return true;
+    }
+    long liveBytes = 0;
+    for (Segment other : log.getSegments()) {
+      liveBytes += other.liveBytes;
+    }
+    long garbageBytes = log.getSizeBytes() - liveBytes - 2L * config.segmentSize();
+    return garbageBytes > (isFull() ? liveBytes / 4 : 4 * liveBytes);
+  }
+
+  private void moveRecords(int segmentSequence) {
+    int remainingBytes = MAX_MOVED_BYTES_PER_STEP;
+    pendingMoveCount = 1;
+    for (SharedGroupLog group : groups) {
+      group.moveState(segmentSequence);
+      int byteCount = group.moveEntries(segmentSequence, remainingBytes, this::completeMove);
+      remainingBytes -= byteCount;
+      pendingMoveCount += byteCount > 0 ? 1 : 0;
+    }
+    completeMove();
+  }
+
+  private void completeMove() {
+    if (--pendingMoveCount == 0) {
+      committer.sync(this::runStep);
+    }
+  }
+
+  private void recycleSegments(List<Segment> segments) {
+    segments.forEach(log::removeSegment);
+    executor.execute(
+        () -> {
+          try {
+            for (Segment segment : segments) {
+              files.recycleSegment(segment);
+            }
+            loop.execute(() -> maintainFiles(this::runStep));
+          } catch (IOException | RuntimeException e) {
+            failureHandler.accept("a WAL segment could not be deleted", e);
+          }
+        });
+  }
+
+  private void maintainFiles(Runnable continuation) {
+    // A small WAL never needs a second file, and a busy one fills its segment before the next step.
+    boolean needsSpare = log.getSizeBytes() > config.segmentSize() / 8;
+    executor.execute(
+        () -> {
+          boolean isLow = !prepareSpace(needsSpare);
+          loop.execute(
+              () -> {
+                if (isLow != lowOnSpace) {
+                  LOG.warn(
+                      "The disk of {} {}",
+                      config.directory(),
+                      isLow ? "is nearly full; refusing writes" : "has free space again");
+                }
+                lowOnSpace = isLow;
+                (stopCallback != null ? stopCallback : continuation).run();
+              });
+        });
+  }
+
+  /** Returns whether the disk has enough space. Blocks. */
+  private boolean prepareSpace(boolean needsSpare) {
+    try {
+      if (files.getAvailableBytes() < (long) RESERVED_SEGMENT_COUNT * config.segmentSize()) {
+        return false;
+      }
+      if (needsSpare && !files.hasSpare()) {
+        files.createZeroFilledSpare();
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.debug("Cannot prepare a WAL segment in {}", config.directory(), e);
+      return false;
+    }
+  }
+}

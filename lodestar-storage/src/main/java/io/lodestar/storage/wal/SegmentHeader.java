@@ -1,0 +1,61 @@
+package io.lodestar.storage.wal;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bytes of a segment file.
+ *
+ * @param sequence consecutive, from 1
+ * @param previousLength where the valid records of the previous segment end
+ * @param startId the random id of the process start that wrote the segment
+ * @param provenStartId the id in the witness that proved the WAL current at that start, or 0
+ */
+record SegmentHeader(int sequence, int previousLength, long startId, long provenStartId) {
+  static final int SIZE = 36;
+
+  private static final int MAGIC = 0x4c41574c; // "LWAL"
+  private static final int VERSION = 1;
+
+  long computeSalt() {
+    return HashCommon.murmurHash3(startId + HashCommon.murmurHash3((long) sequence));
+  }
+
+  byte[] encode() {
+    var output = new ByteWriter(SIZE);
+    output.writeInt(MAGIC);
+    output.writeInt(VERSION);
+    output.writeInt(sequence);
+    output.writeInt(previousLength);
+    output.writeLong(startId);
+    output.writeLong(provenStartId);
+    output.writeInt(computeChecksum(output.getArray()));
+    return output.toByteArray();
+  }
+
+  /** Returns null if {@code bytes} are damaged, and throws if a newer release wrote them. */
+  static @Nullable SegmentHeader decode(byte[] bytes) throws IOException {
+    var input = new ByteReader(bytes);
+    int magic = input.readInt();
+    int version = input.readInt();
+    var header =
+        new SegmentHeader(input.readInt(), input.readInt(), input.readLong(), input.readLong());
+    if (magic != MAGIC || input.readInt() != computeChecksum(bytes)) {
+      return null;
+    }
+    if (version != VERSION) {
+      throw new IOException("WAL format version " + version + " is not the supported " + VERSION);
+    }
+    return header;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, SIZE - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,146 @@
+package io.lodestar.storage.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sequence of segments, and the records that wait for the next flush. Owned by the loop. */
+final class SegmentLog {
+  /** Consecutive unflushed records of one segment, which start at {@code offset}. */
+  record Chunk(Segment segment, int offset, ByteWriter records) {}
+
+  private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
+
+  private final int segmentSize;
+  private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
+  private Segment activeSegment;
+  private List<Chunk> chunks = new ArrayList<>();
+  private @Nullable ByteWriter idleBuffer;
+  private long syncedPosition;
+
+  /** The last of {@code recoveredSegments} is the new, empty active segment. */
+  SegmentLog(int segmentSize, List<Segment> recoveredSegments) {
+    this.segmentSize = segmentSize;
+    recoveredSegments.forEach(segment -> segments.put(segment.header.sequence(), segment));
+    activeSegment = recoveredSegments.getLast();
+    syncedPosition = activeSegment.getEndPosition();
+  }
+
+  /** Appends a record whose body is {@code payload}, and returns its position. */
+  long appendRecord(int type, long groupId, int sequence, byte[] payload) {
+    writeRecord(type, groupId, sequence, RecordFormat.HEADER_SIZE, payload);
+    return getEndPosition() - RecordFormat.HEADER_SIZE - payload.length;
+  }
+
+  /** Appends a record with an index and a term, and returns its position. */
+  long appendIndexedRecord(
+      int type, long groupId, int sequence, long index, int term, byte entryType, byte[] payload) {
+    int length = RecordFormat.INDEXED_HEADER_SIZE + payload.length;
+    ByteWriter buffer =
+        writeRecord(type, groupId, sequence, RecordFormat.INDEXED_HEADER_SIZE, payload);
+    RecordFormat.putIndexedFields(
+        buffer.getArray(), buffer.getLength() - length, index, term, entryType);
+    return getEndPosition() - length;
+  }
+
+  /** Hands the unflushed records to a flush. */
+  List<Chunk> takeChunks() {
+    List<Chunk> taken = chunks;
+    chunks = new ArrayList<>();
+    return taken;
+  }
+
+  void completeFlush(List<Chunk> flushedChunks, long endPosition) {
+    syncedPosition = endPosition;
+    if (!flushedChunks.isEmpty()) {
+      idleBuffer = flushedChunks.getFirst().records();
+      idleBuffer.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+    }
+  }
+
+  /** Counts a record as needed or, with a negative {@code byteCount}, as obsolete. */
+  void addLiveBytes(long position, int byteCount) {
+    getSegment(position).liveBytes += byteCount;
+  }
+
+  Segment getSegment(long position) {
+    return segments.get(Segment.getSequence(position));
+  }
+
+  Segment getOldestSegment() {
+    return segments.get(segments.firstIntKey());
+  }
+
+  Segment getActiveSegment() {
+    return activeSegment;
+  }
+
+  /** Returns a view of the segments, oldest first. */
+  Collection<Segment> getSegments() {
+    return segments.values();
+  }
+
+  void removeSegment(Segment segment) {
+    segments.remove(segment.header.sequence());
+  }
+
+  long getEndPosition() {
+    return activeSegment.getEndPosition();
+  }
+
+  long getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  /** Returns the bytes from {@code position} to the end of the WAL. */
+  long getBytesAfter(long position) {
+    long startBytes = getSegment(position).baseBytes + Segment.getOffset(position);
+    return activeSegment.baseBytes + activeSegment.length - startBytes;
+  }
+
+  long getSizeBytes() {
+    return activeSegment.baseBytes + activeSegment.length - getOldestSegment().baseBytes;
+  }
+
+  private ByteWriter writeRecord(
+      int type, long groupId, int sequence, int headerSize, byte[] payload) {
+    checkArgument(
+        payload.length <= RecordFormat.MAX_RECORD_SIZE - headerSize,
+        "payload of %s bytes exceeds the record limit of %s",
+        payload.length,
+        RecordFormat.MAX_RECORD_SIZE);
+    int length = headerSize + payload.length;
+    ByteWriter buffer = getBuffer();
+    int start = buffer.reserve(length);
+    RecordFormat.putHeader(buffer.getArray(), start, length, type, groupId, sequence);
+    System.arraycopy(payload, 0, buffer.getArray(), start + headerSize, payload.length);
+    activeSegment.length += length;
+    return buffer;
+  }
+
+  /** A record never spans segments: the last one of a segment extends it by as much as needed. */
+  private ByteWriter getBuffer() {
+    if (activeSegment.length >= segmentSize) {
+      SegmentHeader previous = activeSegment.header;
+      var header =
+          new SegmentHeader(
+              previous.sequence() + 1,
+              activeSegment.length,
+              previous.startId(),
+              previous.provenStartId());
+      activeSegment = new Segment(header, activeSegment.baseBytes + activeSegment.length);
+      segments.put(header.sequence(), activeSegment);
+    } else if (!chunks.isEmpty()) {
+      return chunks.getLast().records();
+    }
+    ByteWriter buffer = idleBuffer != null ? idleBuffer : new ByteWriter(4096);
+    idleBuffer = null;
+    chunks.add(new Chunk(activeSegment, activeSegment.length, buffer));
+    return buffer;
+  }
+}

@@ -1,0 +1,196 @@
+package io.lodestar.storage.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.disk.Disk;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Wal} on a {@link Disk}. {@code docs/formats/wal.md} specifies its files. */
+public final class SharedWal implements Wal {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedWal.class);
+  private static final int READ_THREAD_COUNT = 2;
+
+  private final WalConfig config;
+  private final Witness witness;
+  private final Environment environment;
+  private final EventLoop loop;
+  private final Executor fileExecutor;
+  private final SegmentLog log;
+  private final EntryCache cache;
+  private final EntryReader reader;
+  private final GroupCommitter committer;
+  private final SegmentCollector collector;
+  private final Long2ObjectAVLTreeMap<SharedGroupLog> groups = new Long2ObjectAVLTreeMap<>();
+  private volatile boolean closed;
+
+  private SharedWal(
+      WalConfig config,
+      SegmentFiles files,
+      WalRecovery.Result recovery,
+      Witness witness,
+      Environment environment,
+      EventLoop loop) {
+    this.config = config;
+    this.witness = witness;
+    this.environment = environment;
+    this.loop = loop;
+    log = recovery.log();
+    cache = new EntryCache(config.cacheSize());
+    fileExecutor = environment.newBlockingExecutor("wal-files", 1);
+    Executor readExecutor = environment.newBlockingExecutor("wal-read", READ_THREAD_COUNT);
+    Executor syncExecutor = environment.newBlockingExecutor("wal-sync", 1);
+    reader = new EntryReader(log, loop, readExecutor, this::halt);
+    committer =
+        new GroupCommitter(log, files, witness, loop, syncExecutor, this::halt, this::trimCache);
+    collector =
+        new SegmentCollector(
+            config, log, files, groups.values(), committer, loop, fileExecutor, this::halt);
+    recovery.groups().forEach(this::addGroup);
+    if (recovery.isCurrent()) {
+      committer.enableWitness();
+    }
+  }
+
+  /**
+   * Opens or creates the WAL in {@code config.directory()}. Blocks while it replays the segments,
+   * and may be called on any thread.
+   *
+   * @param startId a random number, new for each call
+   */
+  public static Wal open(
+      WalConfig config,
+      Disk disk,
+      Witness witness,
+      Environment environment,
+      EventLoop loop,
+      long startId)
+      throws IOException {
+    var files = new SegmentFiles(disk, config);
+    // The id 0 stands for "none" in segment headers.
+    var recovery = new WalRecovery(config, files).recover(witness, startId == 0 ? -1 : startId);
+    var wal = new SharedWal(config, files, recovery, witness, environment, loop);
+    loop.execute(wal.collector::runStep);
+    return wal;
+  }
+
+  @Override
+  public @Nullable GroupLog getGroup(long groupId) {
+    return groups.get(groupId);
+  }
+
+  @Override
+  public List<GroupLog> listGroups() {
+    return List.copyOf(groups.values());
+  }
+
+  @Override
+  public GroupLog createGroup(long groupId) {
+    checkArgument(!groups.containsKey(groupId), "group %s already exists", groupId);
+    // An arbitrary first sequence keeps replay from joining two incarnations of a group.
+    var state = new GroupState(groupId, (int) HashCommon.mix(log.getEndPosition()));
+    state.hardStatePosition =
+        log.appendRecord(
+            RecordFormat.CREATE_GROUP, groupId, state.nextSequence++, GroupState.EMPTY);
+    state.logStartPosition = state.hardStatePosition;
+    return addGroup(state);
+  }
+
+  @Override
+  public void dropGroup(long groupId) {
+    SharedGroupLog group = groups.remove(groupId);
+    if (group != null) {
+      group.drop();
+    }
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    committer.sync(callback);
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return committer.isWitnessEnabled();
+  }
+
+  @Override
+  public void markCurrent() {
+    committer.enableWitness();
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return log.getSizeBytes();
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return log.getBytesAfter(log.getSyncedPosition());
+  }
+
+  @Override
+  public boolean isFull() {
+    return collector.isFull() || committer.isWriteFailing();
+  }
+
+  @Override
+  public long getStallNanos() {
+    return committer.getStallNanos();
+  }
+
+  @Override
+  public void close(Runnable callback) {
+    collector.stop(() -> committer.sync(() -> closeFiles(callback)));
+  }
+
+  private SharedGroupLog addGroup(GroupState state) {
+    var group = new SharedGroupLog(state, log, cache, reader);
+    groups.put(state.groupId, group);
+    return group;
+  }
+
+  private void trimCache() {
+    cache.evictPayloads(log.getSyncedPosition());
+  }
+
+  private void closeFiles(Runnable callback) {
+    closed = true;
+    List<Segment> segments = List.copyOf(log.getSegments());
+    fileExecutor.execute(
+        () -> {
+          try {
+            witness.close();
+            for (Segment segment : segments) {
+              if (segment.file != null) {
+                segment.getFile().close();
+              }
+            }
+          } catch (IOException e) {
+            LOG.warn("Cannot close the WAL in {}", config.directory(), e);
+          }
+          loop.execute(callback);
+        });
+  }
+
+  /** Without the witness, the next start trusts nothing that this disk holds. */
+  private void halt(String reason, Throwable cause) {
+    if (closed) {
+      return;
+    }
+    try {
+      witness.revoke();
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
+    environment.halt(reason + " in " + config.directory(), cause);
+  }
+}

@@ -1,0 +1,186 @@
+package io.lodestar.storage.wal;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.disk.DiskFile;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replays the segments at startup, and decides whether they are proven to be current. */
+final class WalRecovery {
+  record Result(SegmentLog log, Collection<GroupState> groups, boolean isCurrent) {}
+
+  /** Positions that once held synced records and hold none now. The end is exclusive. */
+  private record Damage(long startPosition, long endPosition) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(WalRecovery.class);
+
+  private final WalConfig config;
+  private final SegmentFiles files;
+  private final List<Segment> segments = new ArrayList<>();
+  private final RecordReplayer replayer = new RecordReplayer();
+  private final List<Damage> damages = new ArrayList<>();
+  private final Set<Damage> knownDamages = new HashSet<>();
+  private int firstRequiredSequence = 1;
+
+  WalRecovery(WalConfig config, SegmentFiles files) {
+    this.config = config;
+    this.files = files;
+  }
+
+  /** Returns the recovered log. It continues in a new segment, so old tails are never rewritten. */
+  Result recover(Witness witness, long startId) throws IOException {
+    List<Integer> sequences = files.scanDirectory();
+    for (int i = 0; i < sequences.size(); i++) {
+      int sequence = sequences.get(i);
+      boolean hasSuccessor = i + 1 < sequences.size() && sequences.get(i + 1) == sequence + 1;
+      if (i > 0 && sequences.get(i - 1) != sequence - 1) {
+        addDamage(segments.getLast().getEndPosition(), Segment.toPosition(sequence, 0));
+      }
+      replaySegment(sequence, hasSuccessor ? readHeader(sequence + 1) : null);
+    }
+    LongSortedSet damagedGroupIds = replayer.removeDamagedGroups();
+    boolean isIntact =
+        knownDamages.containsAll(damages)
+            && damagedGroupIds.isEmpty()
+            && (sequences.isEmpty() || sequences.getFirst() <= firstRequiredSequence);
+    if (!isIntact) {
+      LOG.error(
+          "The WAL in {} is damaged; {} ranges are unreadable, and groups {} are discarded",
+          config.directory(),
+          damages.size(),
+          damagedGroupIds);
+    }
+    Witness.State state = witness.read();
+    long provenStartId = isIntact && state != null && isConfirmedBy(state) ? state.startId() : 0;
+    if (provenStartId == 0) {
+      witness.delete();
+    }
+
+    var log = new SegmentLog(config.segmentSize(), addActiveSegment(startId, provenStartId));
+    if (!isIntact) {
+      recordDamage(log, damagedGroupIds);
+    }
+    return new Result(log, replayer.getGroups(), provenStartId != 0);
+  }
+
+  /** The second case is a start that was proven, but crashed before it replaced the witness. */
+  private boolean isConfirmedBy(Witness.State state) {
+    if (segments.isEmpty()) {
+      return false;
+    }
+    Segment last = segments.getLast();
+    return last.header.startId() == state.startId()
+        ? last.getEndPosition() >= state.position()
+        : last.header.provenStartId() == state.startId();
+  }
+
+  private @Nullable SegmentHeader readHeader(int sequence) throws IOException {
+    try (DiskFile file = files.openSegment(sequence)) {
+      if (file.getSize() < SegmentHeader.SIZE) {
+        return null;
+      }
+      byte[] bytes = new byte[SegmentHeader.SIZE];
+      file.read(0, bytes, 0, bytes.length);
+      SegmentHeader header = SegmentHeader.decode(bytes);
+      return header != null && header.sequence() == sequence ? header : null;
+    }
+  }
+
+  private void replaySegment(int sequence, @Nullable SegmentHeader successor) throws IOException {
+    SegmentHeader header = readHeader(sequence);
+    Segment segment = addSegment(header != null ? header : new SegmentHeader(sequence, 0, 0, 0));
+    segment.file = files.openSegment(sequence);
+    if (header == null) {
+      addDamage(Segment.toPosition(sequence, 0), Segment.toPosition(sequence + 1, 0));
+      return;
+    }
+    // Only the successor's header says where a segment ends. Without one, the tail may be torn.
+    int length = successor != null ? successor.previousLength() : findTailEnd(segment);
+    var scanner = new SegmentScanner(segment, length);
+    while (scanner.findNextRecord()) {
+      long position = Segment.toPosition(sequence, scanner.getOffset());
+      addDamage(segment.getEndPosition(), position);
+      replayRecord(scanner.getArray(), scanner.getStart(), position);
+      segment.length = scanner.getEndOffset();
+    }
+    addDamage(segment.getEndPosition(), Segment.toPosition(sequence, length));
+    segment.length = length;
+  }
+
+  /**
+   * Returns the start of the first gap that no later flush follows. A flush starts only after the
+   * previous one is durable, so an earlier gap is corruption, and only this one can be a torn
+   * write.
+   */
+  private static int findTailEnd(Segment segment) throws IOException {
+    SegmentFiles.syncFile(segment.getFile());
+    var scanner = new SegmentScanner(segment, Integer.MAX_VALUE);
+    int tailEnd = SegmentHeader.SIZE;
+    while (scanner.findNextRecord()) {
+      if (scanner.getOffset() == tailEnd
+          || RecordFormat.isFlushStart(scanner.getArray(), scanner.getStart())) {
+        tailEnd = scanner.getEndOffset();
+      }
+    }
+    return tailEnd;
+  }
+
+  private void replayRecord(byte[] array, int start, long position) {
+    int type = RecordFormat.getType(array, start);
+    if (type != RecordFormat.FIRST_SEGMENT && type != RecordFormat.KNOWN_DAMAGE) {
+      replayer.replayRecord(array, start, position);
+      return;
+    }
+    int bodyLength = RecordFormat.getLength(array, start) - RecordFormat.HEADER_SIZE;
+    var body = new ByteReader(array, start + RecordFormat.HEADER_SIZE, bodyLength);
+    if (type == RecordFormat.FIRST_SEGMENT) {
+      firstRequiredSequence = body.readInt();
+    }
+    while (body.hasRemaining()) {
+      knownDamages.add(new Damage(body.readLong(), body.readLong()));
+    }
+  }
+
+  private void addDamage(long startPosition, long endPosition) {
+    if (startPosition < endPosition) {
+      damages.add(new Damage(startPosition, endPosition));
+    }
+  }
+
+  private Segment addSegment(SegmentHeader header) {
+    long baseBytes =
+        segments.isEmpty() ? 0 : segments.getLast().baseBytes + segments.getLast().length;
+    segments.add(new Segment(header, baseBytes));
+    return segments.getLast();
+  }
+
+  private List<Segment> addActiveSegment(long startId, long provenStartId) throws IOException {
+    int sequence = segments.isEmpty() ? 1 : segments.getLast().header.sequence() + 1;
+    int previousLength = segments.isEmpty() ? 0 : segments.getLast().length;
+    var header = new SegmentHeader(sequence, previousLength, startId, provenStartId);
+    addSegment(header).file = files.createSegment(header);
+    return segments;
+  }
+
+  /** Keeps the next recovery from reporting the same damage, once a new witness exists. */
+  private void recordDamage(SegmentLog log, LongSortedSet damagedGroupIds) {
+    damagedGroupIds.forEach(
+        groupId -> log.appendRecord(RecordFormat.DROP_GROUP, groupId, 0, GroupState.EMPTY));
+    var body = new ByteWriter();
+    for (Damage damage : damages) {
+      body.writeLong(damage.startPosition());
+      body.writeLong(damage.endPosition());
+    }
+    log.appendRecord(RecordFormat.KNOWN_DAMAGE, 0, 0, body.toByteArray());
+    SegmentCollector.appendFirstSegmentRecord(log, log.getOldestSegment().header.sequence());
+  }
+}

@@ -1,0 +1,131 @@
+package io.lodestar.storage.wal;
+
+import com.google.common.hash.Hashing;
+import com.sun.security.auth.module.UnixSystem;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.LocalDisk;
+import io.lodestar.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The synced position of a WAL, in a file on tmpfs. It survives a process restart but is in no
+ * backup of the data directory, so it tells a restarted node whether its disk is current.
+ */
+public final class Witness {
+  record State(long startId, long position) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final int VERSION = 1;
+  private static final int SIZE = 28;
+
+  private final Disk disk;
+  private final Path path;
+  private @Nullable DiskFile file;
+  private boolean revoked;
+
+  /** Keeps the witness in {@code path}, which must not be backed up or restored. */
+  public Witness(Disk disk, Path path) {
+    this.disk = disk;
+    this.path = path;
+  }
+
+  /**
+   * Returns the witness of {@code walDirectory} in {@code /dev/shm}. Where that is unusable, the
+   * witness lasts only as long as the process, which is safe: every restart counts as a reboot.
+   */
+  public static Witness openDefault(Path walDirectory) {
+    try {
+      return new Witness(new LocalDisk(), getDefaultPath(walDirectory));
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.warn("No WAL witness, so replicas will recover from their peers after a restart", e);
+      return new Witness(new MemoryDisk(), Path.of("/witness"));
+    }
+  }
+
+  /** Returns the file that {@link #openDefault} uses, after creating its private directory. */
+  public static Path getDefaultPath(Path walDirectory) throws IOException {
+    if (!Files.isDirectory(SHARED_MEMORY)) {
+      throw new IOException(SHARED_MEMORY + " does not exist");
+    }
+    long userId = new UnixSystem().getUid();
+    Path directory = SHARED_MEMORY.resolve("lodestar-" + userId);
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    var ownerId = (Number) Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS);
+    if (ownerId.longValue() != userId) {
+      throw new IOException(directory + " belongs to user " + ownerId + ", not to " + userId);
+    }
+    String name = walDirectory.toAbsolutePath().normalize().toString();
+    return directory.resolve(Hashing.sha256().hashString(name, StandardCharsets.UTF_8).toString());
+  }
+
+  /** Returns null if the witness is absent or damaged. */
+  synchronized @Nullable State read() throws IOException {
+    byte[] content = disk.exists(path) ? disk.readFile(path) : new byte[0];
+    if (content.length != SIZE) {
+      return null;
+    }
+    var input = new ByteReader(content);
+    int version = input.readInt();
+    var state = new State(input.readLong(), input.readLong());
+    return version == VERSION && input.readLong() == computeCheck(state) ? state : null;
+  }
+
+  synchronized void write(State state) throws IOException {
+    if (revoked) {
+      return;
+    }
+    var output = new ByteWriter(SIZE);
+    output.writeInt(VERSION);
+    output.writeLong(state.startId());
+    output.writeLong(state.position());
+    output.writeLong(computeCheck(state));
+    try {
+      if (file == null) {
+        disk.createDirectories(path.resolveSibling(""));
+        file = disk.exists(path) ? disk.openFile(path) : disk.createFile(path);
+      }
+      file.write(0, output.getArray(), 0, SIZE);
+    } catch (IOException e) {
+      LOG.warn("Cannot write the WAL witness {}; continuing without one", path, e);
+      revoke();
+    }
+  }
+
+  /** Deletes the witness, so that it proves nothing until it is written again. */
+  synchronized void delete() throws IOException {
+    close();
+    disk.deleteFile(path);
+  }
+
+  /** Deletes the witness for the rest of this process's life. */
+  synchronized void revoke() throws IOException {
+    delete();
+    revoked = true;
+  }
+
+  synchronized void close() throws IOException {
+    DiskFile openFile = file;
+    file = null;
+    if (openFile != null) {
+      openFile.close();
+    }
+  }
+
+  private static long computeCheck(State state) {
+    return ~(state.startId() ^ state.position());
+  }
+}
