@@ -1,5 +1,7 @@
 package io.lodestar.cli;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -19,6 +21,8 @@ public final class ExitCodes {
   public static int of(Throwable failure) {
     boolean invalidInput =
         switch (failure) {
+          case LodestarException e ->
+              e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.NOT_FOUND;
           case RpcException e ->
               e.getError() == RpcError.INVALID_ARGUMENT || e.getError() == RpcError.NOT_FOUND;
           default ->
@@ -31,6 +35,7 @@ public final class ExitCodes {
   static boolean isExpected(Throwable failure) {
     return failure instanceof IllegalArgumentException
         || failure instanceof CommandException
+        || failure instanceof LodestarException
         || failure instanceof RpcException
         || failure instanceof MalformedDataException
         || failure instanceof IOException

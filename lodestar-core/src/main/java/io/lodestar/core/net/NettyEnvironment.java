@@ -70,9 +70,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     return network.getClientConnectionCount();
   }
 
-  /** Returns whether the current thread is one of this environment's event loops. */
-  public boolean isOnEventLoop() {
-    return loops.stream().anyMatch(loop -> loop.getIoLoop().inEventLoop());
+  @Override
+  public boolean isBlockingAllowed() {
+    return !NettyEventLoop.isLoopThread();
   }
 
   @Override
@@ -120,7 +120,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     closed = true;
     loops.forEach(NettyEventLoop::shutDown);
     executors.forEach(ThreadPoolExecutor::shutdown);
-    if (isOnEventLoop()) {
+    if (!isBlockingAllowed()) {
       return;
     }
     for (NettyEventLoop loop : loops) {

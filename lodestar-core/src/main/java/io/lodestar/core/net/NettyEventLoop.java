@@ -27,6 +27,8 @@ import java.util.random.RandomGenerator;
  * resubmits itself would keep the sockets waiting.
  */
 final class NettyEventLoop implements EventLoop {
+  private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
+
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
@@ -39,7 +41,8 @@ final class NettyEventLoop implements EventLoop {
     this.failureHandler = failureHandler;
     random = new SplittableRandom(seed);
     ioLoop = new IoLoop(name, handlerFactory);
-    ioLoop.execute(() -> {}); // Netty starts the thread on the first task.
+    // Netty starts the thread on the first task.
+    ioLoop.execute(() -> IS_LOOP_THREAD.set(true));
   }
 
   @Override
@@ -72,6 +75,10 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  static boolean isLoopThread() {
+    return IS_LOOP_THREAD.get();
   }
 
   SingleThreadIoEventLoop getIoLoop() {

@@ -34,8 +34,11 @@ public enum Refusal {
   /** The session cannot be opened or continued. The detail is a stamp for a new session. */
   SESSION_EXPIRED(6),
 
-  /** The request is invalid or not permitted, and a retry would be too. */
-  INVALID(7);
+  /** The request is invalid, and a retry would be too. */
+  INVALID(7),
+
+  /** The caller lacks the permission. */
+  PERMISSION_DENIED(8);
 
   private static final Refusal[] BY_CODE = values();
 

@@ -110,7 +110,9 @@ final class RpcChannel implements ConnectionListener {
       RpcError error = refusal.isPermanent() ? RpcError.UNAUTHENTICATED : RpcError.UNAVAILABLE;
       close(new RpcException(error, address + ": " + cause.getMessage()));
     } else if (cause instanceof ConnectException || cause instanceof UnknownHostException) {
-      close(new RpcException(RpcError.UNAVAILABLE, "cannot connect to " + address));
+      var failure = new RpcException(RpcError.UNAVAILABLE, "cannot connect to " + address);
+      failure.initCause(cause);
+      close(failure);
     } else {
       String message = "the connection to " + address + " failed: " + cause.getMessage();
       close(new RpcException(RpcError.OUTCOME_UNKNOWN, message));

@@ -16,6 +16,11 @@ public interface Environment {
 
   Network getNetwork();
 
+  /** Returns whether the current thread may wait for an event loop, which no event loop may. */
+  default boolean isBlockingAllowed() {
+    return false;
+  }
+
   /** Stops the process at once, without flushing anything, after a failure that voids its state. */
   void halt(String reason, Throwable cause);
 }

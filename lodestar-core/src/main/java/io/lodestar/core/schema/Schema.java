@@ -153,7 +153,7 @@ public final class Schema {
   public int getColumnIndex(String name) {
     Integer index = indexesByName.get(name);
     if (index == null) {
-      throw new IllegalArgumentException(
+      throw new UnknownColumnException(
           "unknown column '"
               + name
               + "'; the columns are "

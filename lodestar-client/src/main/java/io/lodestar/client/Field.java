@@ -1,0 +1,124 @@
+package io.lodestar.client;
+
+import io.lodestar.core.row.Comparison.Operator;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A column with the Java type of its values, so that a value of another type does not compile. */
+public class Field<T> {
+  private final Column column;
+  private final Class<T> valueClass;
+
+  Field(Column column, Class<T> valueClass) {
+    this.column = column;
+    this.valueClass = valueClass;
+  }
+
+  public static Field<Boolean> ofBoolean(String name) {
+    return new Field<>(new Column(name, DataType.BOOLEAN, true), Boolean.class);
+  }
+
+  public static NumericField<Integer> ofInt(String name) {
+    return new NumericField<>(new Column(name, DataType.INT, true), Integer.class);
+  }
+
+  public static NumericField<Long> ofLong(String name) {
+    return new NumericField<>(new Column(name, DataType.BIGINT, true), Long.class);
+  }
+
+  public static NumericField<Float> ofFloat(String name) {
+    return new NumericField<>(new Column(name, DataType.FLOAT, true), Float.class);
+  }
+
+  public static NumericField<Double> ofDouble(String name) {
+    return new NumericField<>(new Column(name, DataType.DOUBLE, true), Double.class);
+  }
+
+  public static NumericField<BigDecimal> ofDecimal(String name, int precision, int scale) {
+    return new NumericField<>(
+        new Column(name, DataType.ofDecimal(precision, scale), true), BigDecimal.class);
+  }
+
+  public static Field<String> ofString(String name) {
+    return new Field<>(new Column(name, DataType.STRING, true), String.class);
+  }
+
+  public static Field<byte[]> ofBytes(String name) {
+    return new Field<>(new Column(name, DataType.BYTES, true), byte[].class);
+  }
+
+  public static Field<LocalDate> ofDate(String name) {
+    return new Field<>(new Column(name, DataType.DATE, true), LocalDate.class);
+  }
+
+  public static Field<Instant> ofTimestamp(String name) {
+    return new Field<>(new Column(name, DataType.TIMESTAMP, true), Instant.class);
+  }
+
+  public static Field<UUID> ofUuid(String name) {
+    return new Field<>(new Column(name, DataType.UUID, true), UUID.class);
+  }
+
+  /** Returns this field as a {@code NOT NULL} column, for a {@link TableSpec}. */
+  public Field<T> asNotNull() {
+    return new Field<>(new Column(column.name(), column.type(), false), valueClass);
+  }
+
+  public Column getColumn() {
+    return column;
+  }
+
+  public String getName() {
+    return column.name();
+  }
+
+  public Assignment setValue(@Nullable T value) {
+    return Assignment.setValue(getName(), value);
+  }
+
+  public Guard isEqualTo(T value) {
+    return Guard.compare(getName(), Operator.EQUAL, value);
+  }
+
+  public Guard isNotEqualTo(T value) {
+    return Guard.compare(getName(), Operator.NOT_EQUAL, value);
+  }
+
+  public Guard isLessThan(T value) {
+    return Guard.compare(getName(), Operator.LESS, value);
+  }
+
+  public Guard isAtMost(T value) {
+    return Guard.compare(getName(), Operator.LESS_OR_EQUAL, value);
+  }
+
+  public Guard isGreaterThan(T value) {
+    return Guard.compare(getName(), Operator.GREATER, value);
+  }
+
+  public Guard isAtLeast(T value) {
+    return Guard.compare(getName(), Operator.GREATER_OR_EQUAL, value);
+  }
+
+  public Guard isNull() {
+    return Guard.compare(getName(), Operator.IS_NULL, null);
+  }
+
+  public Guard isNotNull() {
+    return Guard.compare(getName(), Operator.IS_NOT_NULL, null);
+  }
+
+  Class<T> getValueClass() {
+    return valueClass;
+  }
+
+  @Override
+  public String toString() {
+    return column.toString();
+  }
+}

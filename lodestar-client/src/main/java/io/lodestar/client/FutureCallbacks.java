@@ -1,0 +1,46 @@
+package io.lodestar.client;
+
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.row.RowReader;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Callbacks that complete futures. */
+final class FutureCallbacks {
+  private FutureCallbacks() {}
+
+  record ForWrite(CompletableFuture<WriteResult> future) implements WriteCallback {
+    @Override
+    public void onResult(WriteStatus status, int bucket, long offset) {
+      future.complete(
+          switch (status) {
+            case APPLIED -> new WriteResult.Applied(bucket, offset);
+            case CONDITION_FAILED -> new WriteResult.GuardFailed(bucket);
+            case NOT_FOUND -> new WriteResult.NotFound(bucket);
+            case REJECTED -> throw new IllegalArgumentException("a rejection is not a result");
+          });
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  record ForLookup(CompletableFuture<Optional<StoredRow>> future) implements LookupCallback {
+    @Override
+    public void onRow(RowReader row, int bucket, long version) {
+      future.complete(Optional.of(new StoredRow(Row.copyOf(row), bucket, version)));
+    }
+
+    @Override
+    public void onNoRow(int bucket) {
+      future.complete(Optional.empty());
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.lodestar.client;
+
+import io.lodestar.client.dispatch.Dispatcher;
+import io.lodestar.client.dispatch.KeyLookup;
+import io.lodestar.client.dispatch.Request;
+import io.lodestar.client.dispatch.WriteRequest;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.row.Condition;
+import io.lodestar.core.row.RowBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The low-allocation path for bulk loaders and load generators. It collects encoded writes and
+ * lookups, and hands them to the event loop with one wake-up. It is reusable and not thread-safe.
+ * The requests are independent, not atomic; writes to one bucket apply in the order added.
+ *
+ * <p>Every {@code add} method copies its input, and throws {@link IllegalArgumentException} instead
+ * of adding an invalid request. It calls {@link #submit} once 256 KiB have been collected.
+ */
+public final class RequestBuffer {
+  private static final int AUTO_SUBMIT_BYTES = 256 << 10;
+
+  private final TableContext table;
+  private final Dispatcher dispatcher;
+  private final ByteWriter scratch = new ByteWriter();
+  private List<Request> requests = new ArrayList<>();
+  private int byteCount;
+
+  RequestBuffer(TableContext table, Dispatcher dispatcher) {
+    this.table = table;
+    this.dispatcher = dispatcher;
+  }
+
+  public void addUpsert(
+      RowBuilder row, List<? extends Condition> conditions, WriteCallback callback) {
+    scratch.clear();
+    OperationWriter.writeUpsert(scratch, row, conditions);
+    addWrite(scratch, callback);
+  }
+
+  /**
+   * Sets the value columns assigned in {@code row}, and adds those assigned in {@code increments}.
+   */
+  public void addUpdate(
+      RowBuilder row,
+      @Nullable RowBuilder increments,
+      List<? extends Condition> conditions,
+      WriteCallback callback) {
+    scratch.clear();
+    OperationWriter.writeUpdate(scratch, row, increments, conditions);
+    addWrite(scratch, callback);
+  }
+
+  public void addDelete(
+      RowBuilder key, List<? extends Condition> conditions, WriteCallback callback) {
+    scratch.clear();
+    OperationWriter.writeDelete(scratch, key, conditions);
+    addWrite(scratch, callback);
+  }
+
+  /** Adds one operation or atomic batch that {@link OperationWriter} encoded. */
+  public void addWrite(ByteWriter operation, WriteCallback callback) {
+    addWrite(operation.getArray(), 0, operation.getLength(), callback);
+  }
+
+  public void addWrite(byte[] operation, int offset, int length, WriteCallback callback) {
+    add(
+        new WriteRequest(
+            table, Arrays.copyOfRange(operation, offset, offset + length), null, callback));
+  }
+
+  /** Adds a write to which the rules of {@link Table#writeAsync(Write, String)} apply. */
+  public void addIdempotentWrite(
+      ByteWriter operation, String idempotencyKey, WriteCallback callback) {
+    add(new WriteRequest(table, operation.toByteArray(), idempotencyKey, callback));
+  }
+
+  public void addLookup(RowBuilder key, LookupCallback callback) {
+    scratch.clear();
+    key.writeKey(scratch);
+    addLookup(scratch.getArray(), 0, scratch.getLength(), callback);
+  }
+
+  public void addLookup(byte[] key, int offset, int length, LookupCallback callback) {
+    add(new KeyLookup(table, Arrays.copyOfRange(key, offset, offset + length), callback));
+  }
+
+  /**
+   * Sends what was added. While the client's buffer is full, it waits up to the request timeout; on
+   * an event loop it does not wait. Without space, the requests fail as unavailable.
+   */
+  public void submit() {
+    if (!requests.isEmpty()) {
+      List<Request> submitted = requests;
+      requests = new ArrayList<>(submitted.size());
+      byteCount = 0;
+      dispatcher.submit(submitted);
+    }
+  }
+
+  private void add(Request request) {
+    requests.add(request);
+    byteCount += request.getCost();
+    if (byteCount >= AUTO_SUBMIT_BYTES) {
+      submit();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.lodestar.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.Values;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Immutable column values by name: a whole row, a projection of one, or a key. */
+public final class Row {
+  private static final Row EMPTY = new Row(new String[0], new Object[0]);
+
+  private final String[] names;
+  private final @Nullable Object[] values;
+
+  private Row(String[] names, @Nullable Object[] values) {
+    this.names = names;
+    this.values = values;
+  }
+
+  public static Row of(String column, @Nullable Object value) {
+    return EMPTY.withValue(column, value);
+  }
+
+  public static <T> Row of(Field<T> field, @Nullable T value) {
+    return of(field.getName(), value);
+  }
+
+  public static Row copyOf(Map<String, ? extends @Nullable Object> values) {
+    return new Row(values.keySet().toArray(new String[0]), values.values().toArray(new Object[0]));
+  }
+
+  /** Decodes every column of a flyweight. */
+  public static Row copyOf(RowReader reader) {
+    int[] columns = new int[reader.getSchema().getColumnCount()];
+    Arrays.setAll(columns, column -> column);
+    return copyOf(reader, columns);
+  }
+
+  /** Decodes the given columns of a flyweight. */
+  public static Row copyOf(RowReader reader, int[] columns) {
+    var row = new Row(new String[columns.length], new Object[columns.length]);
+    for (int i = 0; i < columns.length; i++) {
+      row.names[i] = reader.getSchema().getColumn(columns[i]).name();
+      row.values[i] = reader.getObject(columns[i]);
+    }
+    return row;
+  }
+
+  /** Returns a copy with one more, or one replaced, value. */
+  public Row withValue(String column, @Nullable Object value) {
+    int index = findIndex(column);
+    int length = Math.max(names.length, index + 1);
+    var row = new Row(Arrays.copyOf(names, length), Arrays.copyOf(values, length));
+    row.names[index] = column;
+    row.values[index] = value;
+    return row;
+  }
+
+  public <T> Row withValue(Field<T> field, @Nullable T value) {
+    return withValue(field.getName(), value);
+  }
+
+  /** Returns a value, or throws {@link IllegalArgumentException} if the row has no such column. */
+  public @Nullable Object getValue(String column) {
+    int index = findIndex(column);
+    if (index == names.length) {
+      throw new IllegalArgumentException(
+          "unknown column '" + column + "'; the row has " + getColumnNames());
+    }
+    return values[index];
+  }
+
+  public <T> @Nullable T getValue(Field<T> field) {
+    Object value = getValue(field.getName());
+    return value == null
+        ? null
+        : field.getValueClass().cast(Values.convert(field.getColumn(), value));
+  }
+
+  public List<String> getColumnNames() {
+    return List.of(names);
+  }
+
+  /** Returns a new map in column order. */
+  public Map<String, @Nullable Object> toMap() {
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    for (int i = 0; i < names.length; i++) {
+      map.put(names[i], values[i]);
+    }
+    return map;
+  }
+
+  void assignTo(RowBuilder builder) {
+    for (int i = 0; i < names.length; i++) {
+      builder.set(names[i], values[i]);
+    }
+  }
+
+  /** Assigns a key, which may hold only the columns in {@code keyColumns}. */
+  void assignKeyTo(RowBuilder builder, List<String> keyColumns) {
+    assignTo(builder);
+    for (String name : names) {
+      checkArgument(
+          keyColumns.contains(name), "column '%s' is not in the key %s", name, keyColumns);
+    }
+  }
+
+  /** Rows are equal if they have equal values for the same columns, in any order. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    if (!(other instanceof Row row) || row.names.length != names.length) {
+      return false;
+    }
+    for (int i = 0; i < names.length; i++) {
+      int index = row.names[i].equals(names[i]) ? i : row.findIndex(names[i]);
+      if (index == names.length || !Objects.deepEquals(values[i], row.values[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 0;
+    for (int i = 0; i < names.length; i++) {
+      hash +=
+          names[i].hashCode()
+              * (values[i] instanceof byte[] bytes
+                  ? Arrays.hashCode(bytes)
+                  : Objects.hashCode(values[i]));
+    }
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return JsonValues.format(toMap());
+  }
+
+  /** Returns the column's index, or the column count if the row does not have it. */
+  private int findIndex(String column) {
+    int index = 0;
+    while (index < names.length && !names[index].equals(column)) {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,247 @@
+package io.lodestar.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.dispatch.Dispatcher;
+import io.lodestar.client.dispatch.KeyLookup;
+import io.lodestar.client.dispatch.PageLookup;
+import io.lodestar.client.dispatch.Request;
+import io.lodestar.client.dispatch.WriteRequest;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.UnknownColumnException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open table. It is thread-safe. The writes that one client submits to one bucket apply in the
+ * order submitted, each at most once however often the client retries it.
+ *
+ * <p>A failure is a {@link LodestarException}. An asynchronous method blocks only while the
+ * client's buffer is full, or to fetch the schema when a request names a column that it does not
+ * know.
+ */
+public final class Table {
+  private final TableContext context;
+  private final Dispatcher dispatcher;
+
+  Table(TableContext context, Dispatcher dispatcher) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Returns the newest definition that this client has seen. */
+  public TableInfo getInfo() {
+    return context.getInfo();
+  }
+
+  public Schema getSchema() {
+    return getInfo().schema();
+  }
+
+  /** Fetches the current definition. */
+  @CanIgnoreReturnValue
+  public TableInfo refreshInfo() {
+    return await(context::refreshInfo);
+  }
+
+  /**
+   * Applies {@code function} to the schema. If it meets an unknown column, it is applied once more
+   * to a freshly fetched schema, unless this is an event loop.
+   */
+  public <T> T applyWithSchema(Function<Schema, T> function) {
+    try {
+      return function.apply(getSchema());
+    } catch (UnknownColumnException e) {
+      if (!context.getClient().getEnvironment().isBlockingAllowed()) {
+        context.getClient().getLoop().execute(context::requestSchemaRefresh);
+        throw e;
+      }
+      return function.apply(refreshInfo().schema());
+    }
+  }
+
+  /** Inserts or replaces a whole row. */
+  @CanIgnoreReturnValue
+  public WriteResult.Applied upsertRow(Row row) {
+    return (WriteResult.Applied) write(Write.upsert(row));
+  }
+
+  /** Changes some columns. An absent key is inserted, with the other columns null. */
+  @CanIgnoreReturnValue
+  public WriteResult.Applied updateColumns(Row key, Assignment... assignments) {
+    return (WriteResult.Applied) write(Write.update(key, assignments));
+  }
+
+  public WriteResult updateColumnsIf(Row key, Guard guard, Assignment... assignments) {
+    return write(Write.update(key, assignments).withGuard(guard));
+  }
+
+  @CanIgnoreReturnValue
+  public WriteResult deleteRow(Row key) {
+    return write(Write.delete(key));
+  }
+
+  /** Returns once the outcome is durable on a majority of the bucket's replicas. */
+  @CanIgnoreReturnValue
+  public WriteResult write(Write write) {
+    return awaitWrite(() -> writeAsync(write));
+  }
+
+  /** See {@link #writeAsync(Write, String)}. */
+  @CanIgnoreReturnValue
+  public WriteResult write(Write write, String idempotencyKey) {
+    return awaitWrite(() -> writeAsync(write, idempotencyKey));
+  }
+
+  public CompletableFuture<WriteResult> writeAsync(Write write) {
+    return submitWrite(write, null);
+  }
+
+  /**
+   * Applies a write at most once per bucket and key, whichever client or process repeats it. A
+   * repetition gets the original result, until the key has been unused for the server's session
+   * timeout. Such a write is not ordered with this client's other incomplete writes.
+   */
+  public CompletableFuture<WriteResult> writeAsync(Write write, String idempotencyKey) {
+    return submitWrite(write, idempotencyKey);
+  }
+
+  /** Returns the row as of the last acknowledged write to its key, or a later one. */
+  public Optional<StoredRow> lookupRow(Row key) {
+    return await(() -> lookupRowAsync(key));
+  }
+
+  public CompletableFuture<Optional<StoredRow>> lookupRowAsync(Row key) {
+    var future = new CompletableFuture<Optional<StoredRow>>();
+    return submit(
+        future,
+        schema ->
+            new KeyLookup(
+                context, bindKey(schema, key).toKey(), new FutureCallbacks.ForLookup(future)));
+  }
+
+  /** Looks up many keys at once. The results are in the order of the keys, and are no snapshot. */
+  public List<Optional<StoredRow>> lookupRows(List<Row> keys) {
+    return await(() -> lookupRowsAsync(keys));
+  }
+
+  public CompletableFuture<List<Optional<StoredRow>>> lookupRowsAsync(List<Row> keys) {
+    List<CompletableFuture<Optional<StoredRow>>> futures = new ArrayList<>(keys.size());
+    RequestBuffer buffer = newRequestBuffer();
+    try {
+      for (Row key : keys) {
+        var callback = new FutureCallbacks.ForLookup(new CompletableFuture<>());
+        buffer.addLookup(bindKey(getSchema(), key), callback);
+        futures.add(callback.future());
+      }
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(newRejection(e));
+    }
+    buffer.submit();
+    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Returns the rows that share a bucket key, in an unspecified order. The stream fetches them a
+   * page at a time, and each page reflects every write acknowledged before it was requested.
+   */
+  public Stream<StoredRow> scanBucketKey(Row bucketKey) {
+    RowPage firstPage = await(() -> scanBucketKeyAsync(bucketKey, null));
+    return Stream.iterate(
+            firstPage,
+            Objects::nonNull,
+            page ->
+                page.nextKey() == null
+                    ? null
+                    : await(() -> scanBucketKeyAsync(bucketKey, page.nextKey())))
+        .flatMap(page -> page.rows().stream());
+  }
+
+  /**
+   * Fetches one page. {@code afterKey} is null, or {@link RowPage#nextKey} of the previous page.
+   */
+  public CompletableFuture<RowPage> scanBucketKeyAsync(Row bucketKey, @Nullable Row afterKey) {
+    var future = new CompletableFuture<RowPage>();
+    return submit(
+        future,
+        schema -> {
+          var prefix = new RowBuilder(schema);
+          bucketKey.assignKeyTo(prefix, schema.getBucketKey());
+          return new PageLookup(
+              context,
+              prefix.toBucketKey(),
+              afterKey == null ? new byte[0] : bindKey(schema, afterKey).toKey(),
+              future);
+        });
+  }
+
+  /** Returns a buffer for one thread that submits encoded requests with callbacks. */
+  public RequestBuffer newRequestBuffer() {
+    return new RequestBuffer(context, dispatcher);
+  }
+
+  /** Returns the internals on which streams, scans and tools are built. Not a stable API. */
+  public TableContext getContext() {
+    return context;
+  }
+
+  private CompletableFuture<WriteResult> submitWrite(Write write, @Nullable String idempotencyKey) {
+    var future = new CompletableFuture<WriteResult>();
+    return submit(
+        future,
+        schema ->
+            new WriteRequest(
+                context,
+                write.encode(schema),
+                idempotencyKey,
+                new FutureCallbacks.ForWrite(future)));
+  }
+
+  private <T> CompletableFuture<T> submit(
+      CompletableFuture<T> future, Function<Schema, Request> encoder) {
+    try {
+      dispatcher.submit(List.of(applyWithSchema(encoder)));
+    } catch (IllegalArgumentException e) {
+      future.completeExceptionally(newRejection(e));
+    } catch (LodestarException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  private <T> T await(Supplier<CompletableFuture<T>> call) {
+    return context.getClient().await(call);
+  }
+
+  private WriteResult awaitWrite(Supplier<CompletableFuture<WriteResult>> call) {
+    try {
+      return await(call);
+    } catch (LodestarException e) {
+      if (e.getCause() instanceof InterruptedException) {
+        throw new OutcomeUnknownException("interrupted while waiting for a write", e.getCause());
+      }
+      throw e;
+    }
+  }
+
+  private static RowBuilder bindKey(Schema schema, Row key) {
+    var builder = new RowBuilder(schema);
+    key.assignKeyTo(builder, schema.getPrimaryKey());
+    return builder;
+  }
+
+  private static LodestarException newRejection(IllegalArgumentException cause) {
+    return new LodestarException(
+        ErrorCode.INVALID_ARGUMENT, String.valueOf(cause.getMessage()), cause);
+  }
+}

@@ -1,0 +1,110 @@
+package io.lodestar.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.row.Condition;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable operation on one row, or an atomic batch of them, for {@link Table#write}. */
+public final class Write {
+  private enum Kind {
+    UPSERT,
+    UPDATE,
+    DELETE
+  }
+
+  private record Operation(
+      Kind kind, Row row, List<Assignment> assignments, @Nullable Guard guard) {}
+
+  private final List<Operation> operations;
+
+  private Write(List<Operation> operations) {
+    this.operations = operations;
+  }
+
+  /** Inserts or replaces a whole row. Columns that {@code row} lacks become null. */
+  public static Write upsert(Row row) {
+    return new Write(List.of(new Operation(Kind.UPSERT, row, List.of(), null)));
+  }
+
+  /** Changes some columns. An absent key is inserted, with the other columns null. */
+  public static Write update(Row key, Assignment... assignments) {
+    return update(key, List.of(assignments));
+  }
+
+  public static Write update(Row key, List<Assignment> assignments) {
+    return new Write(List.of(new Operation(Kind.UPDATE, key, List.copyOf(assignments), null)));
+  }
+
+  public static Write delete(Row key) {
+    return new Write(List.of(new Operation(Kind.DELETE, key, List.of(), null)));
+  }
+
+  /** Applies all of {@code writes} in order, or none. Their keys must share a bucket key. */
+  public static Write batch(List<Write> writes) {
+    return new Write(writes.stream().flatMap(write -> write.operations.stream()).toList());
+  }
+
+  public static Write batch(Write... writes) {
+    return batch(List.of(writes));
+  }
+
+  /** Returns this operation with one more guard. */
+  public Write withGuard(Guard guard) {
+    checkState(operations.size() == 1, "a batch takes no guard; guard its operations instead");
+    Operation only = operations.get(0);
+    Guard combined = only.guard() == null ? guard : only.guard().and(guard);
+    return new Write(List.of(new Operation(only.kind(), only.row(), only.assignments(), combined)));
+  }
+
+  /** Encodes this write, or throws {@link IllegalArgumentException}. */
+  byte[] encode(Schema schema) {
+    var output = new ByteWriter(256);
+    var row = new RowBuilder(schema);
+    if (operations.size() != 1) {
+      OperationWriter.writeBatchHeader(output, operations.size());
+    }
+    for (Operation operation : operations) {
+      encodeOperation(operation, row.clear(), output);
+      OperationWriter.checkOperationLength(output.getLength());
+    }
+    return output.toByteArray();
+  }
+
+  private static void encodeOperation(Operation operation, RowBuilder row, ByteWriter output) {
+    Schema schema = row.getSchema();
+    List<? extends Condition> conditions =
+        operation.guard() == null ? List.of() : operation.guard().bind(schema);
+    if (operation.kind() == Kind.UPSERT) {
+      operation.row().assignTo(row);
+      OperationWriter.writeUpsert(output, row, conditions);
+      return;
+    }
+    operation.row().assignKeyTo(row, schema.getPrimaryKey());
+    if (operation.kind() == Kind.DELETE) {
+      OperationWriter.writeDelete(output, row, conditions);
+      return;
+    }
+    RowBuilder increments = null;
+    for (Assignment assignment : operation.assignments()) {
+      if (assignment.increment() && increments == null) {
+        increments = new RowBuilder(schema);
+      }
+      RowBuilder target = assignment.increment() ? requireNonNull(increments) : row;
+      int column = schema.getColumnIndex(assignment.column());
+      checkArgument(
+          !schema.isKeyColumn(column), "key column '%s' cannot be updated", assignment.column());
+      checkArgument(
+          !target.isAssigned(column), "column '%s' is assigned twice", assignment.column());
+      target.set(column, assignment.value());
+    }
+    OperationWriter.writeUpdate(output, row, increments, conditions);
+  }
+}

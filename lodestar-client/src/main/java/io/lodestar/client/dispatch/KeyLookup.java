@@ -1,0 +1,42 @@
+package io.lodestar.client.dispatch;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.LookupCallback;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.row.RowReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the row of one primary key. */
+public final class KeyLookup extends Lookup {
+  private final LookupCallback callback;
+
+  public KeyLookup(TableContext table, byte[] key, LookupCallback callback) {
+    super(table, key);
+    this.callback = callback;
+  }
+
+  @Override
+  void encode(ByteWriter frame, long tag, long groupId) {
+    LookupRequests.writeKeyLookup(frame, tag, groupId, payload, 0, payload.length);
+  }
+
+  /** {@code row} is null if the key is absent. */
+  void complete(@Nullable RowReader row, long version) {
+    try {
+      if (row == null) {
+        callback.onNoRow(bucket);
+      } else {
+        callback.onRow(row, bucket, version);
+      }
+    } catch (RuntimeException e) {
+      logCallbackFailure(e);
+    }
+  }
+
+  @Override
+  void deliverFailure(LodestarException failure) {
+    callback.onFailure(failure);
+  }
+}

@@ -1,0 +1,23 @@
+package io.lodestar.client.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A read from one bucket's index. It has no effect, so any failure can be retried. */
+abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
+  /** The queue that sent this lookup. */
+  @Nullable LookupQueue queue;
+
+  Lookup(TableContext table, byte[] key) {
+    super(table, table.getInfo().getBucket(key, 0, key.length), key);
+  }
+
+  final LookupQueue getQueue() {
+    return requireNonNull(queue);
+  }
+
+  abstract void encode(ByteWriter frame, long tag, long groupId);
+}

@@ -1,0 +1,161 @@
+package io.lodestar.client.dispatch;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.row.RowReader;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The unsent lookups of one bucket. A sent lookup belongs to its link until it is answered. */
+final class LookupQueue extends BucketQueue {
+  private static final int MAX_WINDOW = 2048;
+  private static final int MIN_WINDOW = 8;
+
+  private final TableQueues owner;
+  private final ArrayDeque<Lookup> unsent = new ArrayDeque<>(4);
+  private int inFlightCount;
+  private int window = MAX_WINDOW;
+
+  LookupQueue(Dispatcher dispatcher, TableQueues owner, Lookup first) {
+    super(dispatcher, first.table, first.bucket);
+    this.owner = owner;
+  }
+
+  void add(Lookup lookup) {
+    unsent.addLast(lookup);
+  }
+
+  @Override
+  boolean isEmpty() {
+    return unsent.isEmpty() && inFlightCount == 0;
+  }
+
+  @Override
+  boolean hasInFlightRequests() {
+    return inFlightCount > 0;
+  }
+
+  @Override
+  boolean canSend() {
+    return !unsent.isEmpty() && inFlightCount < window;
+  }
+
+  @Override
+  void encodeRequests(ShardLink target, RequestFrames frames) {
+    while (canSend() && frames.hasLookupSpace()) {
+      Lookup lookup = unsent.removeFirst();
+      inFlightCount++;
+      lookup.queue = this;
+      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId);
+      frames.recordLookup();
+    }
+  }
+
+  void handleRow(KeyLookup lookup, long version, byte[] frame, int valueOffset) {
+    RowReader reader = owner.getReader();
+    if (hasUnknownColumns(reader, frame, valueOffset)) {
+      retryWithNewSchema(lookup);
+      return;
+    }
+    reader.wrapKey(lookup.payload, 0, lookup.payload.length);
+    reader.wrapValue(frame, valueOffset);
+    lookup.complete(reader, version);
+    finishAnswered(lookup);
+  }
+
+  void handleNoRow(KeyLookup lookup) {
+    lookup.complete(null, -1);
+    finishAnswered(lookup);
+  }
+
+  void handlePage(PageLookup lookup, List<Responses.VersionedRow> rows, boolean hasMore) {
+    RowReader reader = owner.getReader();
+    if (rows.stream().anyMatch(row -> hasUnknownColumns(reader, row.value(), 0))) {
+      retryWithNewSchema(lookup);
+      return;
+    }
+    lookup.complete(reader, rows, hasMore);
+    finishAnswered(lookup);
+  }
+
+  void handleRefusal(
+      ShardLink source, Lookup lookup, Refusal refusal, long detail, String message) {
+    LodestarException permanentFailure = toPermanentFailure(refusal, message);
+    if (permanentFailure != null) {
+      failInFlight(lookup, permanentFailure);
+      return;
+    }
+    requeue(lookup);
+    if (source.equals(link)) {
+      handleRefusal(source, refusal, detail, message);
+    } else {
+      requestSend();
+    }
+  }
+
+  /** Takes back a lookup that was sent. */
+  void requeue(Lookup lookup) {
+    inFlightCount--;
+    unsent.addFirst(lookup);
+  }
+
+  void failInFlight(Lookup lookup, LodestarException failure) {
+    inFlightCount--;
+    fail(lookup, failure);
+    requestSend();
+  }
+
+  @Override
+  void rewind() {
+    window = MIN_WINDOW;
+  }
+
+  @Override
+  void tick(long nowNanos) {
+    LodestarException timeout = null;
+    // Retried lookups are out of deadline order, so the whole queue is checked.
+    for (int remaining = unsent.size(); remaining > 0; remaining--) {
+      Lookup lookup = unsent.removeFirst();
+      if (lookup.isExpired(nowNanos)) {
+        timeout = timeout == null ? newTimeoutException() : timeout;
+        fail(lookup, timeout);
+      } else {
+        unsent.addLast(lookup);
+      }
+    }
+  }
+
+  @Override
+  void failAll(LodestarException failure) {
+    while (!unsent.isEmpty()) {
+      fail(unsent.removeFirst(), failure);
+    }
+  }
+
+  private void fail(Lookup lookup, LodestarException failure) {
+    lookup.fail(failure);
+    dispatcher.release(lookup);
+  }
+
+  private void finishAnswered(Lookup lookup) {
+    inFlightCount--;
+    window = Math.min(MAX_WINDOW, window + 2);
+    recordSuccess();
+    dispatcher.release(lookup);
+    requestSend();
+  }
+
+  private void retryWithNewSchema(Lookup lookup) {
+    table.requestSchemaRefresh();
+    requeue(lookup);
+    if (link != null) {
+      backOff("the row has a column that this client's schema lacks");
+    }
+  }
+
+  private static boolean hasUnknownColumns(RowReader reader, byte[] value, int offset) {
+    return Bytes.getVarInt(value, offset) > reader.getSchema().getValueColumnCount();
+  }
+}

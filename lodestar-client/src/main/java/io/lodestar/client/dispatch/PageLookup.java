@@ -1,0 +1,51 @@
+package io.lodestar.client.dispatch;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.RowPage;
+import io.lodestar.client.StoredRow;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reads one page of the rows of a bucket key. */
+public final class PageLookup extends Lookup {
+  private final byte[] afterKey;
+  private final CompletableFuture<RowPage> future;
+
+  public PageLookup(
+      TableContext table, byte[] bucketKey, byte[] afterKey, CompletableFuture<RowPage> future) {
+    super(table, bucketKey);
+    this.afterKey = afterKey;
+    this.future = future;
+  }
+
+  @Override
+  void encode(ByteWriter frame, long tag, long groupId) {
+    LookupRequests.writePrefixLookup(frame, tag, groupId, payload, afterKey);
+  }
+
+  void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {
+    List<StoredRow> decoded = new ArrayList<>(rows.size());
+    for (Responses.VersionedRow row : rows) {
+      decoded.add(
+          new StoredRow(Row.copyOf(reader.wrap(row.key(), row.value())), bucket, row.version()));
+    }
+    Schema schema = reader.getSchema();
+    int[] keyColumns =
+        IntStream.range(0, schema.getKeyColumnCount()).map(schema::getKeyColumn).toArray();
+    future.complete(new RowPage(decoded, hasMore ? Row.copyOf(reader, keyColumns) : null));
+  }
+
+  @Override
+  void deliverFailure(LodestarException failure) {
+    future.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,110 @@
+package io.lodestar.client.dispatch;
+
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteStatus;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Matches the responses of one link to the requests that were sent on it. */
+final class ResponseHandler implements Responses.Handler {
+  private final Dispatcher dispatcher;
+  private final ShardLink link;
+
+  /** Tags are never reused, so a late response cannot answer another lookup. */
+  private final Long2ObjectOpenHashMap<Lookup> lookups = new Long2ObjectOpenHashMap<>();
+
+  private long nextLookupTag;
+
+  /** An estimate that only decides whether writes are coalesced. */
+  private int awaitedWriteCount;
+
+  ResponseHandler(Dispatcher dispatcher, ShardLink link) {
+    this.dispatcher = dispatcher;
+    this.link = link;
+  }
+
+  long registerLookup(Lookup lookup) {
+    lookups.put(nextLookupTag, lookup);
+    return nextLookupTag++;
+  }
+
+  void recordSentWrites(int count) {
+    awaitedWriteCount = Math.max(0, awaitedWriteCount) + count;
+  }
+
+  boolean isAwaitingWrites() {
+    return awaitedWriteCount > 0;
+  }
+
+  boolean isAwaitingLookups() {
+    return !lookups.isEmpty();
+  }
+
+  /** Returns the unanswered lookups to their queues. */
+  void abandonRequests() {
+    awaitedWriteCount = 0;
+    lookups.values().forEach(lookup -> lookup.getQueue().requeue(lookup));
+    lookups.clear();
+  }
+
+  void failExpiredLookups(long nowNanos) {
+    if (lookups.isEmpty()) {
+      return;
+    }
+    List<Lookup> expired = new ArrayList<>();
+    lookups.values().removeIf(lookup -> lookup.isExpired(nowNanos) && expired.add(lookup));
+    expired.forEach(
+        lookup -> lookup.getQueue().failInFlight(lookup, lookup.getQueue().newTimeoutException()));
+  }
+
+  @Override
+  public void onWriteResult(
+      long tag, long sequence, WriteStatus status, long offset, String error) {
+    awaitedWriteCount--;
+    WriteQueue queue = dispatcher.findWriteQueue(tag);
+    if (queue != null) {
+      queue.handleResult(sequence, status, offset, error);
+    }
+  }
+
+  @Override
+  public void onWriteRefusal(
+      long tag, long firstSequence, int count, Refusal refusal, long detail, String message) {
+    awaitedWriteCount -= count;
+    WriteQueue queue = dispatcher.findWriteQueue(tag);
+    if (queue != null) {
+      queue.handleRefusal(link, tag, firstSequence, count, refusal, detail, message);
+    }
+  }
+
+  @Override
+  public void onRow(long tag, long version, byte[] frame, int valueOffset, int valueLength) {
+    if (lookups.remove(tag) instanceof KeyLookup lookup) {
+      lookup.getQueue().handleRow(lookup, version, frame, valueOffset);
+    }
+  }
+
+  @Override
+  public void onNoRow(long tag) {
+    if (lookups.remove(tag) instanceof KeyLookup lookup) {
+      lookup.getQueue().handleNoRow(lookup);
+    }
+  }
+
+  @Override
+  public void onPage(long tag, List<Responses.VersionedRow> rows, boolean hasMore) {
+    if (lookups.remove(tag) instanceof PageLookup lookup) {
+      lookup.getQueue().handlePage(lookup, rows, hasMore);
+    }
+  }
+
+  @Override
+  public void onLookupRefusal(long tag, Refusal refusal, long detail, String message) {
+    Lookup lookup = lookups.remove(tag);
+    if (lookup != null) {
+      lookup.getQueue().handleRefusal(link, lookup, refusal, detail, message);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Internal: batches writes and lookups per shard, and retries them until their deadlines. */
+package io.lodestar.client.dispatch;

@@ -1,0 +1,151 @@
+package io.lodestar.client.routing;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.EventLoop;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One idempotent call to any node. An attempt that gets no answer is not abandoned, since the call
+ * may just be slow: another starts on the next node, and the first answer wins.
+ */
+final class ControlCall<Q, R> {
+  private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A client whose connections have all been refused probably has wrong addresses. */
+  private static final long FIRST_CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ClientContext client;
+  private final EventLoop loop;
+  private final NodeSelector nodes;
+  private final RpcMethod<Q, R> method;
+  private final Q request;
+  private final boolean mutation;
+  private final CompletableFuture<R> result;
+  private final long startNanos;
+  private final int firstIndex;
+  private EventLoop.Timer nextAttempt = () -> {};
+  private int attemptCount;
+  private int activeAttemptCount;
+  private boolean mayHaveEffect;
+  private boolean everConnected;
+  private @Nullable RpcException lastFailure;
+
+  ControlCall(
+      ClientContext client,
+      RpcMethod<Q, R> method,
+      Q request,
+      boolean mutation,
+      CompletableFuture<R> result) {
+    this.client = client;
+    this.method = method;
+    this.request = request;
+    this.mutation = mutation;
+    this.result = result;
+    loop = client.getLoop();
+    nodes = client.getNodes();
+    startNanos = loop.getNanoTime();
+    firstIndex = nodes.getPreferredIndex();
+  }
+
+  void startAttempt() {
+    long remainingNanos = getRemainingNanos();
+    if (result.isDone() || remainingNanos <= 0) {
+      failIfExhausted();
+      return;
+    }
+    int index = firstIndex + attemptCount++;
+    nextAttempt =
+        loop.schedule(
+            FIRST_HEDGE_DELAY_NANOS << Math.min(activeAttemptCount++, 8), this::startAttempt);
+    client
+        .getRpc()
+        .call(nodes.getAddress(index), method, request, remainingNanos)
+        .whenComplete(
+            (response, failure) -> {
+              activeAttemptCount--;
+              nextAttempt.cancel();
+              if (result.isDone()) {
+                return;
+              }
+              if (failure == null) {
+                nodes.recordAnswer(index);
+                result.complete(response);
+              } else {
+                handleFailure(RpcException.from(failure));
+              }
+            });
+  }
+
+  private void handleFailure(RpcException failure) {
+    if (!failure.getError().isRetriable()) {
+      result.completeExceptionally(
+          new LodestarException(toErrorCode(failure.getError()), failure.getMessage(), failure));
+      return;
+    }
+    boolean connected =
+        !(failure.getCause() instanceof ConnectException
+            || failure.getCause() instanceof UnknownHostException);
+    // What a reachable node said explains more than that another node is down.
+    if (connected || !everConnected) {
+      lastFailure = failure;
+    }
+    everConnected |= connected;
+    mayHaveEffect |= failure.getError().isOutcomeUnknown();
+    boolean triedAllNodes = attemptCount >= nodes.getNodeCount();
+    boolean neverReachable =
+        triedAllNodes
+            && !everConnected
+            && !nodes.hasEverAnswered()
+            && loop.getNanoTime() - startNanos > FIRST_CONTACT_TIMEOUT_NANOS;
+    if ((neverReachable && activeAttemptCount == 0) || getRemainingNanos() <= 0) {
+      failIfExhausted();
+    } else {
+      nextAttempt = loop.schedule(triedAllNodes ? RETRY_DELAY_NANOS : 0, this::startAttempt);
+    }
+  }
+
+  private void failIfExhausted() {
+    if (activeAttemptCount > 0 || result.isDone()) {
+      return;
+    }
+    String message =
+        everConnected || lastFailure == null
+            ? String.format(
+                "%s timed out after %d ms%s",
+                method.name(),
+                client.getConfig().requestTimeout().toMillis(),
+                lastFailure == null ? "" : ": " + lastFailure.getMessage())
+            : "cannot connect to any of "
+                + client.getConfig().servers()
+                + "; is the cluster running?";
+    result.completeExceptionally(
+        mutation && mayHaveEffect
+            ? new OutcomeUnknownException(message, lastFailure)
+            : new LodestarException(ErrorCode.UNAVAILABLE, message, lastFailure));
+  }
+
+  private long getRemainingNanos() {
+    return client.getConfig().requestTimeout().toNanos() - (loop.getNanoTime() - startNanos);
+  }
+
+  private static ErrorCode toErrorCode(RpcError error) {
+    return switch (error) {
+      case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
+      case NOT_FOUND -> ErrorCode.NOT_FOUND;
+      case ALREADY_EXISTS -> ErrorCode.ALREADY_EXISTS;
+      case FAILED_PRECONDITION -> ErrorCode.FAILED_PRECONDITION;
+      case UNAUTHENTICATED, PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+      default -> ErrorCode.INTERNAL;
+    };
+  }
+}

@@ -1,0 +1,179 @@
+package io.lodestar.client.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's view of a table: its definition, its replicas, and a guess at each bucket's leader,
+ * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getInfo} and
+ * {@link #refreshInfo} may be called off the event loop.
+ */
+public final class TableContext {
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final ClientContext client;
+  private final int[] leaderIds;
+  private volatile TableInfo info;
+  private TableRouting routing;
+  private @Nullable LodestarException failure;
+  private boolean refreshing;
+  private long lastRefreshNanos;
+
+  TableContext(ClientContext client, TableRouting routing) {
+    this.client = client;
+    this.routing = routing;
+    info = routing.table();
+    leaderIds = new int[info.bucketCount()];
+    Arrays.setAll(leaderIds, bucket -> requireNonNull(routing.replicas().get(bucket)).get(0));
+    lastRefreshNanos = client.getLoop().getNanoTime() - MIN_REFRESH_INTERVAL_NANOS;
+  }
+
+  public ClientContext getClient() {
+    return client;
+  }
+
+  public TableInfo getInfo() {
+    return info;
+  }
+
+  /** Returns why the table can never be used again, which is that it was dropped, or null. */
+  public @Nullable LodestarException getFailure() {
+    return failure;
+  }
+
+  /** Returns the node ids of a bucket's replicas, the preferred leader first. */
+  public List<Integer> getReplicas(int bucket) {
+    return requireNonNull(routing.replicas().get(bucket));
+  }
+
+  public int getLeaderId(int bucket) {
+    return leaderIds[bucket];
+  }
+
+  /** Returns the shard that probably leads {@code bucket}. */
+  public ShardAddress getLeader(int bucket) {
+    return getShard(bucket, leaderIds[bucket]);
+  }
+
+  /** Returns the shard that hosts {@code bucket} on one of {@link #getReplicas}. */
+  public ShardAddress getShard(int bucket, int nodeId) {
+    NodeInfo node = requireNonNull(routing.nodes().get(nodeId));
+    return new ShardAddress(
+        nodeId, node.address(), GroupIds.getShard(info.getGroupId(bucket), node.shardCount()));
+  }
+
+  /**
+   * Records that {@code nodeId} refused as a non-leader or was unreachable. Unless the guess has
+   * moved on already, it becomes {@code leaderHint}, or the next replica for {@link
+   * NodeInfo#NO_NODE}.
+   */
+  public void reportNotLeader(int bucket, int nodeId, int leaderHint) {
+    if (leaderIds[bucket] != nodeId) {
+      return;
+    }
+    List<Integer> replicas = getReplicas(bucket);
+    if (leaderHint != NodeInfo.NO_NODE && !replicas.contains(leaderHint)) {
+      requestRoutingRefresh();
+    }
+    boolean usableHint = leaderHint != nodeId && routing.nodes().containsKey(leaderHint);
+    leaderIds[bucket] =
+        usableHint ? leaderHint : replicas.get((replicas.indexOf(nodeId) + 1) % replicas.size());
+  }
+
+  /** Fetches changed routing in the background, at a limited rate. */
+  public void requestRoutingRefresh() {
+    requestRefresh(false);
+  }
+
+  /** Like {@link #requestRoutingRefresh}, after meeting a column that {@link #getInfo} lacks. */
+  public void requestSchemaRefresh() {
+    requestRefresh(true);
+  }
+
+  /** Fetches the current definition and routing. */
+  public CompletableFuture<TableInfo> refreshInfo() {
+    if (client.isClosed()) {
+      return CompletableFuture.failedFuture(ClientContext.newClosedException());
+    }
+    return CompletableFuture.supplyAsync(() -> fetchRouting(true), client.getLoop())
+        .thenCompose(Function.identity());
+  }
+
+  void updateRouting(TableRouting delta) {
+    routing = routing.applyDelta(delta);
+    delta.nodes().values().forEach(node -> client.getNodes().addAddress(node.address()));
+    updateInfo(routing.table());
+  }
+
+  void updateInfo(TableInfo newInfo) {
+    if (newInfo.schema().getColumnCount() >= info.schema().getColumnCount()) {
+      info = newInfo;
+    }
+  }
+
+  private void requestRefresh(boolean fresh) {
+    if (refreshing
+        || failure != null
+        || client.getLoop().getNanoTime() - lastRefreshNanos < MIN_REFRESH_INTERVAL_NANOS) {
+      return;
+    }
+    refreshing = true;
+    long knownVersion = routing.version();
+    fetchRouting(fresh)
+        .whenComplete(
+            (unused, cause) -> {
+              refreshing = false;
+              lastRefreshNanos = client.getLoop().getNanoTime();
+              if (routing.version() == knownVersion) {
+                // The node that answered may be cut off from the controller.
+                client.getNodes().preferNextNode();
+              }
+            });
+  }
+
+  private CompletableFuture<TableInfo> fetchRouting(boolean fresh) {
+    var request = new AdminRpcs.GetRouting(info.name(), routing.version(), fresh);
+    return client
+        .call(AdminRpcs.GET_ROUTING, request)
+        .handle(
+            (delta, cause) -> {
+              if (cause != null) {
+                return handleFetchFailure(cause, fresh);
+              }
+              if (delta.table().uuid().equals(info.uuid())) {
+                updateRouting(delta);
+              } else if (delta.version() > routing.version()) {
+                return markDropped();
+              }
+              return CompletableFuture.completedFuture(info);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<TableInfo> handleFetchFailure(Throwable cause, boolean fresh) {
+    if (!(cause instanceof LodestarException known) || known.getCode() != ErrorCode.NOT_FOUND) {
+      return CompletableFuture.failedFuture(cause);
+    }
+    // A node with old metadata does not know a new table either.
+    return fresh ? markDropped() : fetchRouting(true);
+  }
+
+  private CompletableFuture<TableInfo> markDropped() {
+    failure = new LodestarException(ErrorCode.NOT_FOUND, "table '" + info.name() + "' was dropped");
+    client.removeTable(this);
+    return CompletableFuture.failedFuture(failure);
+  }
+}
