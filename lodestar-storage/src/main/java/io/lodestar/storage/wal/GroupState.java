@@ -27,6 +27,9 @@ final class GroupState {
   /** The entries after this index were never moved, so their positions ascend. */
   long lastMovedIndex;
 
+  /** The last index according to the replayed records. It reveals entries that are missing. */
+  long replayedLastIndex;
+
   GroupState(long groupId, int nextSequence) {
     this.groupId = groupId;
     this.nextSequence = nextSequence;

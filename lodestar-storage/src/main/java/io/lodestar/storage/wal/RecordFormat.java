@@ -28,7 +28,11 @@ final class RecordFormat {
   static final int MOVED_ENTRY = 5;
 
   static final int TRUNCATE = 6;
+
+  /** A log start. Its payload is the group's last index, then the snapshot. */
   static final int COMPACT = 7;
+
+  /** Like {@link #COMPACT}, and removes all entries. */
   static final int RESET = 8;
 
   /** The sequence number of the oldest segment that is still needed. */
@@ -39,6 +43,7 @@ final class RecordFormat {
 
   static final int HEADER_SIZE = 25;
   static final int INDEXED_HEADER_SIZE = 38;
+  static final int LOG_START_HEADER_SIZE = INDEXED_HEADER_SIZE + Long.BYTES;
   static final int MAX_RECORD_SIZE = 512 << 20;
 
   private static final int CHECKSUM_OFFSET = 4;

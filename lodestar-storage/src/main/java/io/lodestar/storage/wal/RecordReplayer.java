@@ -1,5 +1,6 @@
 package io.lodestar.storage.wal;
 
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -70,6 +71,7 @@ final class RecordReplayer {
       case RecordFormat.ENTRY, RecordFormat.MOVED_ENTRY -> {
         if (type == RecordFormat.ENTRY) {
           group.removeEntriesFrom(index);
+          group.replayedLastIndex = index;
         } else {
           group.lastMovedIndex = Math.max(group.lastMovedIndex, index);
         }
@@ -81,7 +83,10 @@ final class RecordReplayer {
               index, copyPayload(array, start, RecordFormat.INDEXED_HEADER_SIZE));
         }
       }
-      case RecordFormat.TRUNCATE -> group.removeEntriesFrom(index);
+      case RecordFormat.TRUNCATE -> {
+        group.removeEntriesFrom(index);
+        group.replayedLastIndex = index - 1;
+      }
       case RecordFormat.COMPACT, RecordFormat.RESET -> {
         if (type == RecordFormat.RESET) {
           group.removeEntriesFrom(1);
@@ -89,7 +94,8 @@ final class RecordReplayer {
         group.entries.removeBefore(index + 1);
         group.startIndex = index;
         group.startTerm = term;
-        group.snapshot = copyPayload(array, start, RecordFormat.INDEXED_HEADER_SIZE);
+        group.replayedLastIndex = Bytes.getLong(array, start + RecordFormat.INDEXED_HEADER_SIZE);
+        group.snapshot = copyPayload(array, start, RecordFormat.LOG_START_HEADER_SIZE);
         group.logStartPosition = position;
       }
       default -> throw new MalformedDataException("unknown WAL record type " + type);
@@ -105,6 +111,7 @@ final class RecordReplayer {
     }
     return group.hardStatePosition != 0
         && group.logStartPosition != 0
+        && group.getLastIndex() == group.replayedLastIndex
         && (entries.isEmpty() || entries.getFirstIndex() == group.startIndex + 1);
   }
 

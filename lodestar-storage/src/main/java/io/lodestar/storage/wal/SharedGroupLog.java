@@ -3,6 +3,7 @@ package io.lodestar.storage.wal;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -261,7 +262,10 @@ final class SharedGroupLog implements GroupLog {
   }
 
   private void writeLogStart(int recordType, long index, int term, byte[] snapshot) {
-    long position = appendIndexedRecord(recordType, index, term, DATA_TYPE, snapshot);
+    var payload = new ByteWriter(Long.BYTES + snapshot.length);
+    payload.writeLong(entries.isEmpty() ? index : getLastIndex());
+    payload.writeBytes(snapshot);
+    long position = appendIndexedRecord(recordType, index, term, DATA_TYPE, payload.getArray());
     accountLogStart(-1);
     state.startIndex = index;
     state.startTerm = term;
@@ -297,7 +301,8 @@ final class SharedGroupLog implements GroupLog {
 
   private void accountLogStart(int sign) {
     log.addLiveBytes(
-        state.logStartPosition, sign * (RecordFormat.INDEXED_HEADER_SIZE + state.snapshot.length));
+        state.logStartPosition,
+        sign * (RecordFormat.LOG_START_HEADER_SIZE + state.snapshot.length));
   }
 
   private int takeSequence() {

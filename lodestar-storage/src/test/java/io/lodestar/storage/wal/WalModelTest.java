@@ -33,7 +33,9 @@ class WalModelTest {
   private int syncedStateIndex;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 150));
+    // These seeds once lost all entries of a group without replay noticing.
+    return LongStream.concat(
+        LongStream.of(304, 433, 721), LongStream.range(0, Long.getLong("seedCount", 150)));
   }
 
   @ParameterizedTest
