@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeWriter {
   private ChangeWriter() {}
 
+  /** Appends the part of a change before its key. */
+  public static void writeHeader(ByteWriter output, ChangeType type, long previousOffset) {
+    output.writeByte(type.getCode());
+    if (type != ChangeType.INSERT) {
+      output.writeVarLong(previousOffset);
+    }
+  }
+
   /**
    * Appends an insert or a delete, or the part of an update before its undo section. {@code
    * previousOffset} is ignored for an insert.
@@ -26,10 +34,7 @@ public final class ChangeWriter {
       byte[] value,
       int valueOffset,
       int valueLength) {
-    output.writeByte(type.getCode());
-    if (type != ChangeType.INSERT) {
-      output.writeVarLong(previousOffset);
-    }
+    writeHeader(output, type, previousOffset);
     output.writeSizedBytes(key, keyOffset, keyLength);
     output.writeSizedBytes(value, valueOffset, valueLength);
   }

@@ -9,9 +9,7 @@ public final class FrameType {
 
   // 16 to 31: writes and lookups.
 
-  /**
-   * Asks a shard for a {@link #PONG} with the same bytes, to tell a silent shard from a busy one.
-   */
+  /** Asks a shard for a {@link #PONG}, to tell a silent shard from a busy one. */
   public static final int PING = 16;
 
   public static final int PONG = 17;
@@ -28,6 +26,9 @@ public final class FrameType {
   // 32 to 47: streams.
 
   // 48 to 63: replication.
+
+  /** The first frame of a connection between two replica hosts. */
+  public static final int PEER_HELLO = 48;
 
   // 64 to 79: index transfer.
 

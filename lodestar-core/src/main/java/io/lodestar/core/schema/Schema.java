@@ -207,7 +207,12 @@ public final class Schema {
 
   /** Returns XXH3-64 (seed 0) of the bucket-key prefix of a valid key, or of a valid bucket key. */
   public long hashBucketKey(byte[] key, int offset, int length) {
-    return HASHER.hashBytesToLong(key, offset, getBucketKeyLength(key, offset, length));
+    return hashKey(key, offset, getBucketKeyLength(key, offset, length));
+  }
+
+  /** Returns XXH3-64 (seed 0) of a whole key. */
+  public static long hashKey(byte[] key, int offset, int length) {
+    return HASHER.hashBytesToLong(key, offset, length);
   }
 
   /** Maps the high 32 bits of a bucket-key hash onto {@code 0..bucketCount-1}. */

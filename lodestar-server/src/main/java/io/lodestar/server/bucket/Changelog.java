@@ -23,6 +23,9 @@ public interface Changelog {
 
   int getBucket();
 
+  /** Returns the current epoch. Tiering and stream readers carry it, to notice a new one. */
+  Epoch getEpoch();
+
   default long getGroupId() {
     return getTable().getGroupId(getBucket());
   }

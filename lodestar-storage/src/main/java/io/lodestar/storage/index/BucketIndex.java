@@ -83,8 +83,12 @@ public interface BucketIndex {
    */
   void read(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadCallback callback);
 
-  /** Opens a snapshot of the rows whose key starts with the encoded bucket key {@code prefix}. */
-  IndexCursor openScan(byte[] prefix, int prefixOffset, int prefixLength, long bucketKeyHash);
+  /**
+   * Opens a snapshot of the rows whose key starts with the encoded bucket key {@code prefix}, from
+   * {@code startSortKey} on.
+   */
+  IndexCursor openScan(
+      byte[] prefix, int prefixOffset, int prefixLength, long bucketKeyHash, long startSortKey);
 
   /**
    * Opens a snapshot of the rows whose {@link IndexRow#getSortKey} is at least {@code

@@ -1,0 +1,213 @@
+package io.lodestar.core.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.row.Cells;
+import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.RowValidator;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable cursor that decodes and validates one untrusted write of {@link OperationWriter}: a
+ * single operation, or those of a batch. Invalid input throws {@link MalformedDataException} or
+ * {@link IllegalArgumentException}.
+ */
+public final class OperationReader {
+  /** The action on a column that an update does not assign. */
+  public static final int KEEP = 0;
+
+  private final Schema schema;
+  private final ByteReader input = new ByteReader();
+  private final ByteReader conditions = new ByteReader();
+  private final RowValidator validator = new RowValidator();
+  private final byte[] actions;
+  private final int[] operandOffsets;
+  private int remainingCount;
+  private int kind;
+  private int keyOffset;
+  private int keyLength;
+  private int conditionCount;
+  private int conditionsOffset;
+  private int conditionsLength;
+  private int valueOffset;
+  private int valueLength;
+
+  public OperationReader(Schema schema) {
+    this.schema = schema;
+    actions = new byte[schema.getColumnCount()];
+    operandOffsets = new int[schema.getColumnCount()];
+  }
+
+  /** Positions the cursor before the first operation, and returns the number of operations. */
+  @CanIgnoreReturnValue
+  public int wrap(byte[] array, int offset, int length) {
+    OperationWriter.checkOperationLength(length);
+    input.wrap(array, offset, length);
+    remainingCount = 1;
+    if (length > 0 && array[offset] == OperationWriter.BATCH) {
+      input.skip(1);
+      remainingCount = input.readVarInt();
+      OperationWriter.checkBatchSize(remainingCount);
+    }
+    return remainingCount;
+  }
+
+  /** Advances to the next operation, or returns false after the last. */
+  public boolean next() {
+    if (remainingCount == 0) {
+      return false;
+    }
+    kind = input.readByte();
+    keyLength = input.readVarInt();
+    keyOffset = input.skip(keyLength);
+    validator.validateKey(schema, schema.getKeyColumnCount(), getArray(), keyOffset, keyLength);
+    conditionCount = input.readCount();
+    conditionsOffset = input.getPosition();
+    for (int index = 0; index < conditionCount; index++) {
+      validateCondition();
+    }
+    conditionsLength = input.getPosition() - conditionsOffset;
+    switch (kind) {
+      case OperationWriter.UPSERT -> {
+        valueLength = input.readVarInt();
+        valueOffset = input.skip(valueLength);
+        validator.validateValue(schema, getArray(), valueOffset, valueLength);
+      }
+      case OperationWriter.UPDATE -> readAssignments();
+      case OperationWriter.DELETE -> {}
+      default -> throw new MalformedDataException("unknown operation kind " + kind);
+    }
+    remainingCount--;
+    checkArgument(
+        remainingCount > 0 || !input.hasRemaining(),
+        "the write has %s bytes after its last operation",
+        input.getRemaining());
+    return true;
+  }
+
+  /** Returns {@code UPSERT}, {@code UPDATE} or {@code DELETE} of {@link OperationWriter}. */
+  public int getKind() {
+    return kind;
+  }
+
+  public byte[] getArray() {
+    return input.getArray();
+  }
+
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  /** Returns the offset of an upsert's value. */
+  public int getValueOffset() {
+    return valueOffset;
+  }
+
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  /**
+   * Returns an update's action on {@code column}: {@link #KEEP}, or one of {@link OperationWriter}.
+   */
+  public int getAction(int column) {
+    return actions[column];
+  }
+
+  /** Returns the offset of the cell that an update sets or adds. */
+  public int getOperandOffset(int column) {
+    return operandOffsets[column];
+  }
+
+  /**
+   * Returns whether all conditions hold for the current row, which is null if absent, and its
+   * version.
+   */
+  public boolean testConditions(@Nullable RowReader row, long version) {
+    conditions.wrap(getArray(), conditionsOffset, conditionsLength);
+    for (int index = 0; index < conditionCount; index++) {
+      boolean holds =
+          switch (conditions.readByte()) {
+            case OperationWriter.IF_EXISTS -> row != null;
+            case OperationWriter.IF_ABSENT -> row == null;
+            case OperationWriter.IF_VERSION -> row != null && conditions.readVarLong() == version;
+            default -> row != null && testComparison(row);
+          };
+      if (!holds) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean testComparison(RowReader row) {
+    int column = conditions.readVarInt();
+    Comparison.Operator operator = Comparison.Operator.fromCode(conditions.readByte());
+    int cellOffset = conditions.getPosition();
+    if (operator.hasOperand()) {
+      conditions.skip(schema.skipCell(column, getArray(), cellOffset) - cellOffset);
+    }
+    return operator.test(row, column, getArray(), cellOffset);
+  }
+
+  private void validateCondition() {
+    int conditionKind = input.readByte();
+    switch (conditionKind) {
+      case OperationWriter.IF_EXISTS, OperationWriter.IF_ABSENT -> {}
+      case OperationWriter.IF_VERSION -> input.readVarLong();
+      case OperationWriter.IF_COLUMN -> {
+        int column = readColumn();
+        if (Comparison.Operator.fromCode(input.readByte()).hasOperand()) {
+          Cells.validate(schema.getColumn(column), input);
+        }
+      }
+      default -> throw new MalformedDataException("unknown condition kind " + conditionKind);
+    }
+  }
+
+  private void readAssignments() {
+    Arrays.fill(actions, (byte) KEEP);
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      int index = readColumn();
+      Column column = schema.getColumn(index);
+      int action = input.readByte();
+      checkArgument(!schema.isKeyColumn(index), "key column '%s' cannot be updated", column.name());
+      checkArgument(actions[index] == KEEP, "column '%s' is assigned twice", column.name());
+      checkArgument(
+          action >= OperationWriter.SET && action <= OperationWriter.ADD,
+          "unknown action %s",
+          action);
+      checkArgument(
+          action != OperationWriter.ADD || column.type().isNumeric(),
+          "column '%s' has type %s and cannot be incremented",
+          column.name(),
+          column.type());
+      actions[index] = (byte) action;
+      operandOffsets[index] = input.getPosition();
+      if (action != OperationWriter.SET_NULL) {
+        Cells.validate(column, input);
+      }
+    }
+  }
+
+  private int readColumn() {
+    int column = input.readVarInt();
+    checkArgument(
+        column < schema.getColumnCount(),
+        "unknown column id %s; the table has %s columns",
+        column,
+        schema.getColumnCount());
+    return column;
+  }
+}

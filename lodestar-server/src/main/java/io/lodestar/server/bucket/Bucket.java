@@ -1,0 +1,432 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.raft.Snapshot;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.server.replication.StateMachine;
+import io.lodestar.storage.index.BucketIndex;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of a bucket. It applies committed entries to the log state, the index and the
+ * listeners, and passes requests to its {@link Leader} and its {@link Lookups}.
+ */
+public final class Bucket implements StateMachine, Changelog {
+  private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
+
+  private final class IndexListener implements BucketIndex.Listener {
+    @Override
+    public byte[] captureState() {
+      // The log can be cut only at a sample, and only up to a flush.
+      hotLog.getIndex().add(state.getPosition());
+      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset()).encode();
+    }
+
+    @Override
+    public void onStateDurable(byte[] durableState) {
+      flushedIndex = LogState.readPosition(new ByteReader(durableState)).index();
+    }
+
+    @Override
+    public void onCorruption(Throwable cause) {
+      LOG.error("The index of bucket {} is corrupt and will be rebuilt", Bucket.this, cause);
+      rows.clear();
+    }
+  }
+
+  private final BucketContext context;
+  private final int bucket;
+  private final Replica replica;
+  private final BucketRows rows;
+  private final Lookups lookups;
+  private final KeyAnnouncer announcer;
+  private TableInfo table;
+  private LogState state;
+  private HotLog hotLog;
+  private @Nullable Leader leader;
+  private @Nullable EpochStarter epochStarter;
+
+  /** The last entry that a restart need not replay. */
+  private long flushedIndex;
+
+  /** Set for good when an entry does not continue this replica's checksum. */
+  private boolean diverged;
+
+  private boolean awaitingIndexSpace;
+
+  public Bucket(BucketContext context, TableInfo table, int bucket, Replica replica) {
+    this.context = context;
+    this.table = table;
+    this.bucket = bucket;
+    this.replica = replica;
+    BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
+    byte[] durableState = index.getDurableState();
+    StoredState stored =
+        durableState == null ? StoredState.ofEmptyBucket() : StoredState.decode(durableState);
+    state = stored.logState();
+    flushedIndex = state.getPosition().index();
+    hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
+    Snapshot logStart = replica.getLogStart();
+    if (logStart.index() > 0) {
+      // The log may have been cut after the flush.
+      LogPosition start = LogState.readPosition(new ByteReader(logStart.payload()));
+      if (start.index() > hotLog.getIndex().getStart().index()) {
+        hotLog.getIndex().setStart(start);
+      }
+    }
+    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
+    lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
+    announcer = new KeyAnnouncer(table.schema(), index);
+    adoptLoggedSchema();
+    rows.updateReadiness();
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  /**
+   * Returns the index if it reflects exactly the changes below {@link #getEndOffset}, else null.
+   */
+  public @Nullable BucketIndex getReadyIndex() {
+    return isReady() ? rows.getIndex() : null;
+  }
+
+  /** Takes a newer definition of the table. A schema narrower than the log's is ignored. */
+  public void updateTable(TableInfo newTable) {
+    Schema oldSchema = table.schema();
+    boolean isWider = newTable.schema().getColumnCount() > oldSchema.getColumnCount();
+    table = isWider ? newTable : newTable.withSchema(oldSchema);
+    if (isWider && leader != null) {
+      leader.setSchema(table.schema());
+    }
+  }
+
+  /** Tells the index which keys {@code run} will read, before any run of its frame is submitted. */
+  public void announceWrites(WriteRun run) {
+    if (leader != null) {
+      announcer.announce(run);
+    }
+  }
+
+  public void submitWrites(Responder responder, WriteRun run) {
+    if (leader == null) {
+      Responses.writeWriteRefusal(
+          responder.getFrame(),
+          run,
+          Refusal.NOT_LEADER,
+          replica.getLeaderId(),
+          "this replica does not lead the bucket");
+    } else if (!isReady() || run.schemaId() > table.schema().getColumnCount()) {
+      Responses.writeWriteRefusal(
+          responder.getFrame(),
+          run,
+          Refusal.NOT_READY,
+          0,
+          isReady()
+              ? "the leader does not have the added column yet"
+              : "the leader's index is catching up");
+    } else {
+      leader.submit(responder, run);
+    }
+  }
+
+  /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
+  public void submitLookup(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey) {
+    lookups.submit(responder, tag, key, afterKey);
+  }
+
+  /**
+   * Cuts the log as close to {@code maxIndex} as tiering and the index allow. An index that is not
+   * ready pins nothing, because it can be filled from cold history.
+   *
+   * @return whether a flush of the index would allow a later cut
+   */
+  public boolean compactLog(long maxIndex) {
+    LogPosition tiered = hotLog.findCutPosition(maxIndex);
+    boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
+    hotLog.cut(isPinned ? hotLog.findCutPosition(flushedIndex) : tiered);
+    return isPinned;
+  }
+
+  public void requestFlush() {
+    rows.getIndex().requestFlush();
+  }
+
+  /**
+   * Refuses the waiting writes and stops all activity. The caller removes the log and the index, or
+   * keeps them.
+   */
+  public void close() {
+    onLeadershipLost();
+    hotLog.close();
+    rows.close();
+    context.listener().onClose(this);
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.getPosition().index();
+  }
+
+  @Override
+  public void apply(long index, byte[] payload) {
+    if (diverged) {
+      return;
+    }
+    if (!Entries.isSuccessor(state.getPosition(), payload)) {
+      LOG.error(
+          "Bucket {} stops serving: entry {} does not continue the checksum of {}",
+          this,
+          index,
+          state.getPosition());
+      diverged = true;
+      onLeadershipLost();
+      replica.onStateMachineChanged();
+      return;
+    }
+    Epoch oldEpoch = state.getEpoch();
+    boolean keepsLog = state.apply(index, payload);
+    if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
+      enterEpoch(keepsLog);
+      return;
+    }
+    adoptLoggedSchema();
+    hotLog.getIndex().offer(state.getPosition());
+    ChangeBatch batch = Entries.getChanges(bucket, payload);
+    rows.apply(batch);
+    if (leader != null) {
+      leader.onApplied();
+    }
+    if (batch.changeCount() > 0) {
+      context.listener().onChanges(this, batch);
+    }
+  }
+
+  @Override
+  public boolean canApply() {
+    if (!context.index().isFull()) {
+      return !diverged;
+    }
+    if (!awaitingIndexSpace) {
+      awaitingIndexSpace = true;
+      context
+          .index()
+          .whenNotFull(
+              () -> {
+                awaitingIndexSpace = false;
+                replica.onStateMachineChanged();
+              });
+    }
+    return false;
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    if (!diverged) {
+      startLeading();
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (epochStarter != null) {
+      epochStarter.cancel();
+      epochStarter = null;
+    }
+    Leader stopped = leader;
+    if (stopped != null) {
+      leader = null;
+      stopped.stop();
+      context.listener().onLeadershipChange(this);
+    }
+  }
+
+  @Override
+  public void sealEntries() {
+    if (leader != null) {
+      leader.seal();
+    }
+  }
+
+  @Override
+  public void installSnapshot(long index, byte[] payload) {
+    Epoch oldEpoch = state.getEpoch();
+    state = index == 0 ? new LogState() : LogState.read(new ByteReader(payload));
+    resetHotLog();
+    flushedIndex = Math.min(flushedIndex, index);
+    adoptLoggedSchema();
+    if (state.getEpoch().equals(oldEpoch)) {
+      rows.updateReadiness();
+    } else {
+      rows.clear();
+    }
+  }
+
+  @Override
+  public boolean isReady() {
+    return rows.isReady() && !diverged;
+  }
+
+  @Override
+  public TableInfo getTable() {
+    return table;
+  }
+
+  @Override
+  public int getBucket() {
+    return bucket;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return replica.getLeaderId();
+  }
+
+  @Override
+  public Epoch getEpoch() {
+    return state.getEpoch();
+  }
+
+  @Override
+  public long getHotStartOffset() {
+    return hotLog.getStartOffset();
+  }
+
+  @Override
+  public long getEndOffset() {
+    return state.getPosition().endOffset();
+  }
+
+  @Override
+  public long getLastTimestampMicros() {
+    return state.getPosition().timestampMicros();
+  }
+
+  @Override
+  public long getTieredOffset() {
+    return hotLog.getTieredOffset();
+  }
+
+  @Override
+  public long estimateBytesFrom(long offset) {
+    return hotLog.estimateBytesFrom(offset);
+  }
+
+  @Override
+  public void advanceTieredOffset(long offset) {
+    hotLog.advanceTieredOffset(offset);
+  }
+
+  @Override
+  public void readChanges(long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
+    hotLog.readChanges(fromOffset, maxBytes, callback);
+  }
+
+  @Override
+  public void findOffset(long timestampMicros, LongConsumer callback) {
+    hotLog.findOffset(timestampMicros, callback);
+  }
+
+  @Override
+  public void confirmEndOffset(LongConsumer callback) {
+    replica.confirmLeadership(
+        new Replica.ReadCallback() {
+          @Override
+          public void onConfirmed(long readIndex) {
+            callback.accept(isLeader() ? getEndOffset() : NOT_LEADER);
+          }
+
+          @Override
+          public void onRefused() {
+            callback.accept(NOT_LEADER);
+          }
+        });
+  }
+
+  @Override
+  public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
+    if (leader == null) {
+      callback.accept(NOT_LEADER);
+    } else if (getLastTimestampMicros() > timestampMicros) {
+      callback.accept(getLastTimestampMicros());
+    } else {
+      leader.commitTimestamp(callback);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return table.name() + "/" + bucket;
+  }
+
+  private boolean isServing() {
+    return isLeader() && isReady();
+  }
+
+  private void startLeading() {
+    int requiredEpoch = EpochStarter.getRequiredNumber(replica, table);
+    if (requiredEpoch > state.getEpoch().number()) {
+      epochStarter = new EpochStarter(context, replica, this, state.getPosition(), requiredEpoch);
+      epochStarter.start();
+    } else {
+      epochStarter = null;
+      leader = new Leader(context, replica, state, rows, table, bucket);
+      context.listener().onLeadershipChange(this);
+    }
+  }
+
+  private void enterEpoch(boolean keepsLog) {
+    if (!keepsLog) {
+      resetHotLog();
+    }
+    if (!keepsLog || rows.getIndexedOffset() > getEndOffset()) {
+      rows.clear();
+    }
+    rows.getIndex().markStateChanged();
+    if (epochStarter != null) {
+      startLeading();
+    }
+  }
+
+  private void resetHotLog() {
+    long tieredOffset = hotLog.getTieredOffset();
+    hotLog.close();
+    hotLog = new HotLog(bucket, replica, state, new HotLogIndex(state.getPosition()));
+    hotLog.advanceTieredOffset(tieredOffset);
+  }
+
+  private void adoptLoggedSchema() {
+    Schema schema = table.schema();
+    if (state.getColumns().size() > schema.getColumnCount()) {
+      updateTable(
+          table.withSchema(
+              new Schema(state.getColumns(), schema.getPrimaryKey(), schema.getBucketKey())));
+    }
+  }
+
+  private void onReadinessChanged() {
+    replica.onStateMachineChanged();
+    Leader current = leader;
+    if (current != null && rows.isReady()) {
+      // In a task of its own, because the overlay may still hold the entry that is being applied.
+      context.loop().execute(current::drainQueue);
+    }
+  }
+}

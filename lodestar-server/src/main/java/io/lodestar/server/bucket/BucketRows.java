@@ -1,0 +1,175 @@
+package io.lodestar.server.bucket;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.storage.index.BucketIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica's index in step with its log. The index is one more reader of the changelog: it
+ * has its own offset, and when that is behind the log's end, an {@link IndexRecovery} fills the
+ * gap.
+ */
+final class BucketRows {
+  private final class Recovery implements IndexTarget {
+    @Override
+    public Changelog getChangelog() {
+      return changelog;
+    }
+
+    @Override
+    public boolean isActive() {
+      return equals(recovery);
+    }
+
+    @Override
+    public long getIndexedOffset() {
+      return indexedOffset;
+    }
+
+    @Override
+    public void applyChanges(ChangeBatch batch) {
+      checkState(
+          isActive() && batch.baseOffset() == indexedOffset,
+          "baseOffset=%s differs from indexedOffset=%s",
+          batch.baseOffset(),
+          indexedOffset);
+      writeChanges(batch);
+      updateReadiness();
+    }
+
+    @Override
+    public BucketIndex beginCheckpoint() {
+      checkState(isActive(), "the recovery has ended");
+      index.clear();
+      indexedOffset = INCOMPLETE;
+      return index;
+    }
+
+    @Override
+    public void finishCheckpoint(long endOffset) {
+      checkState(isActive() && indexedOffset == INCOMPLETE, "no checkpoint is in progress");
+      indexedOffset = endOffset;
+      index.markStateChanged();
+      updateReadiness();
+    }
+  }
+
+  private final BucketContext context;
+  private final BucketIndex index;
+  private final Changelog changelog;
+  private final Runnable readinessListener;
+  private final ChangeReader changes = new ChangeReader();
+  private long indexedOffset;
+  private boolean ready;
+  private @Nullable Recovery recovery;
+
+  /** {@link #updateReadiness} must follow, once {@code changelog} has its state. */
+  BucketRows(
+      BucketContext context,
+      BucketIndex index,
+      long indexedOffset,
+      Changelog changelog,
+      Runnable readinessListener) {
+    this.context = context;
+    this.index = index;
+    this.changelog = changelog;
+    this.readinessListener = readinessListener;
+    if (indexedOffset == IndexTarget.INCOMPLETE) {
+      index.clear();
+    }
+    this.indexedOffset = Math.max(0, indexedOffset);
+  }
+
+  BucketIndex getIndex() {
+    return index;
+  }
+
+  long getIndexedOffset() {
+    return indexedOffset;
+  }
+
+  /** Returns whether the index reflects exactly the applied changes. */
+  boolean isReady() {
+    return ready;
+  }
+
+  /** Takes the changes of an entry that the log state has just applied. */
+  void apply(ChangeBatch batch) {
+    if (ready) {
+      writeChanges(batch);
+      return;
+    }
+    if (indexedOffset >= batch.baseOffset()
+        && indexedOffset < batch.getEndOffset()
+        && recovery == null) {
+      writeChanges(batch.slice(indexedOffset, Long.MAX_VALUE));
+    }
+    index.markStateChanged();
+    updateReadiness();
+  }
+
+  /** Discards every row, after which they are recovered. */
+  void clear() {
+    index.clear();
+    indexedOffset = 0;
+    recovery = null;
+    updateReadiness();
+  }
+
+  void close() {
+    recovery = null;
+    ready = false;
+  }
+
+  /** Compares the index with the log's end, and starts or ends a recovery. */
+  void updateReadiness() {
+    long endOffset = changelog.getEndOffset();
+    if (indexedOffset >= endOffset) {
+      recovery = null;
+    } else if (recovery == null) {
+      Recovery started = new Recovery();
+      recovery = started;
+      context
+          .loop()
+          .execute(
+              () -> {
+                if (started.isActive()) {
+                  context.indexRecovery().startRecovery(started);
+                }
+              });
+    }
+    if (ready != (indexedOffset == endOffset)) {
+      ready = !ready;
+      readinessListener.run();
+    }
+  }
+
+  private void writeChanges(ChangeBatch batch) {
+    Schema schema = changelog.getTable().schema();
+    byte[] array = batch.array();
+    changes.wrap(batch);
+    while (changes.next()) {
+      long hash = schema.hashBucketKey(array, changes.getKeyOffset(), changes.getKeyLength());
+      if (changes.getType() == ChangeType.DELETE) {
+        index.delete(array, changes.getKeyOffset(), changes.getKeyLength(), hash);
+      } else {
+        index.put(
+            array,
+            changes.getKeyOffset(),
+            changes.getKeyLength(),
+            hash,
+            array,
+            changes.getValueOffset(),
+            changes.getValueLength(),
+            changes.getOffset());
+      }
+    }
+    index.markStateChanged();
+    indexedOffset = batch.getEndOffset();
+  }
+}

@@ -1,0 +1,121 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.change.ChangeBatch;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a bucket's log entry. It holds results, not commands.
+ *
+ * <pre>
+ *  0 long checksum         of this entry from byte 8 on, chained to the previous entry's
+ *  8 byte formatVersion
+ *  9 long timestampMicros
+ * 17 long baseOffset
+ * 25 int  changeCount
+ * 29 int  changesLength
+ * 33 changes, then records, each a kind byte and:
+ *      SESSION  long id, long stamp, varlong confirmedSequence, varlong firstSequence
+ *      RESULT   byte status, varint offset - baseOffset (APPLIED) or string (REJECTED);
+ *               the result of the next sequence of the preceding SESSION
+ *      EXPIRY   long id
+ *      SCHEMA   string of column definitions
+ *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog; alone in its entry.
+ *               Unless keepsLog is set, the bucket continues at historyEndOffset.
+ * </pre>
+ */
+final class Entries {
+  static final int FORMAT_VERSION = 1;
+  static final int HEADER_LENGTH = 33;
+
+  static final int SESSION = 1;
+  static final int RESULT = 2;
+  static final int EXPIRY = 3;
+  static final int SCHEMA = 4;
+  static final int EPOCH = 5;
+
+  private static final int VERSION_OFFSET = 8;
+  private static final int TIMESTAMP_OFFSET = 9;
+  private static final int BASE_OFFSET_OFFSET = 17;
+  private static final int CHANGE_COUNT_OFFSET = 25;
+  private static final int CHANGES_LENGTH_OFFSET = 29;
+  private static final long CHECKSUM_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private Entries() {}
+
+  /** Fills the header of a payload whose changes and records are complete. */
+  static void writeHeader(
+      byte[] payload,
+      long previousChecksum,
+      long timestampMicros,
+      long baseOffset,
+      int changeCount,
+      int changesLength) {
+    payload[VERSION_OFFSET] = FORMAT_VERSION;
+    Bytes.putLong(payload, TIMESTAMP_OFFSET, timestampMicros);
+    Bytes.putLong(payload, BASE_OFFSET_OFFSET, baseOffset);
+    Bytes.putInt(payload, CHANGE_COUNT_OFFSET, changeCount);
+    Bytes.putInt(payload, CHANGES_LENGTH_OFFSET, changesLength);
+    Bytes.putLong(payload, 0, computeChecksum(previousChecksum, payload));
+  }
+
+  /**
+   * Returns whether {@code payload} is intact, and was written after exactly the entries up to
+   * {@code position}.
+   */
+  static boolean isSuccessor(LogPosition position, byte[] payload) {
+    if (payload[VERSION_OFFSET] != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "entry format version "
+              + payload[VERSION_OFFSET]
+              + " is not supported; expected "
+              + FORMAT_VERSION);
+    }
+    return getBaseOffset(payload) == position.endOffset()
+        && getChecksum(payload) == computeChecksum(position.checksum(), payload);
+  }
+
+  static long getChecksum(byte[] payload) {
+    return Bytes.getLong(payload, 0);
+  }
+
+  static long getTimestampMicros(byte[] payload) {
+    return Bytes.getLong(payload, TIMESTAMP_OFFSET);
+  }
+
+  static long getBaseOffset(byte[] payload) {
+    return Bytes.getLong(payload, BASE_OFFSET_OFFSET);
+  }
+
+  static int getChangeCount(byte[] payload) {
+    return Bytes.getInt(payload, CHANGE_COUNT_OFFSET);
+  }
+
+  static int getChangesLength(byte[] payload) {
+    return Bytes.getInt(payload, CHANGES_LENGTH_OFFSET);
+  }
+
+  static ChangeBatch getChanges(int bucket, byte[] payload) {
+    return new ChangeBatch(
+        bucket,
+        getBaseOffset(payload),
+        getTimestampMicros(payload),
+        getChangeCount(payload),
+        payload,
+        HEADER_LENGTH,
+        getChangesLength(payload));
+  }
+
+  static ByteReader getRecords(byte[] payload) {
+    int offset = HEADER_LENGTH + getChangesLength(payload);
+    return new ByteReader(payload, offset, payload.length - offset);
+  }
+
+  private static long computeChecksum(long previousChecksum, byte[] payload) {
+    CRC32C crc = new CRC32C();
+    crc.update(payload, VERSION_OFFSET, payload.length - VERSION_OFFSET);
+    return previousChecksum * CHECKSUM_MULTIPLIER + crc.getValue();
+  }
+}

@@ -1,0 +1,110 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+
+/** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
+final class EntryBuilder {
+  private static final int MAX_RETAINED_CAPACITY = 16 << 10;
+
+  private final ByteWriter changes = new ByteWriter();
+  private final ByteWriter records = new ByteWriter();
+  private long baseOffset;
+  private int changeCount;
+  private int sessionStart;
+  private int sessionEnd;
+  private long timestampMicros;
+  private long checksum;
+
+  EntryBuilder(LogPosition position) {
+    baseOffset = position.endOffset();
+    timestampMicros = position.timestampMicros();
+    checksum = position.checksum();
+  }
+
+  /** Returns the buffer of the changes, which is reused after {@link #seal}. */
+  ByteWriter getChanges() {
+    return changes;
+  }
+
+  /** Returns the offset of the next change. */
+  long getEndOffset() {
+    return baseOffset + changeCount;
+  }
+
+  int getLength() {
+    return changes.getLength() + records.getLength();
+  }
+
+  /** Counts changes that were appended to {@link #getChanges}. */
+  void addChangeCount(int count) {
+    changeCount += count;
+  }
+
+  /** Drops the record of {@link #startSession} if no result has followed it. */
+  void discardEmptySession() {
+    if (records.getLength() == sessionEnd) {
+      records.truncate(sessionStart);
+    }
+  }
+
+  /** Starts the results of {@code run}, from {@code firstSequence} on. */
+  void startSession(WriteRun run, long firstSequence) {
+    sessionStart = records.getLength();
+    records.writeByte(Entries.SESSION);
+    records.writeLong(run.sessionId());
+    records.writeLong(run.sessionStamp());
+    records.writeVarLong(run.confirmedSequence());
+    records.writeVarLong(firstSequence);
+    sessionEnd = records.getLength();
+  }
+
+  void addResult(WriteStatus status, long offset, String error) {
+    records.writeByte(Entries.RESULT);
+    records.writeByte(status.getCode());
+    if (status == WriteStatus.APPLIED) {
+      records.writeVarLong(offset - baseOffset);
+    } else if (status == WriteStatus.REJECTED) {
+      records.writeString(error);
+    }
+  }
+
+  void addExpiry(long sessionId) {
+    records.writeByte(Entries.EXPIRY);
+    records.writeLong(sessionId);
+  }
+
+  void addEpoch(Epoch epoch, boolean keepsLog) {
+    records.writeByte(Entries.EPOCH);
+    epoch.write(records);
+    records.writeBoolean(keepsLog);
+  }
+
+  void addSchema(Schema schema) {
+    records.writeByte(Entries.SCHEMA);
+    records.writeString(LogState.formatColumns(schema.getColumns()));
+  }
+
+  /** Returns the entry and starts the next. Its timestamp is never below the previous entry's. */
+  byte[] seal(long nowMicros) {
+    timestampMicros = Math.max(timestampMicros, nowMicros);
+    byte[] payload = new byte[Entries.HEADER_LENGTH + getLength()];
+    System.arraycopy(changes.getArray(), 0, payload, Entries.HEADER_LENGTH, changes.getLength());
+    System.arraycopy(
+        records.getArray(),
+        0,
+        payload,
+        Entries.HEADER_LENGTH + changes.getLength(),
+        records.getLength());
+    Entries.writeHeader(
+        payload, checksum, timestampMicros, baseOffset, changeCount, changes.getLength());
+    checksum = Entries.getChecksum(payload);
+    baseOffset += changeCount;
+    changeCount = 0;
+    changes.clearAndTrim(MAX_RETAINED_CAPACITY);
+    records.clearAndTrim(MAX_RETAINED_CAPACITY);
+    return payload;
+  }
+}

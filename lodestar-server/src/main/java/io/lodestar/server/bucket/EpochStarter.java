@@ -1,0 +1,77 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.server.replication.Replica;
+
+/** Proposes the entry that starts an {@link Epoch}, before an elected leader may serve. */
+final class EpochStarter {
+  private final BucketContext context;
+  private final Replica replica;
+  private final Changelog changelog;
+  private final LogPosition position;
+  private final int number;
+  private boolean cancelled;
+
+  EpochStarter(
+      BucketContext context,
+      Replica replica,
+      Changelog changelog,
+      LogPosition position,
+      int number) {
+    this.context = context;
+    this.replica = replica;
+    this.changelog = changelog;
+    this.position = position;
+    this.number = number;
+  }
+
+  /** Returns the epoch that the log must reach before its leader serves. */
+  static int getRequiredNumber(Replica replica, TableInfo table) {
+    return replica.getCommittedConfiguration().epoch()
+        + (table.options().containsKey(HistoryFence.RESTORED_OPTION) ? 1 : 0);
+  }
+
+  void start() {
+    context.historyFence().fenceHistory(changelog, number, this::compareWithHistory);
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  /**
+   * The log is kept only if it continues history. Its tail may be an entry that never committed.
+   */
+  private void compareWithHistory(HistoryFence.HistoryEnd end) {
+    if (end.offset() <= changelog.getHotStartOffset() || end.offset() > position.endOffset()) {
+      proposeEpoch(end, end.offset() <= position.endOffset());
+      return;
+    }
+    changelog.readChanges(
+        end.offset() - 1,
+        1,
+        batches -> {
+          if (batches.isEmpty()) {
+            if (!cancelled) {
+              compareWithHistory(end);
+            }
+          } else {
+            ChangeBatch last = batches.getFirst();
+            proposeEpoch(
+                end,
+                last.getEndOffset() == end.offset()
+                    && last.timestampMicros() == end.timestampMicros());
+          }
+        });
+  }
+
+  private void proposeEpoch(HistoryFence.HistoryEnd end, boolean keepsLog) {
+    if (!cancelled) {
+      EntryBuilder entry = new EntryBuilder(position);
+      entry.addEpoch(new Epoch(number, end.offset()), keepsLog);
+      replica.propose(
+          entry.seal(Math.max(context.loop().getCurrentTimeMicros(), end.timestampMicros())));
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.lodestar.server.bucket;
+
+import java.util.function.Consumer;
+
+/** Tells a bucket that starts a new {@link Epoch} where its history ends. */
+public interface HistoryFence {
+  /**
+   * The table option that marks a restored table, whose buckets start with history but with no log.
+   */
+  String RESTORED_OPTION = "restored-from";
+
+  /**
+   * The exclusive end of a bucket's history, and the timestamp of its last change (0 if it has
+   * none).
+   */
+  record HistoryEnd(long offset, long timestampMicros) {}
+
+  /**
+   * Stops the acceptance of ranges from earlier epochs, waits until the accepted ones are
+   * published, and gives their end. It retries until it succeeds. Called, and calls back, on the
+   * shard's loop.
+   */
+  void fenceHistory(Changelog changelog, int epoch, Consumer<HistoryEnd> callback);
+}

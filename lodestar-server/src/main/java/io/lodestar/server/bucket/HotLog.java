@@ -1,0 +1,168 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.server.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Reads a replica's applied changes back from its log, and decides where that log may be cut. */
+final class HotLog {
+  private static final int SEARCH_READ_BYTES = 256 << 10;
+
+  private final int bucket;
+  private final Replica replica;
+  private final LogState state;
+  private final HotLogIndex index;
+  private long tieredOffset;
+  private boolean closed;
+
+  HotLog(int bucket, Replica replica, LogState state, HotLogIndex index) {
+    this.bucket = bucket;
+    this.replica = replica;
+    this.state = state;
+    this.index = index;
+    tieredOffset = index.getStart().endOffset();
+  }
+
+  HotLogIndex getIndex() {
+    return index;
+  }
+
+  long getStartOffset() {
+    return index.getStart().endOffset();
+  }
+
+  long getTieredOffset() {
+    return Math.max(tieredOffset, getStartOffset());
+  }
+
+  void advanceTieredOffset(long offset) {
+    tieredOffset = Math.max(tieredOffset, offset);
+  }
+
+  long estimateBytesFrom(long offset) {
+    LogPosition end = state.getPosition();
+    if (offset >= end.endOffset()) {
+      return 0;
+    }
+    LogPosition floor = index.findFloor(LogPosition::endOffset, offset);
+    double fraction =
+        (double) (end.endOffset() - offset) / Math.max(1, end.endOffset() - floor.endOffset());
+    return (long) ((end.byteCount() - floor.byteCount()) * fraction);
+  }
+
+  /** See {@link Changelog#readChanges}. */
+  void readChanges(long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
+    LogPosition end = state.getPosition();
+    if (closed || fromOffset < getStartOffset() || fromOffset >= end.endOffset()) {
+      callback.accept(List.of());
+      return;
+    }
+    // A reader that reaches the end continues from there, and tiering lets the log be cut there.
+    if (estimateBytesFrom(fromOffset) <= maxBytes) {
+      index.add(end);
+    }
+    readEntries(
+        index.findFloor(LogPosition::endOffset, fromOffset).index() + 1,
+        end.index(),
+        fromOffset,
+        maxBytes,
+        callback);
+  }
+
+  /** See {@link Changelog#findOffset}. */
+  void findOffset(long timestampMicros, LongConsumer callback) {
+    LogPosition floor = index.findFloor(LogPosition::timestampMicros, timestampMicros - 1);
+    if (floor.timestampMicros() >= timestampMicros && floor.endOffset() > 0) {
+      callback.accept(Changelog.BELOW_HOT_LOG);
+    } else {
+      searchFrom(floor.endOffset(), timestampMicros, callback);
+    }
+  }
+
+  /** Returns the last position at or before {@code maxIndex} below which every change is tiered. */
+  LogPosition findCutPosition(long maxIndex) {
+    LogPosition end = state.getPosition();
+    if (end.index() <= maxIndex && end.endOffset() <= tieredOffset) {
+      return end;
+    }
+    return index.findFloor(
+        LogPosition::index,
+        Math.min(maxIndex, index.findFloor(LogPosition::endOffset, tieredOffset).index()));
+  }
+
+  /**
+   * Discards the log up to {@code position}, and stores in its place what a replica needs to start
+   * there.
+   */
+  void cut(LogPosition position) {
+    if (position.index() > replica.getLogStartIndex()) {
+      ByteWriter snapshot = new ByteWriter();
+      state.write(position, snapshot);
+      index.setStart(position);
+      replica.compactLog(position.index(), snapshot.toByteArray());
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void readEntries(
+      long fromIndex,
+      long toIndex,
+      long fromOffset,
+      int maxBytes,
+      Consumer<List<ChangeBatch>> callback) {
+    replica.readEntries(
+        fromIndex,
+        toIndex,
+        maxBytes,
+        entries -> {
+          if (entries == null || closed) {
+            // The log was cut meanwhile, perhaps still at or below fromOffset.
+            readChanges(
+                index.getStart().index() >= fromIndex ? fromOffset : -1, maxBytes, callback);
+            return;
+          }
+          List<ChangeBatch> batches = new ArrayList<>(entries.commands().size());
+          for (Replica.Command command : entries.commands()) {
+            ChangeBatch batch = Entries.getChanges(bucket, command.payload());
+            if (batch.changeCount() > 0 && batch.getEndOffset() > fromOffset) {
+              batches.add(batch.slice(fromOffset, Long.MAX_VALUE));
+            }
+          }
+          if (batches.isEmpty()) {
+            readEntries(entries.nextIndex(), toIndex, fromOffset, maxBytes, callback);
+          } else {
+            callback.accept(batches);
+          }
+        });
+  }
+
+  private void searchFrom(long offset, long timestampMicros, LongConsumer callback) {
+    if (offset == state.getPosition().endOffset()) {
+      callback.accept(offset);
+      return;
+    }
+    readChanges(
+        offset,
+        SEARCH_READ_BYTES,
+        batches -> {
+          if (batches.isEmpty()) {
+            callback.accept(Changelog.BELOW_HOT_LOG);
+            return;
+          }
+          for (ChangeBatch batch : batches) {
+            if (batch.timestampMicros() >= timestampMicros) {
+              callback.accept(batch.baseOffset());
+              return;
+            }
+          }
+          searchFrom(batches.getLast().getEndOffset(), timestampMicros, callback);
+        });
+  }
+}

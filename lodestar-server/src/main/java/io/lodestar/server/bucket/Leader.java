@@ -1,0 +1,288 @@
+package io.lodestar.server.bucket;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of a bucket during one term of leadership. It evaluates runs in arrival order, and
+ * answers them from the committed session table, so that a first attempt and a retry take the same
+ * path. All of its state is discarded when the term ends.
+ */
+final class Leader {
+  /**
+   * Evaluation pauses above this many unapplied bytes, since a small write can change a large row.
+   */
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+  private static final long EXPIRY_INTERVAL_MICROS = 1_000_000;
+
+  /** A run between its arrival and its response. */
+  private final class PendingRun implements Proposer.Waiter {
+    final Responder responder;
+    final WriteRun run;
+    SessionOverlay.@Nullable ActiveSession session;
+    long sequence;
+    int position;
+    int prefetchPosition;
+
+    PendingRun(Responder responder, WriteRun run) {
+      this.responder = responder;
+      this.run = run;
+      sequence = run.firstSequence();
+      position = run.operationsOffset();
+    }
+
+    @Override
+    public void onApplied() {
+      Session committed = requireNonNull(state.getSessions().find(run.sessionId()));
+      for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
+          answered < run.getEndSequence();
+          answered++) {
+        Responses.writeWriteResult(
+            responder.getFrame(),
+            run.tag(),
+            answered,
+            committed.getStatus(answered),
+            committed.getOffset(answered),
+            committed.getError(answered));
+      }
+      sessions.release(run, requireNonNull(session));
+      context.writeBudget().release(run.operationsLength());
+    }
+
+    @Override
+    public void onAbandoned() {
+      refuse(
+          session == null ? Refusal.NOT_LEADER : Refusal.LEADERSHIP_LOST,
+          replica.getLeaderId(),
+          "the leader stepped down");
+    }
+
+    void refuse(Refusal refusal, long detail, String message) {
+      Responses.writeWriteRefusal(responder.getFrame(), run, refusal, detail, message);
+      context.writeBudget().release(run.operationsLength());
+    }
+  }
+
+  private final BucketContext context;
+  private final Replica replica;
+  private final LogState state;
+  private final Overlay overlay = new Overlay();
+  private final EntryBuilder entry;
+  private final Proposer proposer;
+  private final SessionOverlay sessions;
+  private final RowLoader loader;
+  private final ArrayDeque<PendingRun> queue = new ArrayDeque<>();
+
+  /** The runs of {@link #queue} whose disk reads have not all been started. */
+  private final ArrayDeque<PendingRun> prefetchQueue = new ArrayDeque<>();
+
+  private final ByteReader input = new ByteReader();
+  private Evaluator evaluator;
+  private int loggedColumnCount;
+  private long queuedBytes;
+  private long lastExpiryMicros;
+
+  Leader(
+      BucketContext context,
+      Replica replica,
+      LogState state,
+      BucketRows rows,
+      TableInfo table,
+      int bucket) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    entry = new EntryBuilder(state.getPosition());
+    proposer = new Proposer(replica, context.loop(), entry, overlay);
+    sessions = new SessionOverlay(state.getSessions());
+    loader = new RowLoader(rows, overlay, table, bucket, this::drainQueue);
+    evaluator = new Evaluator(table.schema(), overlay, loader, entry);
+    loggedColumnCount = state.getColumns().size();
+  }
+
+  /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
+  void setSchema(Schema schema) {
+    evaluator = new Evaluator(schema, overlay, loader, entry);
+  }
+
+  void submit(Responder responder, WriteRun run) {
+    if (queuedBytes >= MAX_QUEUED_BYTES
+        || !context.writeBudget().tryAcquire(run.operationsLength())) {
+      Responses.writeWriteRefusal(
+          responder.getFrame(), run, Refusal.OVERLOADED, 0, "too many writes are waiting");
+      return;
+    }
+    PendingRun pending = new PendingRun(responder, run);
+    queue.addLast(pending);
+    prefetchQueue.addLast(pending);
+    queuedBytes += run.operationsLength();
+    drainQueue();
+  }
+
+  /**
+   * Commits an entry with the current time, then gives that entry's timestamp or {@code
+   * NOT_LEADER}.
+   */
+  void commitTimestamp(LongConsumer callback) {
+    awaitEntry(
+        () -> callback.accept(state.getPosition().timestampMicros()),
+        () -> callback.accept(Changelog.NOT_LEADER));
+  }
+
+  void seal() {
+    proposer.seal();
+  }
+
+  /** Called after the state and the index have applied one of this leader's entries. */
+  void onApplied() {
+    proposer.onApplied(state.getPosition());
+    if (!queue.isEmpty()) {
+      drainQueue();
+    }
+  }
+
+  void stop() {
+    loader.close();
+    proposer.abandon();
+    prefetchQueue.clear();
+    while (!queue.isEmpty()) {
+      queue.removeFirst().onAbandoned();
+    }
+  }
+
+  /** Evaluates the queued runs until one has to wait. */
+  void drainQueue() {
+    while (!queue.isEmpty()) {
+      PendingRun head = queue.getFirst();
+      if (head.session != null || admitRun(head)) {
+        if (!evaluateRun(head, requireNonNull(head.session))) {
+          prefetchRows();
+          return;
+        }
+        proposer.awaitEntry(head);
+      }
+      loader.discardExcessRows();
+      queue.removeFirst();
+      queuedBytes -= head.run.operationsLength();
+      if (!prefetchQueue.isEmpty() && prefetchQueue.getFirst().equals(head)) {
+        prefetchQueue.removeFirst();
+      }
+    }
+    loader.discardLoadedRows();
+  }
+
+  private boolean admitRun(PendingRun pending) {
+    long nowMicros = context.loop().getCurrentTimeMicros();
+    Refusal refusal = sessions.check(pending.run, nowMicros);
+    if (refusal == null) {
+      pending.session = sessions.admit(pending.run);
+    }
+    expireSessions(nowMicros);
+    if (refusal != null) {
+      pending.refuse(
+          refusal,
+          refusal == Refusal.SESSION_EXPIRED ? sessions.getNewStamp(nowMicros) : 0,
+          SessionOverlay.describe(refusal));
+    }
+    return refusal == null;
+  }
+
+  /**
+   * Evaluates the rest of the run, or returns false when it has to wait for the disk or the
+   * followers.
+   */
+  private boolean evaluateRun(PendingRun pending, SessionOverlay.ActiveSession session) {
+    WriteRun run = pending.run;
+    if (evaluator.getSchema().getColumnCount() > loggedColumnCount) {
+      entry.addSchema(evaluator.getSchema());
+      loggedColumnCount = evaluator.getSchema().getColumnCount();
+    }
+    if (replica.getBacklogBytes() > MAX_BACKLOG_BYTES) {
+      return false;
+    }
+    entry.startSession(run, session.nextSequence);
+    input.wrap(
+        run.frame(),
+        pending.position,
+        run.operationsOffset() + run.operationsLength() - pending.position);
+    while (input.hasRemaining()) {
+      int length = input.readVarInt();
+      int offset = input.skip(length);
+      if (pending.sequence == session.nextSequence) {
+        if (!evaluator.evaluate(run.frame(), offset, length)) {
+          entry.discardEmptySession();
+          if (entry.getLength() > 0) {
+            proposer.requestSeal();
+          }
+          return false;
+        }
+        session.nextSequence++;
+      }
+      pending.sequence++;
+      pending.position = input.getPosition();
+      if (proposer.isEntryFull()) {
+        proposer.seal();
+        if (replica.getBacklogBytes() > MAX_BACKLOG_BYTES) {
+          return false;
+        }
+        entry.startSession(run, session.nextSequence);
+      }
+    }
+    return true;
+  }
+
+  private void prefetchRows() {
+    while (!prefetchQueue.isEmpty()) {
+      PendingRun pending = prefetchQueue.getFirst();
+      WriteRun run = pending.run;
+      int position = Math.max(pending.position, pending.prefetchPosition);
+      input.wrap(run.frame(), position, run.operationsOffset() + run.operationsLength() - position);
+      while (input.hasRemaining()) {
+        if (loader.isFull()) {
+          return;
+        }
+        int length = input.readVarInt();
+        evaluator.prefetch(run.frame(), input.skip(length), length);
+        pending.prefetchPosition = input.getPosition();
+      }
+      prefetchQueue.removeFirst();
+    }
+  }
+
+  private void expireSessions(long nowMicros) {
+    if (Math.abs(nowMicros - lastExpiryMicros) < EXPIRY_INTERVAL_MICROS) {
+      return;
+    }
+    lastExpiryMicros = nowMicros;
+    if (sessions.startExpiry(nowMicros - context.sessionTimeoutMicros(), entry)) {
+      awaitEntry(sessions::finishExpiry, () -> {});
+    }
+  }
+
+  private void awaitEntry(Runnable whenApplied, Runnable whenAbandoned) {
+    proposer.awaitEntry(
+        new Proposer.Waiter() {
+          @Override
+          public void onApplied() {
+            whenApplied.run();
+          }
+
+          @Override
+          public void onAbandoned() {
+            whenAbandoned.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,178 @@
+package io.lodestar.server.bucket;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Column;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Everything besides the rows that follows from the applied entries: position, columns and
+ * sessions.
+ */
+final class LogState {
+  private static final int FORMAT_VERSION = 1;
+
+  private final SessionTable sessions;
+  private LogPosition position;
+  private List<Column> columns;
+  private Epoch epoch;
+
+  /**
+   * The last entry that {@link #sessions} reflects. After a log reset it is ahead of {@link
+   * #position}, because a leader has its sessions only as of its own applied index.
+   */
+  private long sessionIndex;
+
+  LogState() {
+    this(LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable());
+  }
+
+  private LogState(
+      LogPosition position,
+      List<Column> columns,
+      Epoch epoch,
+      long sessionIndex,
+      SessionTable sessions) {
+    this.position = position;
+    this.columns = columns;
+    this.epoch = epoch;
+    this.sessionIndex = sessionIndex;
+    this.sessions = sessions;
+  }
+
+  LogPosition getPosition() {
+    return position;
+  }
+
+  /** Returns the columns of the newest schema in the log, or none if it has no schema yet. */
+  List<Column> getColumns() {
+    return columns;
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  SessionTable getSessions() {
+    return sessions;
+  }
+
+  /**
+   * Applies an entry for which {@link Entries#isSuccessor} holds.
+   *
+   * @return false if it starts an epoch that discards the changes that history does not have
+   */
+  boolean apply(long index, byte[] payload) {
+    position = position.advance(index, payload);
+    ByteReader records = Entries.getRecords(payload);
+    if (records.hasRemaining() && payload[records.getPosition()] == Entries.EPOCH) {
+      records.skip(1);
+      return applyEpoch(Epoch.read(records), records.readBoolean());
+    }
+    if (index > sessionIndex) {
+      applyRecords(records, Entries.getBaseOffset(payload));
+      sessionIndex = index;
+    }
+    return true;
+  }
+
+  /**
+   * Encodes the state for a replica whose log continues after {@code start}, which is at or before
+   * the position.
+   */
+  void write(LogPosition start, ByteWriter output) {
+    output.writeByte(FORMAT_VERSION);
+    start.write(output);
+    output.writeString(formatColumns(columns));
+    epoch.write(output);
+    output.writeVarLong(sessionIndex);
+    sessions.write(output);
+  }
+
+  static LogState read(ByteReader input) {
+    return new LogState(
+        readPosition(input),
+        parseColumns(input.readString()),
+        Epoch.read(input),
+        input.readVarLong(),
+        SessionTable.read(input));
+  }
+
+  /** Decodes only the position at the start of an encoded state. */
+  static LogPosition readPosition(ByteReader input) {
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "bucket state format version "
+              + version
+              + " is not supported; expected "
+              + FORMAT_VERSION);
+    }
+    return LogPosition.read(input);
+  }
+
+  static String formatColumns(List<Column> columns) {
+    return columns.stream().map(Column::toString).collect(Collectors.joining(", "));
+  }
+
+  private static List<Column> parseColumns(String text) {
+    return text.isEmpty() ? List.of() : Column.parseList(text);
+  }
+
+  private boolean applyEpoch(Epoch newEpoch, boolean keepsLog) {
+    if (newEpoch.number() > epoch.number()) {
+      epoch = newEpoch;
+      // Results may have been lost, so no retry can be told from a first attempt.
+      sessions.expireAll(position.timestampMicros());
+      sessionIndex = position.index();
+    }
+    if (!keepsLog) {
+      position =
+          new LogPosition(
+              position.index(),
+              newEpoch.historyEndOffset(),
+              position.timestampMicros(),
+              position.checksum(),
+              position.byteCount());
+    }
+    return keepsLog;
+  }
+
+  private void applyRecords(ByteReader input, long baseOffset) {
+    Session session = null;
+    while (input.hasRemaining()) {
+      int kind = input.readByte();
+      switch (kind) {
+        case Entries.SESSION -> {
+          session =
+              sessions.touch(
+                  input.readLong(),
+                  input.readLong(),
+                  input.readVarLong(),
+                  position.timestampMicros());
+          long firstSequence = input.readVarLong();
+          checkState(
+              firstSequence == session.getNextSequence(),
+              "firstSequence=%s differs from nextSequence=%s",
+              firstSequence,
+              session.getNextSequence());
+        }
+        case Entries.RESULT -> {
+          WriteStatus status = WriteStatus.fromCode(input.readByte());
+          long offset = status == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;
+          requireNonNull(session)
+              .addResult(status, offset, status == WriteStatus.REJECTED ? input.readString() : "");
+        }
+        case Entries.EXPIRY -> sessions.expire(input.readLong());
+        case Entries.SCHEMA -> columns = parseColumns(input.readString());
+        default -> throw new MalformedDataException("unknown entry record kind " + kind);
+      }
+    }
+  }
+}

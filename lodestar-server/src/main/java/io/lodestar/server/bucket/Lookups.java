@@ -1,0 +1,235 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.row.RowValidator;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.IndexCursor;
+import io.lodestar.storage.index.IndexRow;
+import io.lodestar.storage.index.RowBatch;
+import io.lodestar.storage.index.RowLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a bucket's lookups from the index, never from the overlay, after a majority has confirmed
+ * the leader. From then on every later state of the index is a valid answer too, so a lookup may
+ * still wait for the disk or for its client.
+ */
+final class Lookups {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private abstract class Lookup implements Replica.ReadCallback {
+    final Responder responder;
+    final long tag;
+    final long hash;
+    private final int byteCount;
+
+    Lookup(Responder responder, long tag, long hash, int byteCount) {
+      this.responder = responder;
+      this.tag = tag;
+      this.hash = hash;
+      this.byteCount = byteCount;
+    }
+
+    abstract void readIndex();
+
+    final void start() {
+      if (context.lookupBudget().tryAcquire(byteCount)) {
+        replica.confirmLeadership(this);
+      } else {
+        Responses.writeLookupRefusal(
+            responder.getFrame(), tag, Refusal.OVERLOADED, 0, "too many lookups are waiting");
+      }
+    }
+
+    @Override
+    public final void onConfirmed(long readIndex) {
+      resume();
+    }
+
+    @Override
+    public final void onRefused() {
+      refuse(Refusal.NOT_LEADER, "this replica cannot prove that it leads the bucket");
+    }
+
+    final void refuseUnreadable(Throwable cause) {
+      refuse(Refusal.NOT_READY, "the index cannot be read: " + cause.getMessage());
+    }
+
+    /** Returns false, having refused or deferred the lookup, if it cannot be answered now. */
+    final boolean checkAnswerable() {
+      if (!isServing.getAsBoolean()) {
+        refuse(Refusal.NOT_READY, "the replica is catching up");
+        return false;
+      }
+      if (responder.isCongested()) {
+        responder.runWhenDrained(this::resume);
+        return false;
+      }
+      return true;
+    }
+
+    /** Ends the lookup, and returns the frame for its response. */
+    final ByteWriter finish() {
+      context.lookupBudget().release(byteCount);
+      return responder.getFrame();
+    }
+
+    private void resume() {
+      if (checkAnswerable()) {
+        readIndex();
+      }
+    }
+
+    private void refuse(Refusal refusal, String message) {
+      Responses.writeLookupRefusal(finish(), tag, refusal, replica.getLeaderId(), message);
+    }
+  }
+
+  private final class KeyLookup extends Lookup implements BucketIndex.ReadCallback {
+    private final byte[] key;
+
+    KeyLookup(Responder responder, long tag, long hash, byte[] key) {
+      super(responder, tag, hash, key.length);
+      this.key = key;
+    }
+
+    @Override
+    void readIndex() {
+      switch (index.probe(key, 0, key.length, hash, row)) {
+        case FOUND -> respond(row);
+        case ABSENT -> respond(null);
+        case NEEDS_IO -> index.read(key, 0, key.length, hash, this);
+      }
+    }
+
+    @Override
+    public void onRow(@Nullable IndexRow found) {
+      if (checkAnswerable()) {
+        respond(found);
+      }
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      refuseUnreadable(cause);
+    }
+
+    private void respond(@Nullable IndexRow found) {
+      if (found == null) {
+        Responses.writeNoRow(finish(), tag);
+      } else {
+        Responses.writeRow(
+            finish(),
+            tag,
+            found.getVersion(),
+            found.getArray(),
+            found.getValueOffset(),
+            found.getValueLength());
+      }
+    }
+  }
+
+  private final class PrefixLookup extends Lookup {
+    private final byte[] prefix;
+    private final byte[] afterKey;
+
+    PrefixLookup(Responder responder, long tag, long hash, byte[] prefix, byte[] afterKey) {
+      // A page is rarely full, so it is charged a fraction of its limit.
+      super(responder, tag, hash, prefix.length + afterKey.length + PAGE_BYTES / 64);
+      this.prefix = prefix;
+      this.afterKey = afterKey;
+    }
+
+    @Override
+    void readIndex() {
+      // A batch ends at a change of sort key, so the next page starts at the next sort key.
+      long startSortKey =
+          afterKey.length == 0
+              ? Long.MIN_VALUE
+              : RowLayout.computeSortKey(afterKey, 0, afterKey.length, hash) + 1;
+      IndexCursor cursor = index.openScan(prefix, 0, prefix.length, hash, startSortKey);
+      cursor.readBatch(
+          PAGE_BYTES,
+          new IndexCursor.Callback() {
+            @Override
+            public void onBatch(RowBatch rows, boolean isLast) {
+              cursor.close();
+              if (checkAnswerable()) {
+                List<Responses.VersionedRow> page = new ArrayList<>();
+                while (rows.readRow(row)) {
+                  page.add(
+                      new Responses.VersionedRow(
+                          Keys.copyKey(row), Keys.copyValue(row), row.getVersion()));
+                }
+                Responses.writePage(finish(), tag, page, !isLast);
+              }
+            }
+
+            @Override
+            public void onFailure(Throwable cause) {
+              cursor.close();
+              refuseUnreadable(cause);
+            }
+          });
+    }
+  }
+
+  private final BucketContext context;
+  private final Replica replica;
+  private final BucketIndex index;
+  private final TableInfo table;
+  private final int bucket;
+  private final BooleanSupplier isServing;
+  private final RowValidator validator = new RowValidator();
+  private final IndexRow row = new IndexRow();
+
+  Lookups(
+      BucketContext context,
+      Replica replica,
+      BucketIndex index,
+      TableInfo table,
+      int bucket,
+      BooleanSupplier isServing) {
+    this.context = context;
+    this.replica = replica;
+    this.index = index;
+    this.table = table;
+    this.bucket = bucket;
+    this.isServing = isServing;
+  }
+
+  /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
+  void submit(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey) {
+    Schema schema = table.schema();
+    long hash;
+    try {
+      validator.validateKey(
+          schema,
+          afterKey == null ? schema.getKeyColumnCount() : schema.getBucketKeyColumnCount(),
+          key,
+          0,
+          key.length);
+      hash = schema.hashBucketKey(key, 0, key.length);
+      Keys.checkBucket(table, bucket, hash);
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      Responses.writeLookupRefusal(
+          responder.getFrame(), tag, Refusal.INVALID, 0, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (afterKey == null) {
+      index.prefetch(key, 0, key.length, hash);
+      new KeyLookup(responder, tag, hash, key).start();
+    } else {
+      new PrefixLookup(responder, tag, hash, key, afterKey).start();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Limits;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of the sessions: the committed table, and the effects of its own unapplied
+ * entries.
+ */
+final class SessionOverlay {
+  static final int MAX_SESSION_COUNT = 100_000;
+
+  private static final int MAX_EXPIRY_COUNT = 4096;
+
+  /**
+   * Stamps further ahead are refused, because one would raise the floor above every correct clock.
+   */
+  private static final long MAX_STAMP_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /** A session with runs that are evaluated, or being evaluated, but not yet applied. */
+  static final class ActiveSession {
+    private int runCount;
+    long nextSequence;
+  }
+
+  private final SessionTable table;
+  private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
+      new Long2ObjectOpenHashMap<>();
+  private final LongOpenHashSet expiringIds = new LongOpenHashSet();
+
+  SessionOverlay(SessionTable table) {
+    this.table = table;
+  }
+
+  /** Returns why {@code run} cannot be evaluated now, or null if it can. */
+  @Nullable Refusal check(WriteRun run, long nowMicros) {
+    if (expiringIds.contains(run.sessionId())) {
+      return Refusal.NOT_READY;
+    }
+    ActiveSession active = activeSessions.get(run.sessionId());
+    Session committed = active == null ? table.find(run.sessionId()) : null;
+
+    if (active == null && committed == null) {
+      if (run.sessionStamp() <= table.getStampFloor()
+          || run.sessionStamp() > getNewStamp(nowMicros) + MAX_STAMP_LEAD_MICROS) {
+        return Refusal.SESSION_EXPIRED;
+      }
+      if (table.getSessions().size() + activeSessions.size() >= MAX_SESSION_COUNT) {
+        return Refusal.OVERLOADED;
+      }
+    }
+    long nextSequence =
+        active != null ? active.nextSequence : committed != null ? committed.getNextSequence() : 0;
+    if (run.firstSequence() > Math.max(nextSequence, run.confirmedSequence())) {
+      return Refusal.SEQUENCE_GAP;
+    }
+    return run.getEndSequence() - run.confirmedSequence() > Limits.MAX_UNCONFIRMED_WRITE_COUNT
+        ? Refusal.OVERLOADED
+        : null;
+  }
+
+  /** Returns the message for a result of {@link #check}. */
+  static String describe(Refusal refusal) {
+    return switch (refusal) {
+      case SESSION_EXPIRED, NOT_READY -> "the session has expired";
+      case SEQUENCE_GAP -> "an earlier write of the session is missing";
+      default ->
+          "the bucket has "
+              + MAX_SESSION_COUNT
+              + " sessions, or the session has "
+              + Limits.MAX_UNCONFIRMED_WRITE_COUNT
+              + " unconfirmed writes";
+    };
+  }
+
+  /** Returns a stamp with which a new session can open. */
+  long getNewStamp(long nowMicros) {
+    return Math.max(nowMicros, table.getStampFloor() + 1);
+  }
+
+  /** Admits a run that passed {@link #check}, until {@link #release}. */
+  ActiveSession admit(WriteRun run) {
+    ActiveSession active = activeSessions.get(run.sessionId());
+    if (active == null) {
+      Session committed = table.find(run.sessionId());
+      active = new ActiveSession();
+      active.nextSequence = committed == null ? 0 : committed.getNextSequence();
+      activeSessions.put(run.sessionId(), active);
+    }
+    active.runCount++;
+    active.nextSequence = Math.max(active.nextSequence, run.confirmedSequence());
+    return active;
+  }
+
+  void release(WriteRun run, ActiveSession active) {
+    if (--active.runCount == 0) {
+      activeSessions.remove(run.sessionId());
+    }
+  }
+
+  /**
+   * Logs the expiry of sessions that have been idle since before {@code cutoffMicros}. If it
+   * returns true, {@link #finishExpiry} must follow once the entry is applied.
+   */
+  boolean startExpiry(long cutoffMicros, EntryBuilder entry) {
+    if (!expiringIds.isEmpty()) {
+      return false;
+    }
+    for (Session session : table.getSessions()) {
+      if (session.getLastActiveMicros() >= cutoffMicros || expiringIds.size() == MAX_EXPIRY_COUNT) {
+        break;
+      }
+      if (!activeSessions.containsKey(session.getId())) {
+        expiringIds.add(session.getId());
+        entry.addExpiry(session.getId());
+      }
+    }
+    return !expiringIds.isEmpty();
+  }
+
+  void finishExpiry() {
+    expiringIds.clear();
+  }
+}

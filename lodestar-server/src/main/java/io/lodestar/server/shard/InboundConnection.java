@@ -1,0 +1,85 @@
+package io.lodestar.server.shard;
+
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the frames of one connection to the parts of a shard. Its first frame tells whether it is
+ * a peer's.
+ */
+final class InboundConnection implements ConnectionListener {
+  private static final byte[] PONG_FRAME = {FrameType.PONG};
+
+  private final Shard shard;
+  private final RequestDispatcher dispatcher;
+  private final Map<Integer, FrameHandler> handlers;
+  private final ResponseBuffer responses;
+  private @Nullable ConnectionListener peer;
+
+  InboundConnection(
+      Shard shard,
+      RequestDispatcher dispatcher,
+      Map<Integer, FrameHandler> handlers,
+      Connection connection) {
+    this.shard = shard;
+    this.dispatcher = dispatcher;
+    this.handlers = handlers;
+    responses = new ResponseBuffer(shard.getLoop(), connection);
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (shard.isClosed()) {
+      connection.close();
+      return;
+    }
+    int type = frame[0] & 0xff;
+    if (peer == null && type == FrameType.PEER_HELLO) {
+      peer = shard.getReplicaHost().acceptPeer(connection);
+    }
+    if (peer != null) {
+      peer.onFrame(connection, frame);
+      return;
+    }
+    switch (type) {
+      case FrameType.PING -> {
+        if (connection.isWritable()) {
+          connection.send(PONG_FRAME, 0, PONG_FRAME.length);
+        }
+      }
+      case FrameType.WRITE -> dispatcher.dispatchWrites(connection.getCaller(), responses, frame);
+      case FrameType.LOOKUP -> dispatcher.dispatchLookups(connection.getCaller(), responses, frame);
+      case FrameType.RPC_REQUEST -> shard.getRpcServer().onFrame(connection, frame);
+      default -> {
+        FrameHandler handler = handlers.get(type);
+        if (handler == null) {
+          throw new MalformedDataException("unknown frame type " + type);
+        }
+        handler.onFrame(connection, frame);
+      }
+    }
+  }
+
+  @Override
+  public void onWritable(Connection connection) {
+    if (peer != null) {
+      peer.onWritable(connection);
+    } else {
+      responses.onWritable();
+      handlers.values().stream().distinct().forEach(handler -> handler.onWritable(connection));
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection, @Nullable Throwable cause) {
+    if (peer != null) {
+      peer.onClose(connection, cause);
+    }
+    responses.onClose();
+    handlers.values().stream().distinct().forEach(handler -> handler.onClose(connection));
+  }
+}

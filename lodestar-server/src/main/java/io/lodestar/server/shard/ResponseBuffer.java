@@ -1,0 +1,85 @@
+package io.lodestar.server.shard;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.Responder;
+import java.util.ArrayDeque;
+
+/** Collects the responses to one connection, and sends them as one frame per loop iteration. */
+final class ResponseBuffer implements Responder {
+  private static final int TARGET_FRAME_BYTES = 128 << 10;
+  private static final int MAX_RETAINED_CAPACITY = 32 << 10;
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final ByteWriter frame = new ByteWriter();
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Runnable flushTask = this::runScheduledFlush;
+  private boolean flushScheduled;
+  private boolean readingPaused;
+  private boolean closed;
+
+  ResponseBuffer(EventLoop loop, Connection connection) {
+    this.loop = loop;
+    this.connection = connection;
+  }
+
+  @Override
+  public ByteWriter getFrame() {
+    if (frame.getLength() >= TARGET_FRAME_BYTES) {
+      flush();
+    }
+    if (frame.getLength() == 0) {
+      frame.writeByte(FrameType.RESPONSE);
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(flushTask);
+    }
+    return frame;
+  }
+
+  @Override
+  public boolean isCongested() {
+    return !closed && !connection.isWritable();
+  }
+
+  @Override
+  public void runWhenDrained(Runnable task) {
+    deferredTasks.addLast(task);
+  }
+
+  void onWritable() {
+    while (!deferredTasks.isEmpty() && !isCongested()) {
+      deferredTasks.removeFirst().run();
+    }
+    if (readingPaused && !closed && !isCongested()) {
+      readingPaused = false;
+      connection.setReading(true);
+    }
+  }
+
+  void onClose() {
+    closed = true;
+    onWritable();
+  }
+
+  private void runScheduledFlush() {
+    flushScheduled = false;
+    flush();
+  }
+
+  private void flush() {
+    if (frame.getLength() > 0) {
+      connection.send(frame);
+    }
+    frame.clearAndTrim(MAX_RETAINED_CAPACITY);
+    // A client that does not read its responses must not be able to queue more of them.
+    if (!readingPaused && isCongested()) {
+      readingPaused = true;
+      connection.setReading(false);
+    }
+  }
+}

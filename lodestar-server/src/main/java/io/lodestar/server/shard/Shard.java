@@ -1,0 +1,251 @@
+package io.lodestar.server.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.raft.Placement;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.BucketContext;
+import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.bucket.HistoryFence;
+import io.lodestar.server.bucket.IndexRecovery;
+import io.lodestar.server.bucket.RequestBudget;
+import io.lodestar.server.controller.RaftPlacements;
+import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.wal.Wal;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The buckets of one event loop. It opens and removes them as the cluster metadata says, and is
+ * where streams, tiering and other services attach. Every method, and the constructor, runs on that
+ * loop.
+ */
+public final class Shard {
+  private static final long WRITE_BUDGET_BYTES = 48 << 20;
+  private static final long LOOKUP_BUDGET_BYTES = 24 << 20;
+
+  private final EventLoop loop;
+  private final NodeInfo self;
+  private final int shardIndex;
+  private final Wal wal;
+  private final ShardIndex index;
+  private final ReplicaHost host;
+  private final RpcServer rpcServer;
+  private final ChangelogListeners listeners = new ChangelogListeners();
+  private final Map<Integer, FrameHandler> frameHandlers = new TreeMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Bucket> buckets = new Long2ObjectLinkedOpenHashMap<>();
+  private final BucketContext context;
+  private final RequestDispatcher dispatcher;
+  private final LogRetention retention;
+  private long metadataVersion = -1;
+  private boolean closed;
+
+  /**
+   * Takes over {@code wal}, {@code index} and {@code host}. No bucket opens before {@link
+   * #updateMetadata}.
+   */
+  public Shard(
+      EventLoop loop,
+      NodeInfo self,
+      int shardIndex,
+      Wal wal,
+      ShardIndex index,
+      ReplicaHost host,
+      IndexRecovery indexRecovery,
+      HistoryFence historyFence,
+      ShardOptions options) {
+    this.loop = loop;
+    this.self = self;
+    this.shardIndex = shardIndex;
+    this.wal = wal;
+    this.index = index;
+    this.host = host;
+    rpcServer = new RpcServer(loop);
+    context =
+        new BucketContext(
+            loop,
+            index,
+            listeners,
+            indexRecovery,
+            historyFence,
+            new RequestBudget(WRITE_BUDGET_BYTES),
+            new RequestBudget(LOOKUP_BUDGET_BYTES),
+            TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
+    dispatcher = new RequestDispatcher(buckets::get, wal, host);
+    retention = new LogRetention(loop, wal, buckets.values(), options);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public int getShardIndex() {
+    return shardIndex;
+  }
+
+  public Wal getWal() {
+    return wal;
+  }
+
+  public ShardIndex getIndex() {
+    return index;
+  }
+
+  public ReplicaHost getReplicaHost() {
+    return host;
+  }
+
+  /** Returns the server of the calls that are addressed to this shard's endpoint. */
+  public RpcServer getRpcServer() {
+    return rpcServer;
+  }
+
+  public @Nullable Bucket findBucket(long groupId) {
+    return buckets.get(groupId);
+  }
+
+  /** Returns a live view of the open buckets. */
+  public Collection<Bucket> getBuckets() {
+    return Collections.unmodifiableCollection(buckets.values());
+  }
+
+  public void addChangelogListener(ChangelogListener listener) {
+    listeners.add(listener);
+    buckets.values().forEach(listener::onOpen);
+  }
+
+  public void addFrameHandler(FrameHandler handler, int... frameTypes) {
+    for (int frameType : frameTypes) {
+      checkState(
+          frameHandlers.put(frameType, handler) == null,
+          "frame type %s already has a handler",
+          frameType);
+    }
+  }
+
+  /** Returns the listener of a new connection, from a client or a peer. */
+  public ConnectionListener accept(Connection connection) {
+    return new InboundConnection(this, dispatcher, frameHandlers, connection);
+  }
+
+  /**
+   * Opens, updates and removes buckets. {@code metadata} must be durable, and never older than
+   * before.
+   */
+  public void updateMetadata(ClusterMetadata metadata) {
+    if (closed) {
+      return;
+    }
+    for (Bucket bucket : List.copyOf(buckets.values())) {
+      if (!isHosted(metadata, bucket.getGroupId())) {
+        buckets.remove(bucket.getGroupId());
+        bucket.close();
+        removeStorage(metadata, bucket.getGroupId());
+      }
+    }
+    if (metadataVersion < 0) {
+      removeOrphans(metadata);
+    }
+    for (TableMetadata table : metadata.tables().values()) {
+      if (table.version() > metadataVersion) {
+        updateTable(metadata, table);
+      }
+    }
+    metadataVersion = metadata.version();
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /**
+   * Flushes the index, so that the restart is quick, closes everything, and then runs {@code
+   * onDone}.
+   */
+  public void close(Runnable onDone) {
+    closed = true;
+    retention.close();
+    List.copyOf(buckets.values()).forEach(Bucket::close);
+    buckets.clear();
+    host.close();
+    index.flush(
+        () -> {
+          index.close();
+          wal.close(onDone);
+        });
+  }
+
+  private void updateTable(ClusterMetadata metadata, TableMetadata table) {
+    for (int number = 0; number < table.info().bucketCount(); number++) {
+      long groupId = table.info().getGroupId(number);
+      if (!isHosted(metadata, groupId)) {
+        continue;
+      }
+      Placement placement = RaftPlacements.convert(table.buckets().get(number));
+      Bucket bucket = buckets.get(groupId);
+      if (bucket == null) {
+        bucket =
+            host.openReplica(
+                groupId,
+                placement,
+                replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
+        buckets.put(groupId, bucket);
+        listeners.onOpen(bucket);
+      } else {
+        bucket.updateTable(table.info());
+        bucket.getReplica().setPlacement(placement);
+      }
+    }
+  }
+
+  /** Removes what was dropped or moved away while the node was down. */
+  private void removeOrphans(ClusterMetadata metadata) {
+    Set<Long> storedIds = new TreeSet<>(host.listStoredGroups());
+    Arrays.stream(index.getGroupIds()).forEach(storedIds::add);
+    for (long groupId : storedIds) {
+      // A table that the metadata does not know yet is kept: the metadata may be the older one.
+      boolean isKnown =
+          metadata.findPlacement(groupId) != null
+              || metadata.isTableDropped(GroupIds.getTableId(groupId));
+      if (groupId != GroupIds.CONTROLLER && isKnown && !isHosted(metadata, groupId)) {
+        removeStorage(metadata, groupId);
+      }
+    }
+  }
+
+  private void removeStorage(ClusterMetadata metadata, long groupId) {
+    if (metadata.isTableDropped(GroupIds.getTableId(groupId))) {
+      host.deleteGroup(groupId);
+    } else {
+      host.removeReplica(groupId);
+    }
+    index.dropBucket(groupId);
+  }
+
+  private boolean isHosted(ClusterMetadata metadata, long groupId) {
+    BucketPlacement placement =
+        GroupIds.getShard(groupId, self.shardCount()) == shardIndex
+            ? metadata.findPlacement(groupId)
+            : null;
+    return placement != null && placement.isHostedBy(self.id());
+  }
+}

@@ -1,0 +1,11 @@
+package io.lodestar.server.shard;
+
+import java.time.Duration;
+
+/**
+ * The settings of one shard.
+ *
+ * @param retainedBytes how much of the WAL is kept although it is tiered
+ * @param maxWalBytes the size of the WAL at which writes are refused
+ */
+public record ShardOptions(long retainedBytes, long maxWalBytes, Duration sessionTimeout) {}

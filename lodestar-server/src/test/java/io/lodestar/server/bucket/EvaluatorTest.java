@@ -1,0 +1,250 @@
+package io.lodestar.server.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.row.ComparisonParser;
+import io.lodestar.core.row.Condition;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.RowValidator;
+import io.lodestar.core.schema.Schema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares the evaluator with a map of rows, while entries are sealed and applied at random times.
+ */
+class EvaluatorTest {
+  private static final Schema SCHEMA =
+      Schema.parse("store INT, sku INT, stock INT NOT NULL, note STRING", "store", "sku")
+          .withBucketKey("store");
+
+  private record ModelRow(int stock, String note, long version) {}
+
+  private record Result(WriteStatus status, long offset) {}
+
+  private final Map<byte[], RowImage> appliedRows = new TreeMap<>(Arrays::compare);
+  private final ArrayDeque<byte[]> unappliedEntries = new ArrayDeque<>();
+  private final LogState state = new LogState();
+  private final Overlay overlay = new Overlay();
+  private final EntryBuilder entry = new EntryBuilder(state.getPosition());
+  private final RandomGenerator random = new SplittableRandom(7);
+  private final Evaluator evaluator =
+      new Evaluator(
+          SCHEMA,
+          overlay,
+          new RowSource() {
+            @Override
+            public boolean find(byte[] key, int keyOffset, int keyLength, RowImage result) {
+              RowImage row =
+                  appliedRows.getOrDefault(
+                      Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), new RowImage());
+              result.set(row.version, row.array, row.valueOffset, row.valueLength);
+              return random.nextInt(5) > 0;
+            }
+
+            @Override
+            public void invalidate(byte[] key, int keyOffset, int keyLength) {}
+          },
+          entry);
+  private Map<Integer, ModelRow> model = new HashMap<>();
+  private long modelEndOffset;
+  private long sequence;
+
+  @Test
+  void resultsAndRowsMatchTheModel() {
+    List<Result> expectedResults = new ArrayList<>();
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      ByteWriter write = new ByteWriter();
+      expectedResults.add(drawWrite(write));
+      evaluate(write.toByteArray());
+      if (random.nextInt(4) == 0) {
+        sealEntry();
+      }
+      while (!unappliedEntries.isEmpty() && random.nextInt(4) == 0) {
+        applyEntry();
+      }
+    }
+    Session session = commitAll();
+
+    assertThat(expectedResults).map(Result::status).contains(WriteStatus.values());
+    for (int index = 0; index < expectedResults.size(); index++) {
+      assertThat(new Result(session.getStatus(index), session.getOffset(index)))
+          .as("write %d", index)
+          .isEqualTo(expectedResults.get(index));
+    }
+    Map<Integer, ModelRow> rows = new HashMap<>();
+    RowReader reader = new RowReader(SCHEMA);
+    appliedRows.forEach(
+        (key, row) -> {
+          reader.wrapKey(key, 0, key.length);
+          reader.wrapValue(row.array, row.valueOffset);
+          rows.put(
+              reader.getInt(1),
+              new ModelRow(reader.getInt(2), (String) reader.getObject(3), row.version));
+        });
+    assertThat(rows).isEqualTo(model);
+  }
+
+  @Test
+  void damagedWritesAreRejectedOrValid() {
+    for (int iteration = 0; iteration < 50_000; iteration++) {
+      ByteWriter write = new ByteWriter();
+      Result unused = drawWrite(write);
+      byte[] damaged =
+          Arrays.copyOf(
+              write.getArray(), Math.max(1, write.getLength() + random.nextInt(-4, 4) / 3));
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(1 << random.nextInt(9));
+      evaluate(damaged);
+    }
+    commitAll();
+    assertThat(appliedRows).isNotEmpty();
+    RowValidator validator = new RowValidator();
+    appliedRows.forEach(
+        (key, row) -> {
+          validator.validateKey(SCHEMA, 2, key, 0, key.length);
+          validator.validateValue(SCHEMA, row.array, row.valueOffset, row.valueLength);
+        });
+  }
+
+  @Test
+  void batchAcrossBucketKeysIsRejected() {
+    ByteWriter write = new ByteWriter();
+    OperationWriter.writeBatchHeader(write, 2);
+    OperationWriter.writeUpsert(write, newKey(1).set("stock", 1), List.of());
+    OperationWriter.writeUpsert(write, newKey(1).set("store", 2).set("stock", 1), List.of());
+    evaluate(write.toByteArray());
+    assertThat(commitAll().getError(0)).contains("must share their bucket key");
+    assertThat(appliedRows).isEmpty();
+  }
+
+  /** Encodes a random write, applies it to the model, and returns its expected result. */
+  private Result drawWrite(ByteWriter output) {
+    int count = random.nextInt(4) == 0 ? random.nextInt(1, 5) : 1;
+    if (count > 1) {
+      OperationWriter.writeBatchHeader(output, count);
+    }
+    Map<Integer, ModelRow> changed = new HashMap<>(model);
+    WriteStatus status = WriteStatus.APPLIED;
+    for (int index = 0; index < count; index++) {
+      WriteStatus operationStatus = drawOperation(output, changed, modelEndOffset + index);
+      status = status == WriteStatus.APPLIED ? operationStatus : status;
+    }
+    if (status != WriteStatus.APPLIED) {
+      return new Result(status, 0);
+    }
+    model = changed;
+    modelEndOffset += count;
+    return new Result(status, modelEndOffset - count);
+  }
+
+  private WriteStatus drawOperation(ByteWriter output, Map<Integer, ModelRow> rows, long offset) {
+    int sku = random.nextInt(6);
+    ModelRow old = rows.get(sku);
+    long version = old == null || random.nextBoolean() ? 0 : old.version();
+    int conditionKind = random.nextInt(12);
+    List<? extends Condition> conditions =
+        switch (conditionKind) {
+          case 0 -> List.of(Condition.ROW_ABSENT);
+          case 1 -> List.of(Condition.ROW_EXISTS, new Condition.VersionEquals(version));
+          case 2 -> ComparisonParser.parse(SCHEMA, "note IS NOT NULL AND stock >= 0");
+          default -> List.of();
+        };
+    boolean holds =
+        switch (conditionKind) {
+          case 0 -> old == null;
+          case 1 -> old != null && old.version() == version;
+          case 2 -> old != null && old.note() != null && old.stock() >= 0;
+          default -> true;
+        };
+    int number = random.nextInt();
+    String note = random.nextBoolean() ? null : "n".repeat(random.nextInt(200));
+    WriteStatus status = WriteStatus.APPLIED;
+    switch (random.nextInt(4)) {
+      case 0 -> {
+        OperationWriter.writeUpsert(
+            output, newKey(sku).set("stock", number).set("note", note), conditions);
+        rows.put(sku, new ModelRow(number, note, offset));
+      }
+      case 1 -> {
+        OperationWriter.writeUpdate(output, newKey(sku).set("note", note), null, conditions);
+        status = old == null ? WriteStatus.REJECTED : status;
+        rows.put(sku, new ModelRow(old == null ? 0 : old.stock(), note, offset));
+      }
+      case 2 -> {
+        OperationWriter.writeUpdate(
+            output, newKey(sku), new RowBuilder(SCHEMA).set("stock", number), conditions);
+        long sum = (long) number + (old == null ? 0 : old.stock());
+        status = sum != (int) sum ? WriteStatus.REJECTED : status;
+        rows.put(sku, new ModelRow((int) sum, old == null ? null : old.note(), offset));
+      }
+      default -> {
+        OperationWriter.writeDelete(output, newKey(sku), conditions);
+        status = rows.remove(sku) == null ? WriteStatus.NOT_FOUND : status;
+      }
+    }
+    return holds ? status : WriteStatus.CONDITION_FAILED;
+  }
+
+  private static RowBuilder newKey(int sku) {
+    return new RowBuilder(SCHEMA).set("store", 1).set("sku", sku);
+  }
+
+  private void evaluate(byte[] write) {
+    entry.startSession(new WriteRun(0, 0, 0, 1, 1, 0, sequence, 1, write, 0, 0), sequence++);
+    boolean evaluated = false;
+    while (!evaluated) {
+      evaluated = evaluator.evaluate(write, 0, write.length);
+    }
+  }
+
+  private void sealEntry() {
+    unappliedEntries.addLast(entry.seal(1));
+    overlay.relocate(unappliedEntries.getLast());
+  }
+
+  private void applyEntry() {
+    byte[] payload = unappliedEntries.removeFirst();
+    assertThat(Entries.isSuccessor(state.getPosition(), payload)).isTrue();
+    assertThat(state.apply(state.getPosition().index() + 1, payload)).isTrue();
+    ChangeReader changes = new ChangeReader().wrap(Entries.getChanges(0, payload));
+    while (changes.next()) {
+      byte[] key =
+          Arrays.copyOfRange(
+              payload, changes.getKeyOffset(), changes.getKeyOffset() + changes.getKeyLength());
+      RowImage old = appliedRows.remove(key);
+      assertThat(changes.getPreviousOffset())
+          .isEqualTo(old == null ? ChangeReader.NO_OFFSET : old.version);
+      if (changes.getType() != ChangeType.DELETE) {
+        RowImage row = new RowImage();
+        row.set(changes.getOffset(), payload, changes.getValueOffset(), changes.getValueLength());
+        appliedRows.put(key, row);
+      }
+    }
+    overlay.removeApplied(state.getPosition().endOffset());
+  }
+
+  /** Applies everything, and returns the session as a restart would read it. */
+  private Session commitAll() {
+    sealEntry();
+    while (!unappliedEntries.isEmpty()) {
+      applyEntry();
+    }
+    byte[] stored = new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).encode();
+    return StoredState.decode(stored).logState().getSessions().find(1);
+  }
+}

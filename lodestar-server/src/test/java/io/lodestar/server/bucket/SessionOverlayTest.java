@@ -1,0 +1,81 @@
+package io.lodestar.server.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteStatus;
+import org.junit.jupiter.api.Test;
+
+class SessionOverlayTest {
+  private static final long NOW_MICROS = 1_000_000_000;
+
+  private final LogState state = new LogState();
+  private final EntryBuilder entry = new EntryBuilder(state.getPosition());
+  private final SessionOverlay sessions = new SessionOverlay(state.getSessions());
+
+  @Test
+  void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {
+    commitWrite(newRun(1, 500, 0, 0));
+    assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(1, 500, 0, 1), NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(1, 500, 1, 2), NOW_MICROS)).isEqualTo(Refusal.SEQUENCE_GAP);
+    assertThat(sessions.check(newRun(1, 500, 2, 2), NOW_MICROS)).isNull();
+  }
+
+  @Test
+  void expiredSessionNeverReopensEvenIfTheClockGoesBack() {
+    WriteRun run = newRun(1, 500, 0, 0);
+    commitWrite(run);
+    assertThat(sessions.startExpiry(NOW_MICROS, entry)).isFalse();
+    assertThat(sessions.startExpiry(NOW_MICROS + 1, entry)).isTrue();
+    assertThat(sessions.check(run, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
+    commitEntry();
+    sessions.finishExpiry();
+
+    assertThat(sessions.check(run, NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(sessions.check(run, 0)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(sessions.check(newRun(2, sessions.getNewStamp(0), 0, 0), 0)).isNull();
+  }
+
+  @Test
+  void sessionWithUnappliedWritesDoesNotExpire() {
+    commitWrite(newRun(1, 500, 0, 0));
+    assertThat(sessions.admit(newRun(1, 500, 1, 1)).nextSequence).isEqualTo(1);
+    assertThat(sessions.startExpiry(Long.MAX_VALUE, entry)).isFalse();
+  }
+
+  @Test
+  void newEpochExpiresKnownAndLostSessions() {
+    commitWrite(newRun(1, 500, 0, 0));
+    entry.addEpoch(new Epoch(1, 40), false);
+    commitEntry();
+    assertThat(state.getPosition().endOffset()).isEqualTo(40);
+    assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(sessions.check(newRun(2, 600, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+  }
+
+  @Test
+  void entryOfAnotherLogIsNoSuccessor() {
+    EntryBuilder otherLog = new EntryBuilder(state.getPosition());
+    assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(1))).isTrue();
+    commitEntry();
+    assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(NOW_MICROS))).isFalse();
+  }
+
+  private static WriteRun newRun(
+      long sessionId, long stamp, long confirmedSequence, long sequence) {
+    return new WriteRun(
+        0, 0, 0, sessionId, stamp, confirmedSequence, sequence, 1, new byte[0], 0, 0);
+  }
+
+  private void commitWrite(WriteRun run) {
+    entry.startSession(run, run.firstSequence());
+    entry.addResult(WriteStatus.NOT_FOUND, 0, "");
+    commitEntry();
+  }
+
+  private void commitEntry() {
+    boolean unused = state.apply(state.getPosition().index() + 1, entry.seal(NOW_MICROS));
+  }
+}
