@@ -9,7 +9,9 @@ public final class FrameType {
 
   // 16 to 31: writes and lookups.
 
-  /** Asks a shard for a {@link #PONG}, to tell a silent shard from a busy one. */
+  /**
+   * Asks a shard for a {@link #PONG} with the same bytes, to tell a silent shard from a busy one.
+   */
   public static final int PING = 16;
 
   public static final int PONG = 17;
@@ -27,8 +29,16 @@ public final class FrameType {
 
   // 48 to 63: replication.
 
-  /** The first frame of a connection between two replica hosts. */
+  /** Opens a connection between two shards. */
   public static final int PEER_HELLO = 48;
+
+  /** The Raft messages of many groups. */
+  public static final int PEER_MESSAGES = 49;
+
+  /** Changes to the groups that the sender leads, and the leaderships to confirm for reads. */
+  public static final int PEER_HEARTBEAT = 50;
+
+  public static final int PEER_HEARTBEAT_REPLY = 51;
 
   // 64 to 79: index transfer.
 

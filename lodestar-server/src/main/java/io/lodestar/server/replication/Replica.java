@@ -2,6 +2,7 @@ package io.lodestar.server.replication;
 
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,13 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Replica {
   /** Receives the outcome of {@link #confirmLeadership}, exactly once. */
-  interface ReadCallback {
-    /** Every entry up to {@code readIndex} has been applied, so the state is safe to read. */
-    void onConfirmed(long readIndex);
-
-    /** This replica does not lead, or could not prove it. */
-    void onRefused();
-  }
+  interface ReadCallback extends ReadListener {}
 
   /** A proposed payload and its index. */
   record Command(long index, byte[] payload) {}
@@ -51,7 +46,7 @@ public interface Replica {
    * everything that was committed before this call is applied. A replica that has been elected but
    * has not yet applied its term's first entry holds the callback until it has.
    */
-  void confirmLeadership(ReadCallback callback);
+  void confirmLeadership(ReadListener callback);
 
   /** Returns the index of the last applied entry, counting those that Raft itself appended. */
   long getAppliedIndex();

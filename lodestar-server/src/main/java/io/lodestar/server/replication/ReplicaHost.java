@@ -9,7 +9,10 @@ import java.util.function.Function;
 
 /** The Raft replicas of one shard and its connections to peer shards. Used only on its loop. */
 public interface ReplicaHost {
-  /** Returns the groups that have a replica in the WAL, open or not, in ascending order. */
+  /**
+   * Returns the groups that have a replica, open or not, or a tombstone in the WAL, in ascending
+   * order.
+   */
   List<Long> listStoredGroups();
 
   /**

@@ -1,0 +1,26 @@
+package io.lodestar.raft;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+
+/** A log entry. Its index follows from its position. */
+public record Entry(long term, byte type, byte[] payload) {
+  /** A payload for the state machine. */
+  public static final byte COMMAND = 0;
+
+  /** The empty entry with which a leader starts its term. */
+  public static final byte NO_OP = 1;
+
+  /** An encoded {@link Configuration}. */
+  public static final byte CONFIGURATION = 2;
+
+  static Entry of(Configuration configuration) {
+    var out = new ByteWriter();
+    configuration.writeTo(out);
+    return new Entry(configuration.term(), CONFIGURATION, out.toByteArray());
+  }
+
+  public Configuration decodeConfiguration() {
+    return Configuration.readFrom(new ByteReader(payload));
+  }
+}

@@ -1,0 +1,117 @@
+package io.lodestar.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.raft.Message.Append;
+import io.lodestar.raft.Message.AppendAccepted;
+import io.lodestar.raft.Message.AppendRejected;
+
+/** The receiving side of replication, for the leader of the current term. */
+final class Follower {
+  /** A follower with more unapplied entries would take too long to start serving. */
+  private static final int MAX_READY_LAG = 1024;
+
+  private final ReplicaState state;
+
+  /**
+   * The end of the prefix that is known to equal the log of the leader of {@link #verifiedTerm}.
+   */
+  private long verifiedIndex;
+
+  private long verifiedTerm = -1;
+
+  private long acknowledgedIndex;
+  private boolean acknowledgedReady;
+  private boolean acknowledgmentRequested;
+
+  Follower(ReplicaState state) {
+    this.state = state;
+  }
+
+  void onAppend(int leaderId, Append append) {
+    RaftLog log = state.log;
+    long index = append.previousIndex();
+    // Entries up to the log start are committed, so they match.
+    if (index > log.getLastIndex()
+        || (index >= log.getStartIndex() && log.getTerm(index) != append.previousTerm())) {
+      long hintIndex = state.findLastIndex(new LogPosition(append.previousTerm(), index));
+      checkState(
+          hintIndex >= log.getStartIndex(),
+          "group=%s: the log of leader=%s conflicts with the committed startIndex=%s",
+          state.groupId,
+          leaderId,
+          log.getStartIndex());
+      state.send(leaderId, new AppendRejected(state.term, index, state.getPosition(hintIndex)));
+      return;
+    }
+    boolean appended = false;
+    for (Entry entry : append.entries()) {
+      index++;
+      if (index > log.getLastIndex()
+          || (index > log.getStartIndex() && log.getTerm(index) != entry.term())) {
+        state.append(index, entry);
+        appended = true;
+      }
+    }
+    recordMatch(index);
+    state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+    // New entries are acknowledged after their sync.
+    acknowledgmentRequested |= !appended;
+  }
+
+  void onSnapshot(LogStart start) {
+    long index = start.snapshot().index();
+    if (index > state.commitIndex) {
+      if (index <= state.log.getLastIndex() && state.log.getTerm(index) == start.term()) {
+        state.advanceCommitIndex(index);
+      } else {
+        state.reset(start);
+      }
+    }
+    recordMatch(index);
+    acknowledgmentRequested = true;
+  }
+
+  boolean needsAcknowledgment() {
+    return verifiedTerm == state.term
+        && state.leaderId != NodeInfo.NO_NODE
+        && (acknowledgmentRequested
+            || Math.min(verifiedIndex, state.durableIndex) > acknowledgedIndex
+            || isReady() != acknowledgedReady);
+  }
+
+  void flush() {
+    if (needsAcknowledgment()) {
+      acknowledgmentRequested = false;
+      acknowledgedIndex = Math.min(verifiedIndex, state.durableIndex);
+      acknowledgedReady = isReady();
+      state.send(
+          state.leaderId,
+          new AppendAccepted(
+              state.term, verifiedIndex, acknowledgedIndex, state.commitIndex, acknowledgedReady));
+    }
+  }
+
+  /** Refuses a handover, correcting the leader's belief that this replica is ready. */
+  void requestAcknowledgment() {
+    acknowledgmentRequested = true;
+  }
+
+  boolean isReady() {
+    return !state.recovering
+        && !state.snapshotPending
+        && state.commitIndex - state.appliedIndex <= MAX_READY_LAG
+        && state.context.isReady()
+        && state.context.canLead();
+  }
+
+  private void recordMatch(long index) {
+    if (verifiedTerm != state.term) {
+      verifiedTerm = state.term;
+      verifiedIndex = 0;
+      acknowledgedIndex = 0;
+    }
+    verifiedIndex = Math.max(verifiedIndex, index);
+  }
+}

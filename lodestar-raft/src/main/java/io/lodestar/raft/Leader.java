@@ -1,0 +1,227 @@
+package io.lodestar.raft;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.raft.Message.AppendAccepted;
+import io.lodestar.raft.Message.AppendRejected;
+import io.lodestar.raft.Message.TimeoutNow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The leader role of one term: proposals, commitment, membership changes and handover. */
+final class Leader {
+  /** How long a handover waits for the last entries to commit, so that they are answered here. */
+  private static final int HANDOVER_COMMIT_TICKS = 2;
+
+  private final ReplicaState state;
+  private final Replicator replicator;
+  private final long termStartIndex;
+
+  /** The entry that must be applied before this leader serves; unknown until lost nodes are out. */
+  private long servingIndex;
+
+  private int handoverTarget = NodeInfo.NO_NODE;
+  private int handoverTicks;
+  private boolean timeoutSent;
+
+  /** Proposals made during a handover, which would keep its target from catching up. */
+  private final List<byte[]> deferredPayloads = new ArrayList<>();
+
+  private int ticksWithoutQuorum;
+
+  /** A follower that has reached the commit index of the previous tick counts as caught up. */
+  private long catchUpIndex;
+
+  Leader(ReplicaState state) {
+    this.state = state;
+    replicator = new Replicator(state);
+    termStartIndex = state.log.getLastIndex() + 1;
+    catchUpIndex = termStartIndex;
+    servingIndex =
+        state.membership.hasLostMember(state.commitIndex) ? Long.MAX_VALUE : termStartIndex;
+    Configuration latest = state.membership.getLatest();
+    if (latest.index() == 0) {
+      // A replica that joins later learns the initial members from the first entry.
+      appendConfiguration(latest.voters(), latest.learners(), latest.placementVersion(), 0);
+    } else {
+      appendEntry(new Entry(state.term, Entry.NO_OP, new byte[0]));
+    }
+  }
+
+  Replicator getReplicator() {
+    return replicator;
+  }
+
+  long getServingIndex() {
+    return servingIndex;
+  }
+
+  long propose(byte[] payload) {
+    if (handoverTarget == NodeInfo.NO_NODE) {
+      appendEntry(new Entry(state.term, Entry.COMMAND, payload));
+    } else {
+      deferredPayloads.add(payload);
+    }
+    return state.log.getLastIndex() + deferredPayloads.size();
+  }
+
+  void onAccepted(int nodeId, AppendAccepted accepted) {
+    Progress follower = replicator.findFollower(nodeId);
+    if (follower != null) {
+      replicator.onAccepted(follower, accepted);
+      advanceCommitIndex();
+    }
+  }
+
+  void onRejected(int nodeId, AppendRejected rejected) {
+    Progress follower = replicator.findFollower(nodeId);
+    if (follower != null) {
+      replicator.onRejected(follower, rejected);
+    }
+  }
+
+  void forgetProgress(int nodeId) {
+    Progress follower = replicator.findFollower(nodeId);
+    if (follower != null) {
+      follower.forget(state.log.getLastIndex());
+      state.flushNeeded = true;
+    }
+  }
+
+  /**
+   * Commits what a quorum has fsynced, with two further limits that recovery relies on. The leader
+   * has fsynced it too, so it survives the loss of a follower's disk. And it includes the latest
+   * configuration, so no voter's acknowledgment counts before its own log says that it is one.
+   */
+  void advanceCommitIndex() {
+    long index =
+        Math.min(
+            state.durableIndex,
+            replicator.getQuorumValue(state.durableIndex, follower -> follower.matchIndex));
+    if (index >= termStartIndex && index >= state.membership.getLatest().index()) {
+      state.advanceCommitIndex(index);
+    }
+    continueHandover();
+  }
+
+  /** Returns true while something is left to do. */
+  boolean tick() {
+    boolean active = replicator.tick();
+    boolean hasQuorum =
+        replicator.getQuorumValue(1, follower -> follower.unreachableTicks == 0 ? 1 : 0) == 1;
+    ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
+    if (handoverTarget != NodeInfo.NO_NODE) {
+      if (++handoverTicks > state.options.electionTicks() || !canTakeOver(handoverTarget)) {
+        abortHandover();
+      }
+      continueHandover();
+      return true;
+    }
+    if (!state.context.isReady() || !state.context.canLead()) {
+      handOverToBestFollower();
+      active = true;
+    }
+    active |= changeConfiguration();
+    catchUpIndex = Math.max(termStartIndex, state.commitIndex);
+    return active || !hasQuorum;
+  }
+
+  boolean hasLostQuorum() {
+    return ticksWithoutQuorum > state.options.electionTicks() / 2;
+  }
+
+  boolean startHandover(int nodeId) {
+    if (handoverTarget != NodeInfo.NO_NODE || !canTakeOver(nodeId)) {
+      return handoverTarget == nodeId;
+    }
+    handoverTarget = nodeId;
+    handoverTicks = 0;
+    timeoutSent = false;
+    continueHandover();
+    return true;
+  }
+
+  /** Prefers the voters that stay, and spreads the groups of one node over its peers. */
+  void handOverToBestFollower() {
+    List<Integer> candidates = new ArrayList<>();
+    for (Progress follower : replicator.getFollowers()) {
+      if (canTakeOver(follower.nodeId) && follower.matchIndex >= catchUpIndex) {
+        candidates.add(follower.nodeId);
+      }
+    }
+    if (candidates.stream().anyMatch(state.placement.voters()::contains)) {
+      candidates.retainAll(state.placement.voters());
+    }
+    if (!candidates.isEmpty()) {
+      startHandover(candidates.get(Election.getRotation(state.groupId, candidates.size())));
+    }
+  }
+
+  private boolean canTakeOver(int nodeId) {
+    Progress follower = replicator.findFollower(nodeId);
+    return follower != null
+        && follower.voter
+        && follower.ready
+        && state.context.isReachable(nodeId);
+  }
+
+  private void continueHandover() {
+    if (handoverTarget == NodeInfo.NO_NODE || timeoutSent) {
+      return;
+    }
+    Progress target = replicator.findFollower(handoverTarget);
+    long lastIndex = state.log.getLastIndex();
+    if (target != null
+        && target.matchIndex == lastIndex
+        && (state.commitIndex == lastIndex || handoverTicks >= HANDOVER_COMMIT_TICKS)) {
+      state.send(handoverTarget, new TimeoutNow(state.term));
+      timeoutSent = true;
+    }
+  }
+
+  private void abortHandover() {
+    handoverTarget = NodeInfo.NO_NODE;
+    deferredPayloads.forEach(this::propose);
+    deferredPayloads.clear();
+  }
+
+  /** Takes the next step toward the placement, and returns true unless it has been reached. */
+  private boolean changeConfiguration() {
+    Configuration current = state.membership.getLatest();
+    if (handoverTarget != NodeInfo.NO_NODE
+        || state.commitIndex < Math.max(termStartIndex, current.index())) {
+      return true;
+    }
+    if (servingIndex == Long.MAX_VALUE) {
+      List<Integer> voters = state.membership.getVoters();
+      List<Integer> learners =
+          new ArrayList<>(state.membership.removeLostNodes(current.learners()));
+      learners.removeAll(voters);
+      appendConfiguration(voters, learners, current.placementVersion(), current.epoch() + 1);
+      servingIndex = state.log.getLastIndex();
+      return true;
+    }
+    switch (MembershipPlanner.planStep(state, replicator, catchUpIndex)) {
+      case MembershipPlanner.Change(var voters, var learners) ->
+          appendConfiguration(voters, learners, state.placement.version(), current.epoch());
+      case MembershipPlanner.Action.HAND_OVER -> handOverToBestFollower();
+      case MembershipPlanner.Action.WAIT -> {}
+      case MembershipPlanner.Action.NONE -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void appendConfiguration(
+      List<Integer> voters, List<Integer> learners, long placementVersion, int epoch) {
+    long index = state.log.getLastIndex() + 1;
+    appendEntry(
+        Entry.of(new Configuration(index, state.term, voters, learners, placementVersion, epoch)));
+    replicator.updateMembers(index);
+  }
+
+  private void appendEntry(Entry entry) {
+    state.append(state.log.getLastIndex() + 1, entry);
+    state.flushNeeded = true;
+  }
+}

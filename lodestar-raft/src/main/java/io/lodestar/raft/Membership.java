@@ -1,0 +1,95 @@
+package io.lodestar.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The configurations in a log, and the quorum that the latest one implies. */
+final class Membership {
+  /** The configuration at the log start, followed by those in the log. Never empty. */
+  private final List<Configuration> configurations = new ArrayList<>();
+
+  private final RaftContext context;
+  private List<Integer> voters = List.of();
+  private int quorumSize;
+
+  Membership(RaftLog log, RaftContext context) {
+    this.context = context;
+    configurations.add(log.getStart().configuration());
+    configurations.addAll(log.listConfigurations());
+    updateQuorum();
+  }
+
+  Configuration getLatest() {
+    return configurations.getLast();
+  }
+
+  /** Returns the configuration in effect after entry {@code index}. */
+  Configuration getAt(long index) {
+    int position = configurations.size() - 1;
+    while (position > 0 && configurations.get(position).index() > index) {
+      position--;
+    }
+    return configurations.get(position);
+  }
+
+  /** A leader appends a configuration only after the one before it has committed. */
+  Configuration getCommitted(long commitIndex) {
+    return getAt(Math.max(commitIndex, getLatest().index() - 1));
+  }
+
+  /** Returns the voters of the latest configuration that are not lost. */
+  List<Integer> getVoters() {
+    return voters;
+  }
+
+  int getQuorumSize() {
+    return quorumSize;
+  }
+
+  boolean hasLostMember(long commitIndex) {
+    return context.getLostNodes().stream()
+        .anyMatch(
+            nodeId -> getLatest().isMember(nodeId) || getCommitted(commitIndex).isMember(nodeId));
+  }
+
+  void add(Configuration configuration) {
+    configurations.add(configuration);
+    updateQuorum();
+  }
+
+  void truncateSuffix(long fromIndex) {
+    while (configurations.size() > 1 && getLatest().index() >= fromIndex) {
+      configurations.removeLast();
+    }
+    updateQuorum();
+  }
+
+  void compact(long startIndex) {
+    while (configurations.size() > 1 && configurations.get(1).index() <= startIndex) {
+      configurations.removeFirst();
+    }
+  }
+
+  void reset(Configuration configuration) {
+    configurations.clear();
+    add(configuration);
+  }
+
+  /**
+   * Lost nodes lower the quorum only when the others are no majority, and then it is all of them,
+   * so that the most complete surviving log always wins.
+   */
+  void updateQuorum() {
+    voters = removeLostNodes(getLatest().voters());
+    if (voters.isEmpty()) {
+      voters = removeLostNodes(getLatest().learners());
+      quorumSize = Math.max(1, voters.size());
+    } else {
+      quorumSize = Math.min(getLatest().voters().size() / 2 + 1, voters.size());
+    }
+  }
+
+  List<Integer> removeLostNodes(List<Integer> nodeIds) {
+    return nodeIds.stream().filter(nodeId -> !context.getLostNodes().contains(nodeId)).toList();
+  }
+}

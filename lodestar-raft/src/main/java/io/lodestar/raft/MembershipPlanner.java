@@ -1,0 +1,84 @@
+package io.lodestar.raft;
+
+import io.lodestar.core.metadata.NodeInfo;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Chooses the single-node change that brings a configuration closer to its {@link Placement}. */
+final class MembershipPlanner {
+  sealed interface Step {}
+
+  record Change(List<Integer> voters, List<Integer> learners) implements Step {}
+
+  enum Action implements Step {
+    /** The placement is reached or outdated. */
+    NONE,
+    /** A new member has to become reachable or catch up. */
+    WAIT,
+    /** Only the leader is left to remove, which its successor will do. */
+    HAND_OVER
+  }
+
+  private MembershipPlanner() {}
+
+  static Step planStep(ReplicaState state, Replicator replicator, long catchUpIndex) {
+    Configuration current = state.membership.getLatest();
+    Placement placement = state.placement;
+    List<Integer> voters = current.voters();
+    List<Integer> learners = current.learners();
+    if (placement.version() < current.placementVersion()) {
+      return Action.NONE;
+    }
+    if (current.matches(placement)) {
+      // Recording the version keeps a leader with an older placement from acting on it.
+      return placement.version() > current.placementVersion()
+          ? new Change(voters, learners)
+          : Action.NONE;
+    }
+    // A new replica must hear from every member, so dead members go first.
+    for (Progress follower : replicator.getFollowers()) {
+      boolean surplus = !placement.voters().contains(follower.nodeId);
+      boolean dead = follower.unreachableTicks >= state.options.electionTicks();
+      if (follower.voter ? surplus && dead && voters.size() > 2 : surplus || dead) {
+        return new Change(without(voters, follower.nodeId), without(learners, follower.nodeId));
+      }
+    }
+    for (Progress follower : replicator.getFollowers()) {
+      if (!follower.voter && isCaughtUp(follower, catchUpIndex)) {
+        return new Change(with(voters, follower.nodeId), without(learners, follower.nodeId));
+      }
+    }
+    for (int nodeId : state.membership.removeLostNodes(placement.voters())) {
+      if (!current.isMember(nodeId) && state.context.isReachable(nodeId)) {
+        return new Change(voters, with(learners, nodeId));
+      }
+    }
+    int caughtUpCount = placement.voters().contains(state.selfId) ? 1 : 0;
+    int surplusNodeId = NodeInfo.NO_NODE;
+    for (Progress follower : replicator.getFollowers()) {
+      if (!placement.voters().contains(follower.nodeId)) {
+        surplusNodeId = follower.nodeId;
+      } else if (follower.voter && isCaughtUp(follower, catchUpIndex)) {
+        caughtUpCount++;
+      }
+    }
+    if (caughtUpCount < placement.voters().size()) {
+      return Action.WAIT;
+    }
+    return surplusNodeId == NodeInfo.NO_NODE
+        ? Action.HAND_OVER
+        : new Change(without(voters, surplusNodeId), learners);
+  }
+
+  private static boolean isCaughtUp(Progress follower, long catchUpIndex) {
+    return follower.ready && follower.unreachableTicks == 0 && follower.matchIndex >= catchUpIndex;
+  }
+
+  private static List<Integer> with(List<Integer> nodeIds, int added) {
+    return Stream.concat(nodeIds.stream(), Stream.of(added)).toList();
+  }
+
+  private static List<Integer> without(List<Integer> nodeIds, int removed) {
+    return nodeIds.stream().filter(nodeId -> nodeId != removed).toList();
+  }
+}

@@ -1,0 +1,64 @@
+package io.lodestar.raft;
+
+import java.util.List;
+
+/** A message between two replicas of one group. */
+public sealed interface Message {
+  /** Returns the sender's term. */
+  long term();
+
+  /** Carries the entries after {@code previousIndex}; without entries it is a probe. */
+  record Append(
+      long term, long previousIndex, long previousTerm, long commitIndex, List<Entry> entries)
+      implements Message {}
+
+  /**
+   * Reports a follower's progress.
+   *
+   * @param verifiedIndex the end of the prefix that equals the leader's log
+   * @param durableIndex the end of the fsynced part of that prefix
+   * @param ready true if the follower could take over as leader
+   */
+  record AppendAccepted(
+      long term, long verifiedIndex, long durableIndex, long commitIndex, boolean ready)
+      implements Message {}
+
+  /** Reports a mismatch at {@code previousIndex}. No entry after {@code hint} can match. */
+  record AppendRejected(long term, long previousIndex, LogPosition hint) implements Message {}
+
+  /** Resets a follower that needs entries which the leader has discarded. */
+  record InstallSnapshot(long term, LogStart start) implements Message {}
+
+  /** Asks for a vote in {@code term}, or for a pre-vote for the term after it. */
+  record VoteRequest(long term, boolean preVote, LogPosition logEnd) implements Message {}
+
+  /** Answers the {@link VoteRequest} of {@code requestTerm}. */
+  record VoteResponse(long term, long requestTerm, boolean preVote, boolean granted)
+      implements Message {}
+
+  /** Tells the target of a handover to campaign at once, without a pre-vote. */
+  record TimeoutNow(long term) implements Message {}
+
+  /**
+   * Asks what a recovering replica may have forgotten.
+   *
+   * @param firstRound true if the sender has completed no round since it started
+   */
+  record RecoveryRequest(long term, long nonce, boolean firstRound) implements Message {}
+
+  /**
+   * Answers a {@link RecoveryRequest} with fsynced state.
+   *
+   * @param committed the newest configuration known to be committed
+   * @param latest the newest configuration in the log
+   * @param lostNodes the nodes that the sender knows to be declared lost
+   */
+  record RecoveryResponse(
+      long term,
+      long nonce,
+      LogPosition logEnd,
+      Configuration committed,
+      Configuration latest,
+      List<Integer> lostNodes)
+      implements Message {}
+}

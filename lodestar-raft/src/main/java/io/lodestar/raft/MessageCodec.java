@@ -1,0 +1,165 @@
+package io.lodestar.raft;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.raft.Message.Append;
+import io.lodestar.raft.Message.AppendAccepted;
+import io.lodestar.raft.Message.AppendRejected;
+import io.lodestar.raft.Message.InstallSnapshot;
+import io.lodestar.raft.Message.RecoveryRequest;
+import io.lodestar.raft.Message.RecoveryResponse;
+import io.lodestar.raft.Message.TimeoutNow;
+import io.lodestar.raft.Message.VoteRequest;
+import io.lodestar.raft.Message.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The binary form of a {@link Message}: a type byte, the term, then the other fields in order. */
+public final class MessageCodec {
+  private static final int APPEND = 1;
+  private static final int APPEND_ACCEPTED = 2;
+  private static final int APPEND_REJECTED = 3;
+  private static final int INSTALL_SNAPSHOT = 4;
+  private static final int VOTE_REQUEST = 5;
+  private static final int VOTE_RESPONSE = 6;
+  private static final int TIMEOUT_NOW = 7;
+  private static final int RECOVERY_REQUEST = 8;
+  private static final int RECOVERY_RESPONSE = 9;
+
+  private MessageCodec() {}
+
+  public static void writeMessage(ByteWriter out, Message message) {
+    switch (message) {
+      case Append append -> {
+        writeHeader(out, APPEND, message);
+        out.writeVarLong(append.previousIndex());
+        out.writeVarLong(append.previousTerm());
+        out.writeVarLong(append.commitIndex());
+        out.writeVarInt(append.entries().size());
+        for (Entry entry : append.entries()) {
+          out.writeVarLong(entry.term());
+          out.writeByte(entry.type());
+          out.writeSizedBytes(entry.payload());
+        }
+      }
+      case AppendAccepted accepted -> {
+        writeHeader(out, APPEND_ACCEPTED, message);
+        out.writeVarLong(accepted.verifiedIndex());
+        out.writeVarLong(accepted.durableIndex());
+        out.writeVarLong(accepted.commitIndex());
+        out.writeBoolean(accepted.ready());
+      }
+      case AppendRejected rejected -> {
+        writeHeader(out, APPEND_REJECTED, message);
+        out.writeVarLong(rejected.previousIndex());
+        writePosition(out, rejected.hint());
+      }
+      case InstallSnapshot install -> {
+        writeHeader(out, INSTALL_SNAPSHOT, message);
+        out.writeVarLong(install.start().term());
+        install.start().configuration().writeTo(out);
+        out.writeVarLong(install.start().snapshot().index());
+        out.writeSizedBytes(install.start().snapshot().payload());
+      }
+      case VoteRequest request -> {
+        writeHeader(out, VOTE_REQUEST, message);
+        out.writeBoolean(request.preVote());
+        writePosition(out, request.logEnd());
+      }
+      case VoteResponse response -> {
+        writeHeader(out, VOTE_RESPONSE, message);
+        out.writeVarLong(response.requestTerm());
+        out.writeBoolean(response.preVote());
+        out.writeBoolean(response.granted());
+      }
+      case TimeoutNow _ -> writeHeader(out, TIMEOUT_NOW, message);
+      case RecoveryRequest request -> {
+        writeHeader(out, RECOVERY_REQUEST, message);
+        out.writeLong(request.nonce());
+        out.writeBoolean(request.firstRound());
+      }
+      case RecoveryResponse response -> {
+        writeHeader(out, RECOVERY_RESPONSE, message);
+        out.writeLong(response.nonce());
+        writePosition(out, response.logEnd());
+        response.committed().writeTo(out);
+        response.latest().writeTo(out);
+        Configuration.writeNodeIds(out, response.lostNodes());
+      }
+    }
+  }
+
+  /** Reads one message, or throws {@link MalformedDataException}. */
+  public static Message readMessage(ByteReader in) {
+    int type = in.readByte();
+    long term = readUnsigned(in);
+    return switch (type) {
+      case APPEND ->
+          new Append(term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readEntries(in));
+      case APPEND_ACCEPTED ->
+          new AppendAccepted(
+              term, readUnsigned(in), readUnsigned(in), readUnsigned(in), in.readBoolean());
+      case APPEND_REJECTED -> new AppendRejected(term, readUnsigned(in), readPosition(in));
+      case INSTALL_SNAPSHOT ->
+          new InstallSnapshot(
+              term,
+              new LogStart(
+                  readUnsigned(in),
+                  Configuration.readFrom(in),
+                  new Snapshot(readUnsigned(in), in.readSizedBytes())));
+      case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), readPosition(in));
+      case VOTE_RESPONSE ->
+          new VoteResponse(term, readUnsigned(in), in.readBoolean(), in.readBoolean());
+      case TIMEOUT_NOW -> new TimeoutNow(term);
+      case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
+      case RECOVERY_RESPONSE ->
+          new RecoveryResponse(
+              term,
+              in.readLong(),
+              readPosition(in),
+              Configuration.readFrom(in),
+              Configuration.readFrom(in),
+              Configuration.readNodeIds(in));
+      default -> throw new MalformedDataException("unknown Raft message type=" + type);
+    };
+  }
+
+  private static List<Entry> readEntries(ByteReader in) {
+    int count = in.readCount();
+    List<Entry> entries = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      var entry = new Entry(readUnsigned(in), (byte) in.readByte(), in.readSizedBytes());
+      if (entry.type() == Entry.CONFIGURATION) {
+        // A malformed configuration must be refused before it reaches the log.
+        var _ = entry.decodeConfiguration();
+      } else if (entry.type() != Entry.COMMAND && entry.type() != Entry.NO_OP) {
+        throw new MalformedDataException("unknown entry type=" + entry.type());
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private static void writeHeader(ByteWriter out, int type, Message message) {
+    out.writeByte(type);
+    out.writeVarLong(message.term());
+  }
+
+  private static void writePosition(ByteWriter out, LogPosition position) {
+    out.writeVarLong(position.term());
+    out.writeVarLong(position.index());
+  }
+
+  private static LogPosition readPosition(ByteReader in) {
+    return new LogPosition(readUnsigned(in), readUnsigned(in));
+  }
+
+  private static long readUnsigned(ByteReader in) {
+    long value = in.readVarLong();
+    if (value < 0) {
+      throw new MalformedDataException("term or index=" + value + " is negative");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,82 @@
+package io.lodestar.raft;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/** What a leader knows about one follower. */
+final class Progress {
+  final int nodeId;
+
+  /** False for a learner. */
+  boolean voter;
+
+  /** The index of the next entry to send. */
+  long nextIndex;
+
+  /** The end of the prefix that the follower has fsynced. */
+  long matchIndex;
+
+  /** True while the end of the common prefix is unknown, and only probes are sent. */
+  boolean probing;
+
+  /** True if an append must be sent at the next flush, even an empty one. */
+  boolean probeDue;
+
+  /** True while entries for this follower are being read from disk. */
+  boolean loading;
+
+  boolean ready;
+  long sentCommitIndex;
+  long acknowledgedCommitIndex;
+
+  /** The last round in which the follower confirmed this leader. */
+  long confirmedRound;
+
+  int silentTicks;
+  int unreachableTicks;
+
+  /** Pairs of last index and byte count, one for each unacknowledged append. */
+  private final LongArrayFIFOQueue inflightAppends = new LongArrayFIFOQueue();
+
+  private long inflightBytes;
+
+  Progress(int nodeId, long nextIndex) {
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+  }
+
+  long getInflightBytes() {
+    return inflightBytes;
+  }
+
+  void recordAppend(int entryCount, long byteCount) {
+    nextIndex += entryCount;
+    inflightAppends.enqueue(nextIndex - 1);
+    inflightAppends.enqueue(byteCount);
+    inflightBytes += byteCount;
+  }
+
+  void acknowledge(long durableIndex) {
+    matchIndex = Math.max(matchIndex, durableIndex);
+    while (!inflightAppends.isEmpty() && inflightAppends.firstLong() <= matchIndex) {
+      inflightAppends.dequeueLong();
+      inflightBytes -= inflightAppends.dequeueLong();
+    }
+  }
+
+  /** Stops the pipeline, and checks whether the follower has entry {@code previousIndex}. */
+  void startProbe(long previousIndex) {
+    probing = true;
+    probeDue = true;
+    nextIndex = previousIndex + 1;
+    inflightAppends.clear();
+    inflightBytes = 0;
+  }
+
+  /** Forgets what the follower acknowledged, since it may have come back with another disk. */
+  void forget(long lastIndex) {
+    matchIndex = 0;
+    acknowledgedCommitIndex = 0;
+    ready = false;
+    startProbe(lastIndex);
+  }
+}

@@ -1,0 +1,43 @@
+package io.lodestar.raft;
+
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica needs from its surroundings. No method may call back into the replica. */
+public interface RaftContext {
+  /** Sends a message, which may be lost, duplicated or reordered. */
+  void send(int nodeId, Message message);
+
+  /** Returns false while entries for {@code nodeId} would only pile up in a send queue. */
+  boolean canSendEntries(int nodeId);
+
+  /**
+   * Asks {@code nodeId} for {@link RaftReplica#confirmsLeader} in a round that starts after this
+   * call. A positive answer goes to {@link RaftReplica#onLeadershipConfirmed}.
+   */
+  void requestConfirmation(int nodeId);
+
+  /** Returns a number above that of every confirmation round that has started. */
+  long getNextRound();
+
+  /** Returns false if {@code nodeId} has stopped answering heartbeats. */
+  boolean isReachable(int nodeId);
+
+  /** Returns true if the current heartbeats of {@code nodeId} say that it leads in {@code term}. */
+  boolean isLeaderAlive(int nodeId, long term);
+
+  /** Returns the nodes that an operator has declared lost. */
+  Set<Integer> getLostNodes();
+
+  /** Returns false if the state machine cannot serve requests, so that another should lead. */
+  boolean isReady();
+
+  /** Returns false while this node is stopping or its disk is stalled. */
+  boolean canLead();
+
+  /** Returns a snapshot from the log start to the applied index, or null for the log start's. */
+  @Nullable Snapshot createSnapshot();
+
+  RandomGenerator getRandom();
+}

@@ -1,0 +1,88 @@
+package io.lodestar.raft;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Linearizable reads (ReadIndex). A read waits until a quorum has confirmed the leader in a round
+ * that started after the read arrived, and until the commit index at its arrival is applied.
+ */
+final class ReadQueue {
+  private record Read(long round, long commitIndex, long deadlineTick, ReadListener listener) {}
+
+  private final ReplicaState state;
+  private final ArrayDeque<Read> waitingReads = new ArrayDeque<>();
+  private final ArrayDeque<Read> refusedReads = new ArrayDeque<>();
+  private long tickCount;
+
+  ReadQueue(ReplicaState state) {
+    this.state = state;
+  }
+
+  void add(@Nullable Leader leader, ReadListener listener) {
+    long round = state.context.getNextRound();
+    long deadlineTick = tickCount + 2L * state.options.electionTicks();
+    var read = new Read(round, state.commitIndex, deadlineTick, listener);
+    if (leader == null) {
+      refusedReads.add(read);
+      return;
+    }
+    if (waitingReads.isEmpty() || waitingReads.getLast().round < round) {
+      requestConfirmations(leader, round);
+    }
+    waitingReads.add(read);
+  }
+
+  /** Repeats lost requests and refuses expired reads. Returns true while reads wait. */
+  boolean tick(Leader leader) {
+    tickCount++;
+    while (!waitingReads.isEmpty() && waitingReads.getFirst().deadlineTick <= tickCount) {
+      refusedReads.add(waitingReads.remove());
+    }
+    if (waitingReads.isEmpty()) {
+      return false;
+    }
+    requestConfirmations(leader, waitingReads.getLast().round);
+    return true;
+  }
+
+  void refuseAll() {
+    refusedReads.addAll(waitingReads);
+    waitingReads.clear();
+  }
+
+  /**
+   * Runs the listeners of the reads that are decided. Reads that they add wait for a later call.
+   */
+  void deliver(@Nullable Leader leader) {
+    for (int remaining = refusedReads.size();
+        remaining > 0 && !refusedReads.isEmpty();
+        remaining--) {
+      refusedReads.remove().listener.onRefused();
+    }
+    if (leader == null || waitingReads.isEmpty()) {
+      return;
+    }
+    long confirmedRound =
+        leader.getReplicator().getQuorumValue(Long.MAX_VALUE, follower -> follower.confirmedRound);
+    for (int remaining = waitingReads.size();
+        remaining > 0 && !waitingReads.isEmpty();
+        remaining--) {
+      Read read = waitingReads.getFirst();
+      long readIndex = Math.max(read.commitIndex, leader.getServingIndex());
+      if (read.round > confirmedRound || readIndex > state.appliedIndex) {
+        return;
+      }
+      waitingReads.remove();
+      read.listener.onConfirmed(readIndex);
+    }
+  }
+
+  private void requestConfirmations(Leader leader, long round) {
+    for (Progress follower : leader.getReplicator().getFollowers()) {
+      if (follower.voter && follower.confirmedRound < round) {
+        state.context.requestConfirmation(follower.nodeId);
+      }
+    }
+  }
+}

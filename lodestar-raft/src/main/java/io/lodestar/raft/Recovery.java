@@ -1,0 +1,194 @@
+package io.lodestar.raft;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.raft.Message.RecoveryRequest;
+import io.lodestar.raft.Message.RecoveryResponse;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica whose disk may be old or empty from breaking the promises that it forgot.
+ *
+ * <p>The replica takes no part until every other member has reported its term and log end. Any
+ * entry that the replica helped to commit is then at or before the best of those log ends, the
+ * <em>bound</em>, and any term that it voted in is at most the highest of those terms. Learners are
+ * asked too, because one may have been promoted by an entry that only it and this replica held.
+ */
+final class Recovery {
+  private final ReplicaState state;
+  private final Map<Integer, RecoveryResponse> answers = new TreeMap<>();
+  private final Set<Integer> promptedNodes = new HashSet<>();
+  private long nonce;
+  private boolean roundOpen;
+  private int elapsedTicks;
+
+  /** Null until a round is complete. It is not stored: a restart repeats the round. */
+  private @Nullable LogPosition bound;
+
+  Recovery(ReplicaState state) {
+    this.state = state;
+  }
+
+  /** Returns true if the replica may vote, acknowledge and confirm a leader. */
+  boolean canParticipate() {
+    return !state.recovering || bound != null;
+  }
+
+  boolean reachesBound(LogPosition logEnd) {
+    return !state.recovering || (bound != null && logEnd.isAtLeast(bound));
+  }
+
+  void startRound() {
+    nonce = state.context.getRandom().nextLong();
+    answers.clear();
+    promptedNodes.clear();
+    roundOpen = true;
+    askAllNodes();
+    completeRoundIfAnswered();
+  }
+
+  void tick() {
+    elapsedTicks++;
+    if (elapsedTicks % state.options.electionTicks() == 0) {
+      if (roundOpen) {
+        // A node that has answered may since have learned that an awaited one was removed.
+        askAllNodes();
+      } else if (state.leaderId == NodeInfo.NO_NODE) {
+        // The bound may have come from a replica that has since lost its own disk.
+        startRound();
+      }
+    } else if (roundOpen && elapsedTicks % state.options.retryTicks() == 0) {
+      listAwaitedNodes().forEach(this::ask);
+    }
+  }
+
+  void onRequest(int nodeId, RecoveryRequest request) {
+    state.sendAfterSync(nodeId, createAnswer(request.nonce()));
+    if (roundOpen && !answers.containsKey(nodeId) && promptedNodes.add(nodeId)) {
+      // The sender has probably just been created, and missed the first request.
+      ask(nodeId);
+    }
+  }
+
+  void onResponse(int nodeId, RecoveryResponse response) {
+    if (!roundOpen || response.nonce() != nonce) {
+      return;
+    }
+    Set<Integer> askedNodes = listKnownNodes();
+    answers.put(nodeId, response);
+    for (int knownNodeId : listKnownNodes()) {
+      if (!askedNodes.contains(knownNodeId)) {
+        ask(knownNodeId);
+      }
+    }
+    completeRoundIfAnswered();
+  }
+
+  /** Clears the mark once the fsynced log has reached the bound. */
+  void clearMarkIfCaughtUp() {
+    if (state.recovering
+        && state.durableIndex >= state.log.getStartIndex()
+        && reachesBound(state.getPosition(state.durableIndex))) {
+      state.recovering = false;
+      state.saveHardState();
+      roundOpen = false;
+      answers.clear();
+    }
+  }
+
+  List<Integer> listAwaitedNodes() {
+    if (!roundOpen) {
+      return List.of();
+    }
+    Set<Integer> members = listMembers();
+    if (members.isEmpty()) {
+      members = new TreeSet<>(state.placement.voters());
+    }
+    return members.stream().filter(this::isAwaited).toList();
+  }
+
+  /** A lost node is skipped only once no other member can lead without starting a new epoch. */
+  private boolean isAwaited(int nodeId) {
+    return nodeId != state.selfId
+        && !answers.containsKey(nodeId)
+        && !(state.context.getLostNodes().contains(nodeId)
+            && answers.values().stream().allMatch(answer -> answer.lostNodes().contains(nodeId)));
+  }
+
+  private void completeRoundIfAnswered() {
+    Set<Integer> members = listMembers();
+    if (members.isEmpty() || members.stream().anyMatch(this::isAwaited)) {
+      return;
+    }
+    LogPosition bestLogEnd = LogPosition.EMPTY;
+    long highestTerm = state.term;
+    for (Map.Entry<Integer, RecoveryResponse> answer : answers.entrySet()) {
+      RecoveryResponse response = answer.getValue();
+      highestTerm = Math.max(highestTerm, response.term());
+      // The log of a node that cannot be elected would be a bound that nobody reaches.
+      if (members.contains(answer.getKey())
+          && response.latest().isVoter(answer.getKey())
+          && response.logEnd().isAtLeast(bestLogEnd)) {
+        bestLogEnd = response.logEnd();
+      }
+    }
+    if (bound == null || highestTerm > state.term) {
+      state.term = highestTerm;
+      state.votedFor = HardState.SPENT_VOTE;
+      state.saveHardState();
+    }
+    bound = bestLogEnd;
+    roundOpen = false;
+    clearMarkIfCaughtUp();
+  }
+
+  /** Returns the members of the newest committed configuration and of every later one. */
+  private Set<Integer> listMembers() {
+    List<RecoveryResponse> reports = new ArrayList<>(answers.values());
+    reports.add(createAnswer(nonce));
+    long committedIndex =
+        reports.stream().mapToLong(report -> report.committed().index()).max().orElseThrow();
+    Set<Integer> members = new TreeSet<>();
+    for (RecoveryResponse report : reports) {
+      for (Configuration configuration : List.of(report.committed(), report.latest())) {
+        if (configuration.index() >= committedIndex) {
+          members.addAll(configuration.listMembers());
+        }
+      }
+    }
+    return members;
+  }
+
+  /** The placement names nodes to ask even if no configuration is known, or only an old one. */
+  private Set<Integer> listKnownNodes() {
+    Set<Integer> nodeIds = listMembers();
+    nodeIds.addAll(state.placement.voters());
+    return nodeIds;
+  }
+
+  private void askAllNodes() {
+    listKnownNodes().forEach(this::ask);
+  }
+
+  private void ask(int nodeId) {
+    if (nodeId != state.selfId) {
+      state.send(nodeId, new RecoveryRequest(state.term, nonce, bound == null));
+    }
+  }
+
+  private RecoveryResponse createAnswer(long requestNonce) {
+    return new RecoveryResponse(
+        state.term,
+        requestNonce,
+        state.getLogEnd(),
+        state.membership.getCommitted(state.commitIndex),
+        state.membership.getLatest(),
+        state.context.getLostNodes().stream().sorted().toList());
+  }
+}

@@ -1,0 +1,191 @@
+package io.lodestar.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.metadata.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** The state that all roles share, and the tracking of which part of it is durable. */
+final class ReplicaState {
+  private record Envelope(int nodeId, Message message) {}
+
+  final int selfId;
+  final long groupId;
+  final RaftOptions options;
+  final RaftLog log;
+  final RaftContext context;
+  final Membership membership;
+
+  long term;
+  int votedFor;
+  boolean recovering;
+  int leaderId = NodeInfo.NO_NODE;
+  Placement placement;
+
+  /** Invariant: log start &lt;= commitIndex &lt;= last index. */
+  long commitIndex;
+
+  /** The end of the prefix that is fsynced. Below the log start while a reset is not. */
+  long durableIndex;
+
+  /** Above {@link #commitIndex} only on a recovering replica that has restarted. */
+  long appliedIndex;
+
+  /** True while the state machine must be replaced with the log start's snapshot. */
+  boolean snapshotPending;
+
+  /** True if {@link RaftReplica#flush} has something to send. */
+  boolean flushNeeded;
+
+  private boolean syncNeeded;
+
+  /** What {@link #durableIndex} becomes when the sync in progress completes. */
+  private long syncingIndex;
+
+  private List<Envelope> awaitingNextSync = new ArrayList<>();
+  private List<Envelope> awaitingCurrentSync = new ArrayList<>();
+
+  ReplicaState(
+      int selfId,
+      long groupId,
+      Placement placement,
+      RaftOptions options,
+      RaftLog log,
+      RaftContext context) {
+    this.selfId = selfId;
+    this.groupId = groupId;
+    this.placement = placement;
+    this.options = options;
+    this.log = log;
+    this.context = context;
+    membership = new Membership(log, context);
+    HardState hardState = log.getHardState();
+    term = hardState.term();
+    votedFor = hardState.votedFor();
+    recovering = hardState.recovering();
+    durableIndex = log.getLastIndex();
+    appliedIndex = log.getStartIndex();
+    commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
+  }
+
+  LogPosition getLogEnd() {
+    return getPosition(log.getLastIndex());
+  }
+
+  LogPosition getPosition(long index) {
+    return new LogPosition(log.getTerm(index), index);
+  }
+
+  /**
+   * Returns the last index up to {@code limit.index()} whose term is at most {@code limit.term()},
+   * or a value below the log start if the log holds none.
+   */
+  long findLastIndex(LogPosition limit) {
+    long low = log.getStartIndex() - 1;
+    long high = Math.min(limit.index(), log.getLastIndex());
+    while (low < high) {
+      long middle = low + (high - low + 1) / 2;
+      if (log.getTerm(middle) <= limit.term()) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  void saveHardState() {
+    log.setHardState(new HardState(term, votedFor, recovering, commitIndex));
+    syncNeeded = true;
+  }
+
+  void append(long index, Entry entry) {
+    if (index <= log.getLastIndex()) {
+      checkState(
+          index > commitIndex,
+          "group=%s would overwrite index=%s, at or below commitIndex=%s",
+          groupId,
+          index,
+          commitIndex);
+      membership.truncateSuffix(index);
+      limitDurableIndex(index - 1);
+      if (index <= appliedIndex) {
+        // A shortened log exposed entries that had been overwritten before they were applied.
+        requireSnapshot();
+      }
+    }
+    log.append(index, entry);
+    if (entry.type() == Entry.CONFIGURATION) {
+      membership.add(entry.decodeConfiguration());
+    }
+    syncNeeded = true;
+  }
+
+  void reset(LogStart start) {
+    limitDurableIndex(commitIndex);
+    log.reset(start);
+    membership.reset(start.configuration());
+    commitIndex = start.snapshot().index();
+    requireSnapshot();
+    syncNeeded = true;
+  }
+
+  void requireSnapshot() {
+    appliedIndex = log.getStartIndex();
+    snapshotPending = true;
+  }
+
+  void advanceCommitIndex(long index) {
+    if (index <= commitIndex) {
+      return;
+    }
+    long configurationIndex = membership.getLatest().index();
+    boolean commitsConfiguration = commitIndex < configurationIndex && index >= configurationIndex;
+    commitIndex = index;
+    if (commitsConfiguration) {
+      // Otherwise a recovery round after a power loss would wait for a removed node.
+      saveHardState();
+    }
+  }
+
+  void send(int nodeId, Message message) {
+    context.send(nodeId, message);
+  }
+
+  /** Sends {@code message} once everything that has been stored so far is durable. */
+  void sendAfterSync(int nodeId, Message message) {
+    // Repeated requests must not pile up answers behind a stalled disk.
+    awaitingNextSync.removeIf(
+        queued -> queued.nodeId == nodeId && queued.message.getClass() == message.getClass());
+    awaitingNextSync.add(new Envelope(nodeId, message));
+    syncNeeded = true;
+  }
+
+  boolean needsSync() {
+    return syncNeeded;
+  }
+
+  void beginSync() {
+    syncNeeded = false;
+    syncingIndex = log.getLastIndex();
+    List<Envelope> empty = awaitingCurrentSync;
+    awaitingCurrentSync = awaitingNextSync;
+    awaitingNextSync = empty;
+  }
+
+  /** Advances {@link #durableIndex}, and passes the released messages to {@code sender}. */
+  void completeSync(BiConsumer<Integer, Message> sender) {
+    durableIndex = Math.max(durableIndex, syncingIndex);
+    if (!awaitingCurrentSync.isEmpty()) {
+      awaitingCurrentSync.forEach(envelope -> sender.accept(envelope.nodeId, envelope.message));
+      awaitingCurrentSync.clear();
+    }
+  }
+
+  private void limitDurableIndex(long limit) {
+    durableIndex = Math.min(durableIndex, limit);
+    syncingIndex = Math.min(syncingIndex, limit);
+  }
+}

@@ -1,0 +1,155 @@
+package io.lodestar.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RaftScenarioTest {
+  private final ModelCluster cluster = new ModelCluster(1, 4, 3);
+  private final ModelNode first = cluster.getNode(1);
+  private final ModelNode second = cluster.getNode(2);
+  private final ModelNode third = cluster.getNode(3);
+
+  RaftScenarioTest() {
+    cluster.runTicks(4);
+  }
+
+  @Test
+  void preferredNodeLeadsNewGroup() {
+    assertThat(cluster.findLeader()).isSameAs(first);
+    assertThat(first.raft.getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderDoesNotCommitPastItsOwnSync() {
+    long index = cluster.propose(first);
+    for (int step = 0; step < 50; step++) {
+      cluster.nodes.forEach(ModelNode::flush);
+      second.advanceSync();
+      third.advanceSync();
+      cluster.deliverRandomPacket();
+    }
+
+    assertThat(second.log.getDurableImage().entries()).hasSize((int) index);
+    assertThat(first.raft.getCommitIndex()).isLessThan(index);
+    cluster.runTicks(2);
+    assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void isolatedFollowerDoesNotDisturbLeader() {
+    cluster.isolate(third.id);
+    cluster.runTicks(100);
+    cluster.heal();
+    cluster.runTicks(10);
+
+    assertThat(third.raft.getLeaderId()).isEqualTo(first.id);
+    assertThat(third.raft.getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void isolatedLeaderConfirmsNoReadAndStepsDown() {
+    cluster.isolate(first.id);
+    cluster.requestRead(first);
+    cluster.runTicks(10);
+
+    assertThat(cluster.confirmedReadCount).isZero();
+    assertThat(first.raft.isLeader()).isFalse();
+    assertThat(cluster.findLeader().raft.getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void wipedReplicaDoesNotElectStaleOne() {
+    long index = commitWithoutThirdThenWipeSecond();
+    cluster.runTicks(100);
+
+    assertThat(cluster.findLeader()).isNull();
+    assertThat(second.raft.listAwaitedNodes()).containsExactly(first.id);
+    cluster.restart(first);
+    cluster.runTicks(30);
+    assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
+    assertThat(second.raft.isRecovering()).isFalse();
+  }
+
+  @Test
+  void declaringNodeLostStartsNewEpoch() {
+    cluster.isolate(third.id);
+    first.crash();
+    second.crash();
+    second.image = MemoryLog.Image.EMPTY;
+    cluster.heal();
+    cluster.restart(second);
+    second.setLostNodes(Set.of(first.id));
+    cluster.runTicks(30);
+    assertThat(cluster.findLeader()).as("leader before all survivors are told").isNull();
+
+    third.setLostNodes(Set.of(first.id));
+    cluster.runTicks(30);
+
+    Configuration configuration = cluster.findLeader().raft.getCommittedConfiguration();
+    assertThat(configuration.voters()).containsExactly(second.id, third.id);
+    assertThat(configuration.epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void soleSurvivorContinuesAfterBothOthersAreLost() {
+    first.crash();
+    second.crash();
+    third.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(30);
+
+    assertThat(cluster.findLeader()).isSameAs(third);
+    assertThat(third.raft.getCommittedConfiguration().voters()).containsExactly(third.id);
+  }
+
+  @Test
+  void deadVoterIsReplacedThroughLearner() {
+    third.crash();
+    first.compactLog();
+    cluster.getNode(4).ready = false;
+    first.raft.setPlacement(new Placement(2, List.of(1, 2, 4), false));
+    cluster.runTicks(40);
+
+    assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2);
+    assertThat(first.raft.getCommittedConfiguration().learners()).containsExactly(4);
+    cluster.getNode(4).ready = true;
+    cluster.runTicks(5);
+    assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void proposalsOfAbortedHandoverAreCommitted() {
+    assertThat(first.raft.transferLeadership(second.id)).isTrue();
+    second.crash();
+    long index = cluster.propose(first);
+    cluster.runTicks(4);
+
+    assertThat(cluster.findLeader()).isSameAs(first);
+    assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void unreadyLeaderHandsOver() {
+    first.ready = false;
+    second.ready = false;
+    first.process();
+    cluster.runTicks(10);
+
+    assertThat(cluster.findLeader()).isSameAs(third);
+  }
+
+  private long commitWithoutThirdThenWipeSecond() {
+    cluster.isolate(third.id);
+    long index = cluster.propose(first);
+    cluster.runTicks(2);
+    assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+    first.crash();
+    second.crash();
+    second.image = MemoryLog.Image.EMPTY;
+    cluster.heal();
+    cluster.restart(second);
+    return index;
+  }
+}

@@ -1,0 +1,346 @@
+package io.lodestar.server.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.raft.Configuration;
+import io.lodestar.raft.Entry;
+import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftOptions;
+import io.lodestar.raft.RaftReplica;
+import io.lodestar.raft.ReadListener;
+import io.lodestar.raft.Snapshot;
+import io.lodestar.storage.wal.GroupLog;
+import io.lodestar.storage.wal.WalEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins a Raft core, its log and its state machine. Events change only the core and {@link #wake}
+ * the replica; {@link #process} then tells the state machine, which is therefore never re-entered.
+ */
+final class HostedReplica implements Replica {
+  private static final Logger logger = LoggerFactory.getLogger(HostedReplica.class);
+
+  /** Leaves room for the headers within a WAL record and a frame. */
+  private static final int MAX_PAYLOAD_BYTES = 30 << 20;
+
+  /** One bit for each {@link ReplicaQueue} that holds this replica. */
+  int queueFlags;
+
+  private final RaftReplicaHost host;
+  private final GroupLog log;
+  private final WalRaftLog raftLog;
+  private final ReplicaContext context;
+  private final RaftReplica raft;
+  private final EntryApplier applier;
+  private final BooleanSupplier canApply = this::canApply;
+  private final EntryApplier.CommandConsumer commandConsumer = this::applyCommand;
+  private @Nullable StateMachine stateMachine;
+
+  /** The term in which the state machine has been told that it leads, or 0. */
+  private long servingTerm;
+
+  private long lastProposedIndex;
+  private long backlogBytes;
+  private boolean sealRequested;
+  private int reportedLeaderId = NodeInfo.NO_NODE;
+  private long reportedConfigurationIndex = -1;
+  private long announcedTerm;
+  private long announcedConfigurationIndex;
+  private boolean closed;
+
+  HostedReplica(RaftReplicaHost host, GroupLog log, Placement placement, RaftOptions options) {
+    this.host = host;
+    this.log = log;
+    raftLog = new WalRaftLog(log, this::wake);
+    context = new ReplicaContext(host, this, log.getGroupId());
+    raft =
+        new RaftReplica(host.getNodeId(), log.getGroupId(), placement, options, raftLog, context);
+    applier = new EntryApplier(raft, log, this::wake);
+  }
+
+  void start(StateMachine newStateMachine) {
+    stateMachine = newStateMachine;
+    raft.start(newStateMachine.getAppliedIndex());
+    wake();
+  }
+
+  RaftReplica getRaft() {
+    return raft;
+  }
+
+  StateMachine getStateMachine() {
+    return requireNonNull(stateMachine, "the replica has not been started");
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void wake() {
+    host.scheduleProcessing(this);
+  }
+
+  /** Makes the next {@link #process} announce leadership again, since links may have changed. */
+  void renewAnnouncement() {
+    announcedConfigurationIndex = -1;
+  }
+
+  /** Brings the state machine, the announcements and the waiting reads up to date with the core. */
+  void process() {
+    StateMachine machine = getStateMachine();
+    updateAnnouncement();
+    if (servingTerm != 0 && !isServingTermCurrent()) {
+      endLeadership();
+      machine.onLeadershipLost();
+    }
+    Snapshot snapshot = raft.takeSnapshot();
+    if (snapshot != null && !closed) {
+      machine.installSnapshot(snapshot.index(), snapshot.payload());
+    }
+    if (applier.applyBatch(canApply, commandConsumer)) {
+      wake();
+    }
+    Configuration configuration = raft.getCommittedConfiguration();
+    if (configuration.index() != reportedConfigurationIndex
+        && !configuration.voters().isEmpty()
+        && !closed) {
+      reportedConfigurationIndex = configuration.index();
+      machine.onConfigurationCommitted(configuration);
+    }
+    if (raft.getLeaderId() != reportedLeaderId && !closed) {
+      reportedLeaderId = raft.getLeaderId();
+      machine.onLeaderChanged(reportedLeaderId);
+    }
+    if (servingTerm == 0 && raft.isServing() && !closed) {
+      servingTerm = raft.getTerm();
+      lastProposedIndex = log.getLastIndex();
+      logger.debug("Leading group {} in term {}", GroupIds.format(getGroupId()), servingTerm);
+      machine.onLeadershipGained(servingTerm);
+    }
+    raft.deliverReads();
+    if (raft.needsFlush() || raft.needsSync()) {
+      host.scheduleFlush(this);
+    }
+  }
+
+  boolean isSealRequested() {
+    return sealRequested;
+  }
+
+  void sealEntries() {
+    if (sealRequested) {
+      sealRequested = false;
+      if (isServingTermCurrent()) {
+        getStateMachine().sealEntries();
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    endLeadership();
+    context.announceLeadership(List.of(), 0);
+    raft.stop();
+    host.getLoop().execute(raft::deliverReads);
+  }
+
+  @Override
+  public long getGroupId() {
+    return log.getGroupId();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return servingTerm != 0;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return raft.getLeaderId();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    checkState(isLeader(), "node %s does not lead groupId=%s", host.getNodeId(), getGroupId());
+    checkPayloadLength(payload);
+    // A proposal made just before the state machine learns of its deposal is simply never
+    // committed.
+    lastProposedIndex = isServingTermCurrent() ? raft.propose(payload) : lastProposedIndex + 1;
+    addBacklog(payload.length);
+    host.scheduleFlush(this);
+    return lastProposedIndex;
+  }
+
+  @Override
+  public void requestSeal() {
+    sealRequested = true;
+    host.scheduleFlush(this);
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  @Override
+  public void confirmLeadership(ReadListener listener) {
+    if (closed) {
+      host.getLoop().execute(listener::onRefused);
+      return;
+    }
+    raft.requestRead(listener);
+    wake();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return raft.getAppliedIndex();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return raft.getCommitIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  @Override
+  public long getLogStartIndex() {
+    return log.getStartIndex();
+  }
+
+  @Override
+  public Snapshot getLogStart() {
+    return raftLog.getStart().snapshot();
+  }
+
+  @Override
+  public void readEntries(
+      long fromIndex, long toIndex, int maxBytes, Consumer<@Nullable CommandBatch> callback) {
+    if (closed) {
+      host.getLoop().execute(() -> callback.accept(null));
+      return;
+    }
+    log.readEntries(
+        fromIndex,
+        toIndex,
+        maxBytes,
+        entries -> {
+          List<Command> commands = new ArrayList<>(entries.size());
+          for (WalEntry entry : entries) {
+            if (entry.type() == Entry.COMMAND) {
+              commands.add(new Command(entry.index(), entry.payload()));
+            }
+          }
+          callback.accept(
+              entries.isEmpty() ? null : new CommandBatch(commands, fromIndex + entries.size()));
+        });
+  }
+
+  @Override
+  public void compactLog(long index, byte[] snapshotPayload) {
+    checkPayloadLength(snapshotPayload);
+    if (!closed) {
+      raft.compactLog(new Snapshot(index, snapshotPayload));
+      wake();
+    }
+  }
+
+  @Override
+  public long getReplicatedIndex() {
+    return raft.getReplicatedIndex();
+  }
+
+  @Override
+  public void onStateMachineChanged() {
+    wake();
+  }
+
+  @Override
+  public Configuration getCommittedConfiguration() {
+    return raft.getCommittedConfiguration();
+  }
+
+  @Override
+  public void setPlacement(Placement placement) {
+    raft.setPlacement(placement);
+    wake();
+  }
+
+  @Override
+  public boolean transferLeadership(int nodeId) {
+    wake();
+    return raft.transferLeadership(nodeId);
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return raft.isRecovering();
+  }
+
+  @Override
+  public List<Integer> listAwaitedNodes() {
+    return raft.listAwaitedNodes();
+  }
+
+  private boolean isServingTermCurrent() {
+    return raft.isLeader() && raft.getTerm() == servingTerm;
+  }
+
+  private boolean canApply() {
+    return !closed && getStateMachine().canApply();
+  }
+
+  private void applyCommand(long index, byte[] payload) {
+    if (servingTerm != 0) {
+      addBacklog(-payload.length);
+    }
+    getStateMachine().apply(index, payload);
+  }
+
+  private void endLeadership() {
+    servingTerm = 0;
+    addBacklog(-backlogBytes);
+  }
+
+  private void addBacklog(long byteCount) {
+    backlogBytes += byteCount;
+    host.addBacklog(byteCount);
+  }
+
+  private void updateAnnouncement() {
+    long term = raft.isLeader() ? raft.getTerm() : 0;
+    Configuration latest = raft.getLatestConfiguration();
+    if (term != announcedTerm || (term != 0 && latest.index() != announcedConfigurationIndex)) {
+      announcedTerm = term;
+      announcedConfigurationIndex = latest.index();
+      context.announceLeadership(term == 0 ? List.of() : latest.listMembers(), term);
+    }
+  }
+
+  private static void checkPayloadLength(byte[] payload) {
+    checkArgument(
+        payload.length <= MAX_PAYLOAD_BYTES,
+        "payload of %s bytes exceeds the limit of %s",
+        payload.length,
+        MAX_PAYLOAD_BYTES);
+  }
+}

@@ -1,0 +1,108 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.raft.MessageCodec;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The receiving end of a peer shard's {@link OutboundLink}. The peer's announcements last as long
+ * as the link, so a reset or silent connection withdraws all of its leaderships at once.
+ */
+final class InboundLink {
+  private final int nodeId;
+  private final PeerListener listener;
+  private final List<Connection> connections = new ArrayList<>(2);
+  private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
+  private final ByteWriter reply = new ByteWriter();
+  private int silentTicks;
+  private boolean closed;
+
+  InboundLink(int nodeId, PeerListener listener) {
+    this.nodeId = nodeId;
+    this.listener = listener;
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  /** Returns the term in which the peer says that it leads the group, or 0. */
+  long getAnnouncedTerm(long groupId) {
+    return ledGroups.get(groupId);
+  }
+
+  void onFrame(Connection connection, int type, ByteReader in) {
+    if (closed) {
+      return;
+    }
+    switch (type) {
+      case FrameType.PEER_MESSAGES -> {
+        while (in.hasRemaining()) {
+          listener.onMessage(nodeId, in.readVarLong(), MessageCodec.readMessage(in));
+        }
+      }
+      case FrameType.PEER_HEARTBEAT -> answerHeartbeat(connection, in);
+      default -> throw new MalformedDataException("frame type=" + type + " is not a peer frame");
+    }
+  }
+
+  void tick(int timeoutTicks) {
+    if (++silentTicks > timeoutTicks) {
+      close();
+    }
+  }
+
+  void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    connections.forEach(Connection::close);
+    var withdrawn = new Long2LongLinkedOpenHashMap(ledGroups);
+    ledGroups.clear();
+    for (Long2LongMap.Entry entry : withdrawn.long2LongEntrySet()) {
+      listener.onLeaderWithdrawn(nodeId, entry.getLongKey(), entry.getLongValue());
+    }
+  }
+
+  private void answerHeartbeat(Connection connection, ByteReader in) {
+    silentTicks = 0;
+    reply.clear();
+    reply.writeByte(FrameType.PEER_HEARTBEAT_REPLY);
+    reply.writeVarLong(in.readVarLong());
+    for (int remaining = in.readCount(); remaining > 0; remaining--) {
+      long groupId = in.readVarLong();
+      long term = in.readVarLong();
+      if (term == 0) {
+        listener.onLeaderWithdrawn(nodeId, groupId, ledGroups.remove(groupId));
+      } else {
+        ledGroups.put(groupId, term);
+        listener.onLeaderAnnounced(nodeId, groupId, term);
+      }
+    }
+    for (int remaining = in.readCount(); remaining > 0; remaining--) {
+      long groupId = in.readVarLong();
+      long term = in.readVarLong();
+      if (listener.confirmsLeader(groupId, term)) {
+        reply.writeVarLong(groupId);
+        reply.writeVarLong(term);
+      }
+    }
+    connection.send(reply);
+  }
+}

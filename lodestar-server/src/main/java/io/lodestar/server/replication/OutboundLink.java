@@ -1,0 +1,244 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.raft.Message;
+import io.lodestar.raft.MessageCodec;
+import io.lodestar.raft.RaftOptions;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This shard's two connections to one peer shard, which fail together. One carries the Raft
+ * messages of all groups. The other carries heartbeats, which announce the groups that this shard
+ * leads and confirm its leadership for reads, and so never wait behind entries.
+ */
+final class OutboundLink implements ConnectionListener {
+  private static final Logger logger = LoggerFactory.getLogger(OutboundLink.class);
+
+  /** A frame is sent early once it has this size. */
+  private static final int FRAME_BYTES = 256 << 10;
+
+  /** Further confirmation rounds wait for an answer, so their rate adapts to the round trip. */
+  private static final int MAX_UNANSWERED_ROUNDS = 2;
+
+  /** A link that announces nothing is closed after this many election timeouts without use. */
+  private static final int IDLE_TIMEOUTS = 60;
+
+  private record Connections(Connection heartbeats, Connection messages) {}
+
+  private final Peers peers;
+  private final RaftOptions options;
+  private final NodeInfo node;
+  private final int endpoint;
+  private final ByteWriter messageFrame = new ByteWriter();
+  private final ByteWriter heartbeatFrame = new ByteWriter();
+  private final ByteReader reader = new ByteReader();
+
+  // Each maps a group id to a term. A change to term 0 withdraws an announcement.
+  private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
+  private final Long2LongMap unsentChanges = new Long2LongLinkedOpenHashMap();
+  private final Long2LongMap unsentConfirmations = new Long2LongLinkedOpenHashMap();
+
+  private @Nullable Connections connections;
+
+  /** A new link counts as reachable until it fails. */
+  private boolean reachable = true;
+
+  private int unansweredRounds;
+  private int ticksSinceAnswer;
+  private int ticksSinceHeartbeat;
+  private int ticksSinceUse;
+
+  OutboundLink(Peers peers, RaftOptions options, NodeInfo node, int endpoint) {
+    this.peers = peers;
+    this.options = options;
+    this.node = node;
+    this.endpoint = endpoint;
+  }
+
+  boolean isReachable() {
+    ticksSinceUse = 0;
+    return reachable;
+  }
+
+  boolean isWritable() {
+    return reachable && connections != null && connections.messages.isWritable();
+  }
+
+  boolean isIdle() {
+    return ledGroups.isEmpty() && ticksSinceUse > IDLE_TIMEOUTS * options.electionTicks();
+  }
+
+  void connectIfDisconnected() {
+    if (connections != null) {
+      return;
+    }
+    ByteWriter hello = peers.createHello(node).encode();
+    connections =
+        new Connections(peers.connect(node, endpoint, this), peers.connect(node, endpoint, this));
+    connections.heartbeats.send(hello);
+    connections.messages.send(hello);
+    unansweredRounds = 0;
+    ticksSinceAnswer = 0;
+    unsentChanges.clear();
+    unsentChanges.putAll(ledGroups);
+    sendHeartbeat();
+  }
+
+  void addMessage(long groupId, Message message) {
+    ticksSinceUse = 0;
+    if (connections == null) {
+      return;
+    }
+    if (messageFrame.getLength() == 0) {
+      messageFrame.writeByte(FrameType.PEER_MESSAGES);
+    }
+    messageFrame.writeVarLong(groupId);
+    MessageCodec.writeMessage(messageFrame, message);
+    if (messageFrame.getLength() >= FRAME_BYTES) {
+      flushMessages();
+    }
+  }
+
+  void flushMessages() {
+    if (messageFrame.getLength() > 0 && connections != null) {
+      connections.messages.send(messageFrame);
+    }
+    messageFrame.clearAndTrim(4 * FRAME_BYTES);
+  }
+
+  /** Announces that this shard leads a group in {@code term}, or no longer does if it is 0. */
+  void announce(long groupId, long term) {
+    long previousTerm = term == 0 ? ledGroups.remove(groupId) : ledGroups.put(groupId, term);
+    if (previousTerm != term) {
+      unsentChanges.put(groupId, term);
+    }
+  }
+
+  void addConfirmation(long groupId, long term) {
+    if (connections != null) {
+      unsentConfirmations.put(groupId, term);
+    }
+  }
+
+  void flushHeartbeat() {
+    if (!unsentChanges.isEmpty()
+        || (!unsentConfirmations.isEmpty() && unansweredRounds < MAX_UNANSWERED_ROUNDS)) {
+      sendHeartbeat();
+    }
+  }
+
+  void tick() {
+    ticksSinceUse++;
+    ticksSinceAnswer++;
+    if (connections == null) {
+      if (ticksSinceAnswer >= options.retryTicks()) {
+        connectIfDisconnected();
+      }
+    } else if (ticksSinceAnswer > options.electionTicks()) {
+      fail("it does not answer heartbeats");
+    } else if (++ticksSinceHeartbeat >= options.retryTicks()) {
+      sendHeartbeat();
+    }
+  }
+
+  void close() {
+    Connections closing = connections;
+    connections = null;
+    messageFrame.clear();
+    unsentConfirmations.clear();
+    if (closing != null) {
+      closing.heartbeats.close();
+      closing.messages.close();
+    }
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (!isCurrent(connection)) {
+      return;
+    }
+    reader.wrap(frame, 0, frame.length);
+    int type = reader.readByte();
+    if (type != FrameType.PEER_HEARTBEAT_REPLY) {
+      throw new MalformedDataException("frame type=" + type + " is not a heartbeat reply");
+    }
+    long round = reader.readVarLong();
+    unansweredRounds--;
+    ticksSinceAnswer = 0;
+    if (!reachable) {
+      reachable = true;
+      logger.info("Node {} endpoint {} is reachable", node.id(), endpoint);
+      peers.getListener().onPeerReset(node.id());
+    }
+    while (reader.hasRemaining()) {
+      peers
+          .getListener()
+          .onLeadershipConfirmed(node.id(), reader.readVarLong(), reader.readVarLong(), round);
+    }
+    if (!unsentConfirmations.isEmpty()) {
+      peers.requestHeartbeats();
+    }
+  }
+
+  @Override
+  public void onWritable(Connection connection) {
+    if (isCurrent(connection)) {
+      peers.getListener().onPeerWritable();
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection, @Nullable Throwable cause) {
+    if (isCurrent(connection)) {
+      fail(cause == null ? "it closed the connection" : cause.toString());
+    }
+  }
+
+  private boolean isCurrent(Connection connection) {
+    return connections != null
+        && (connection.equals(connections.heartbeats) || connection.equals(connections.messages));
+  }
+
+  private void fail(String reason) {
+    close();
+    ticksSinceAnswer = 0;
+    if (reachable) {
+      reachable = false;
+      logger.info("Node {} endpoint {} is unreachable: {}", node.id(), endpoint, reason);
+      peers.getListener().onPeerReset(node.id());
+    }
+  }
+
+  private void sendHeartbeat() {
+    if (connections == null) {
+      return;
+    }
+    heartbeatFrame.clear();
+    heartbeatFrame.writeByte(FrameType.PEER_HEARTBEAT);
+    heartbeatFrame.writeVarLong(peers.startRound());
+    drainTerms(unsentChanges);
+    drainTerms(unsentConfirmations);
+    connections.heartbeats.send(heartbeatFrame);
+    unansweredRounds++;
+    ticksSinceHeartbeat = 0;
+  }
+
+  private void drainTerms(Long2LongMap terms) {
+    heartbeatFrame.writeVarInt(terms.size());
+    for (Long2LongMap.Entry entry : terms.long2LongEntrySet()) {
+      heartbeatFrame.writeVarLong(entry.getLongKey());
+      heartbeatFrame.writeVarLong(entry.getLongValue());
+    }
+    terms.clear();
+  }
+}

@@ -1,0 +1,22 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Message;
+
+/** Receives what peer shards send, and changes of their liveness. */
+interface PeerListener {
+  void onMessage(int nodeId, long groupId, Message message);
+
+  void onLeaderAnnounced(int nodeId, long groupId, long term);
+
+  void onLeaderWithdrawn(int nodeId, long groupId, long term);
+
+  /** Returns true if the local replica confirms the leader of {@code term}. */
+  boolean confirmsLeader(long groupId, long term);
+
+  void onLeadershipConfirmed(int nodeId, long groupId, long term, long round);
+
+  /** Reports a link that has been opened or has failed, so that messages may have been lost. */
+  void onPeerReset(int nodeId);
+
+  void onPeerWritable();
+}

@@ -1,0 +1,278 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.raft.RaftOptions;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The links between this shard and its peer shards, opened on first use. */
+final class Peers {
+  private static final int HEARTBEAT_BURST = 2;
+
+  /** A node and the link to each of its shards. */
+  private record PeerNode(NodeInfo info, @Nullable OutboundLink[] links) {}
+
+  private final Network network;
+  private final EventLoop loop;
+  private final ShardIdentity identity;
+  private final IntFunction<@Nullable NodeInfo> directory;
+  private final RaftOptions options;
+  private final PeerListener listener;
+  private final PacedTask heartbeatTask;
+  private final Int2ObjectMap<PeerNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<OutboundLink> outboundLinks = new ArrayList<>();
+  private final Long2ObjectMap<InboundLink> inboundLinks = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** How nodes have described themselves, for those that the directory does not know yet. */
+  private final Int2ObjectMap<NodeInfo> greetedNodes = new Int2ObjectOpenHashMap<>();
+
+  private Set<Integer> lostNodes = Set.of();
+  private long lastRound;
+  private boolean closed;
+
+  Peers(
+      Network network,
+      EventLoop loop,
+      ShardIdentity identity,
+      IntFunction<@Nullable NodeInfo> directory,
+      ReplicationOptions options,
+      PeerListener listener) {
+    this.network = network;
+    this.loop = loop;
+    this.identity = identity;
+    this.directory = directory;
+    this.options = options.raft();
+    this.listener = listener;
+    heartbeatTask =
+        new PacedTask(
+            loop,
+            options.confirmationIntervalNanos(),
+            HEARTBEAT_BURST,
+            () -> outboundLinks.forEach(OutboundLink::flushHeartbeat));
+  }
+
+  PeerListener getListener() {
+    return listener;
+  }
+
+  Set<Integer> getLostNodes() {
+    return lostNodes;
+  }
+
+  /** Returns the link to the shard of a node that hosts a group, or null if there can be none. */
+  @Nullable OutboundLink getLink(int nodeId, long groupId) {
+    PeerNode node = nodes.get(nodeId);
+    if (node == null) {
+      NodeInfo info = findNode(nodeId);
+      if (info == null) {
+        return null;
+      }
+      node = new PeerNode(info, new OutboundLink[info.shardCount()]);
+      nodes.put(nodeId, node);
+    }
+    boolean isControl = identity.endpoint() == Network.CONTROL_ENDPOINT;
+    int shard = isControl ? 0 : GroupIds.getShard(groupId, node.links.length);
+    OutboundLink link = node.links[shard];
+    if (link == null) {
+      link =
+          new OutboundLink(this, options, node.info, isControl ? Network.CONTROL_ENDPOINT : shard);
+      node.links[shard] = link;
+      outboundLinks.add(link);
+      link.connectIfDisconnected();
+    }
+    return link;
+  }
+
+  boolean isLeaderAlive(int nodeId, long groupId, long term) {
+    for (InboundLink link : inboundLinks.values()) {
+      if (link.getNodeId() == nodeId && link.getAnnouncedTerm(groupId) == term) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Repeats the current announcements of a group, for a replica that could not act on them. */
+  void replayAnnouncements(long groupId) {
+    for (InboundLink link : inboundLinks.values()) {
+      long term = link.getAnnouncedTerm(groupId);
+      if (term != 0) {
+        listener.onLeaderAnnounced(link.getNodeId(), groupId, term);
+      }
+    }
+  }
+
+  long getNextRound() {
+    return lastRound + 1;
+  }
+
+  long startRound() {
+    return ++lastRound;
+  }
+
+  void requestHeartbeats() {
+    heartbeatTask.request();
+  }
+
+  void flushMessages() {
+    outboundLinks.forEach(OutboundLink::flushMessages);
+  }
+
+  PeerHello createHello(NodeInfo target) {
+    return new PeerHello(
+        identity.clusterId(), identity.node(), target.id(), loop.getRandom().nextLong());
+  }
+
+  Connection connect(NodeInfo node, int endpoint, ConnectionListener connectionListener) {
+    return network.connect(loop, node.address(), endpoint, connectionListener);
+  }
+
+  ConnectionListener acceptConnection() {
+    return new InboundListener();
+  }
+
+  void setLostNodes(Set<Integer> nodeIds) {
+    lostNodes = Collections.unmodifiableSet(new TreeSet<>(nodeIds));
+  }
+
+  void closeLinksOfLostNodes() {
+    for (InboundLink link : List.copyOf(inboundLinks.values())) {
+      if (lostNodes.contains(link.getNodeId())) {
+        link.close();
+      }
+    }
+    closeOutdatedLinks();
+  }
+
+  void tick() {
+    closeOutdatedLinks();
+    // Listeners may open further links.
+    List.copyOf(outboundLinks).forEach(OutboundLink::tick);
+    inboundLinks.values().forEach(link -> link.tick(options.electionTicks()));
+    inboundLinks.values().removeIf(InboundLink::isClosed);
+  }
+
+  void close() {
+    flushMessages();
+    closed = true;
+    closeOutdatedLinks();
+    inboundLinks.values().forEach(InboundLink::close);
+    inboundLinks.clear();
+  }
+
+  private @Nullable NodeInfo findNode(int nodeId) {
+    if (closed || lostNodes.contains(nodeId)) {
+      return null;
+    }
+    NodeInfo info = directory.apply(nodeId);
+    return info != null ? info : greetedNodes.get(nodeId);
+  }
+
+  /** Closes idle links, and those to nodes that have moved or are lost. */
+  private void closeOutdatedLinks() {
+    for (PeerNode node : List.copyOf(nodes.values())) {
+      boolean outdated = !node.info.equals(findNode(node.info.id()));
+      for (int shard = 0; shard < node.links.length; shard++) {
+        OutboundLink link = node.links[shard];
+        if (link != null && (outdated || link.isIdle())) {
+          link.close();
+          outboundLinks.remove(link);
+          node.links[shard] = null;
+        }
+      }
+      if (outdated) {
+        nodes.remove(node.info.id());
+        listener.onPeerReset(node.info.id());
+      }
+    }
+  }
+
+  private InboundLink acceptHello(Connection connection, PeerHello hello) {
+    int nodeId = hello.sender().id();
+    if (!connection.getCaller().isNode()) {
+      throw new MalformedDataException("only a node of the cluster may open a peer connection");
+    }
+    if (!hello.clusterId().equals(identity.clusterId())
+        || hello.targetNodeId() != identity.node().id()
+        || nodeId == identity.node().id()) {
+      throw new MalformedDataException(
+          "node %d expected node %d of cluster %s, but this is node %d of cluster %s"
+              .formatted(
+                  nodeId,
+                  hello.targetNodeId(),
+                  hello.clusterId(),
+                  identity.node().id(),
+                  identity.clusterId()));
+    }
+    if (lostNodes.contains(nodeId)) {
+      throw new MalformedDataException("node " + nodeId + " has been declared lost");
+    }
+    greetedNodes.put(nodeId, hello.sender());
+    InboundLink link = inboundLinks.get(hello.linkId());
+    if (link == null || link.isClosed()) {
+      link = new InboundLink(nodeId, listener);
+      inboundLinks.put(hello.linkId(), link);
+      reconnect(nodeId);
+      listener.onPeerReset(nodeId);
+    }
+    link.addConnection(connection);
+    return link;
+  }
+
+  /** Answers to a node that has just come back must not wait for the next connection attempt. */
+  private void reconnect(int nodeId) {
+    PeerNode node = nodes.get(nodeId);
+    if (node != null) {
+      for (OutboundLink link : node.links) {
+        if (link != null) {
+          link.connectIfDisconnected();
+        }
+      }
+    }
+  }
+
+  /** Attaches a connection to its link once its first frame has named it. */
+  private final class InboundListener implements ConnectionListener {
+    private final ByteReader reader = new ByteReader();
+    private @Nullable InboundLink link;
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      int type = reader.wrap(frame, 0, frame.length).readByte();
+      if (closed) {
+        connection.close();
+      } else if (link != null) {
+        link.onFrame(connection, type, reader);
+      } else if (type == FrameType.PEER_HELLO) {
+        link = acceptHello(connection, PeerHello.decode(reader));
+      } else {
+        throw new MalformedDataException("frame type=" + type + " precedes the peer hello");
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, @Nullable Throwable cause) {
+      if (link != null) {
+        link.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,372 @@
+package io.lodestar.server.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.raft.Message;
+import io.lodestar.raft.Message.Append;
+import io.lodestar.raft.Message.RecoveryRequest;
+import io.lodestar.raft.Message.RecoveryResponse;
+import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftReplica;
+import io.lodestar.storage.wal.GroupLog;
+import io.lodestar.storage.wal.Wal;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the replicas of one shard. It works in steps that each serve all groups at once: process
+ * (apply and answer reads), flush (one frame per peer), sync (one fsync) and tick. A replica takes
+ * part in a step only while it has work for it, so an idle group costs nothing.
+ */
+public final class RaftReplicaHost implements ReplicaHost {
+  /** One write on an idle shard takes this many flushes at most: its entry and acknowledgments. */
+  private static final int FLUSH_BURST = 4;
+
+  /** How many election timeouts a graceful stop waits for its handovers. */
+  private static final int HANDOVER_TIMEOUTS = 3;
+
+  private final EventLoop loop;
+  private final Wal wal;
+  private final int nodeId;
+  private final ReplicationOptions options;
+  private final StoredGroups storedGroups;
+  private final Peers peers;
+  private final DiskMonitor disk;
+  private final PacedTask processTask;
+  private final PacedTask flushTask;
+  private final Long2ObjectMap<HostedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  private final ReplicaQueue processQueue = new ReplicaQueue(0);
+  private final ReplicaQueue flushQueue = new ReplicaQueue(1);
+  private final ReplicaQueue nextSyncQueue = new ReplicaQueue(2);
+  private final ReplicaQueue currentSyncQueue = new ReplicaQueue(3);
+  private final ReplicaQueue tickQueue = new ReplicaQueue(4);
+  private final List<Runnable> handoverCallbacks = new ArrayList<>();
+  private EventLoop.Timer tickTimer;
+  private long backlogBytes;
+  private boolean flushing;
+  private boolean syncing;
+  private boolean stopping;
+  private int stoppingTicks;
+  private boolean closed;
+
+  /**
+   * Starts a host on {@code loop}, from which it must be called.
+   *
+   * @param directory returns the node with an id, or null if it is not known yet
+   */
+  public RaftReplicaHost(
+      Environment environment,
+      EventLoop loop,
+      Wal wal,
+      ShardIdentity identity,
+      IntFunction<@Nullable NodeInfo> directory,
+      ReplicationOptions options) {
+    this.loop = loop;
+    this.wal = wal;
+    this.options = options;
+    nodeId = identity.node().id();
+    storedGroups = new StoredGroups(wal);
+    storedGroups.markRecoveringIfStale();
+    peers =
+        new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
+    disk = new DiskMonitor(wal, options.stallTicks());
+    processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
+    flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
+    tickTimer = loop.schedule(options.tickNanos(), this::tick);
+  }
+
+  @Override
+  public List<Long> listStoredGroups() {
+    return wal.listGroups().stream().map(GroupLog::getGroupId).toList();
+  }
+
+  @Override
+  public <S extends StateMachine> S openReplica(
+      long groupId, Placement placement, Function<Replica, S> stateMachineFactory) {
+    checkState(!closed, "the replica host is closed");
+    checkState(!replicas.containsKey(groupId), "groupId=%s is already open", groupId);
+    var replica = new HostedReplica(this, storedGroups.openLog(groupId), placement, options.raft());
+    S stateMachine = stateMachineFactory.apply(replica);
+    replicas.put(groupId, replica);
+    replica.start(stateMachine);
+    peers.replayAnnouncements(groupId);
+    return stateMachine;
+  }
+
+  @Override
+  public void removeReplica(long groupId) {
+    closeReplica(groupId);
+    storedGroups.replaceWithTombstone(groupId);
+  }
+
+  @Override
+  public void deleteGroup(long groupId) {
+    closeReplica(groupId);
+    if (wal.getGroup(groupId) != null) {
+      wal.dropGroup(groupId);
+      wal.sync(() -> {});
+    }
+  }
+
+  @Override
+  public ConnectionListener acceptPeer(Connection connection) {
+    return peers.acceptConnection();
+  }
+
+  @Override
+  public void setLostNodes(Set<Integer> nodeIds) {
+    if (!nodeIds.equals(peers.getLostNodes())) {
+      peers.setLostNodes(nodeIds);
+      notifyReplicas(RaftReplica::onLostNodesChanged);
+      peers.closeLinksOfLostNodes();
+    }
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  @Override
+  public void handOverLeadership(Runnable onDone) {
+    stopping = true;
+    handoverCallbacks.add(onDone);
+    notifyReplicas(RaftReplica::handOverLeadership);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    tickTimer.cancel();
+    replicas.values().forEach(HostedReplica::close);
+    replicas.clear();
+    peers.close();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  Peers getPeers() {
+    return peers;
+  }
+
+  DiskMonitor getDisk() {
+    return disk;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void addBacklog(long byteCount) {
+    backlogBytes += byteCount;
+  }
+
+  void send(int targetNodeId, long groupId, Message message) {
+    OutboundLink link = peers.getLink(targetNodeId, groupId);
+    if (link != null) {
+      link.addMessage(groupId, message);
+      requestFlush();
+    }
+  }
+
+  void scheduleProcessing(HostedReplica replica) {
+    processQueue.add(replica);
+    tickQueue.add(replica);
+    processTask.request();
+  }
+
+  void scheduleFlush(HostedReplica replica) {
+    flushQueue.add(replica);
+    tickQueue.add(replica);
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!flushing) {
+      flushTask.request();
+    }
+  }
+
+  private void flush() {
+    if (closed) {
+      return;
+    }
+    flushing = true;
+    flushQueue.visit(HostedReplica::sealEntries);
+    flushQueue.drain(this::flushReplica);
+    peers.flushMessages();
+    flushing = false;
+    if (!flushQueue.isEmpty()) {
+      requestFlush();
+    }
+    if (!syncing && !nextSyncQueue.isEmpty()) {
+      nextSyncQueue.drain(
+          replica -> {
+            replica.getRaft().beginSync();
+            currentSyncQueue.add(replica);
+          });
+      syncing = true;
+      wal.sync(this::completeSync);
+    }
+  }
+
+  private void flushReplica(HostedReplica replica) {
+    replica.getRaft().flush();
+    if (replica.getRaft().needsSync()) {
+      nextSyncQueue.add(replica);
+    }
+    if (replica.isSealRequested()) {
+      flushQueue.add(replica);
+    }
+  }
+
+  private void completeSync() {
+    syncing = false;
+    disk.onSyncCompleted();
+    currentSyncQueue.drain(
+        replica -> {
+          replica.getRaft().completeSync();
+          replica.wake();
+        });
+    if (!nextSyncQueue.isEmpty()) {
+      requestFlush();
+    }
+  }
+
+  private void tick() {
+    tickTimer = loop.schedule(options.tickNanos(), this::tick);
+    peers.tick();
+    if (disk.tick(syncing)) {
+      replicas.values().forEach(HostedReplica::wake);
+    }
+    tickQueue.drain(
+        replica -> {
+          if (replica.getRaft().tick()) {
+            tickQueue.add(replica);
+          }
+          processQueue.add(replica);
+          processTask.request();
+        });
+    if (!handoverCallbacks.isEmpty()
+        && (++stoppingTicks > HANDOVER_TIMEOUTS * options.raft().electionTicks()
+            || replicas.values().stream().noneMatch(replica -> replica.getRaft().canHandOver()))) {
+      handoverCallbacks.forEach(loop::execute);
+      handoverCallbacks.clear();
+    }
+  }
+
+  private void closeReplica(long groupId) {
+    HostedReplica replica = replicas.remove(groupId);
+    if (replica != null) {
+      replica.close();
+    }
+  }
+
+  private void notifyReplicas(Consumer<RaftReplica> event) {
+    for (HostedReplica replica : replicas.values()) {
+      event.accept(replica.getRaft());
+      replica.wake();
+    }
+  }
+
+  /** Routes what peers send to the replicas. Traffic for a group that is not open is dropped. */
+  private final class PeerEvents implements PeerListener {
+    @Override
+    public void onMessage(int senderId, long groupId, Message message) {
+      HostedReplica replica = replicas.get(groupId);
+      if (replica == null) {
+        if (message instanceof RecoveryRequest request) {
+          Message answer =
+              storedGroups.answerFromTombstone(groupId, request.nonce(), peers.getLostNodes());
+          if (answer != null) {
+            send(senderId, groupId, answer);
+          }
+        }
+        return;
+      }
+      // The leader sends a dropped append again, so a slow disk needs no unbounded buffer.
+      if (message instanceof Append append
+          && !append.entries().isEmpty()
+          && wal.getUnsyncedBytes() > options.maxUnsyncedBytes()) {
+        return;
+      }
+      replica.getRaft().receive(senderId, message);
+      replica.wake();
+      if (message instanceof RecoveryResponse) {
+        peers.replayAnnouncements(groupId);
+      }
+    }
+
+    @Override
+    public void onLeaderAnnounced(int senderId, long groupId, long term) {
+      HostedReplica replica = replicas.get(groupId);
+      if (replica != null) {
+        replica.getRaft().onLeaderAnnounced(senderId, term);
+        replica.wake();
+      }
+    }
+
+    @Override
+    public void onLeaderWithdrawn(int senderId, long groupId, long term) {
+      HostedReplica replica = replicas.get(groupId);
+      // A newer link from the same shard may already carry the announcement.
+      if (replica != null && !peers.isLeaderAlive(senderId, groupId, term)) {
+        replica.getRaft().onLeaderWithdrawn(senderId, term);
+        replica.wake();
+      }
+    }
+
+    @Override
+    public boolean confirmsLeader(long groupId, long term) {
+      HostedReplica replica = replicas.get(groupId);
+      return replica != null && replica.getRaft().confirmsLeader(term);
+    }
+
+    @Override
+    public void onLeadershipConfirmed(int senderId, long groupId, long term, long round) {
+      HostedReplica replica = replicas.get(groupId);
+      if (replica != null) {
+        replica.getRaft().onLeadershipConfirmed(senderId, term, round);
+        replica.wake();
+      }
+    }
+
+    @Override
+    public void onPeerReset(int peerId) {
+      for (HostedReplica replica : replicas.values()) {
+        if (replica.getRaft().isLeader()) {
+          replica.getRaft().onPeerReset(peerId);
+          replica.renewAnnouncement();
+          replica.wake();
+        }
+      }
+    }
+
+    @Override
+    public void onPeerWritable() {
+      for (HostedReplica replica : replicas.values()) {
+        if (replica.getRaft().isLeader()) {
+          scheduleFlush(replica);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Message;
+import io.lodestar.raft.RaftContext;
+import io.lodestar.raft.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one replica's Raft core to the links and the health of its shard. */
+final class ReplicaContext implements RaftContext {
+  private final RaftReplicaHost host;
+  private final Peers peers;
+  private final HostedReplica replica;
+  private final long groupId;
+
+  /** The links on which this replica has announced its leadership. */
+  private List<OutboundLink> announcedLinks = List.of();
+
+  ReplicaContext(RaftReplicaHost host, HostedReplica replica, long groupId) {
+    this.host = host;
+    this.peers = host.getPeers();
+    this.replica = replica;
+    this.groupId = groupId;
+  }
+
+  /** Announces leadership in {@code term} to {@code nodeIds}, and withdraws it from other nodes. */
+  void announceLeadership(List<Integer> nodeIds, long term) {
+    List<OutboundLink> links = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      OutboundLink link = nodeId == host.getNodeId() ? null : peers.getLink(nodeId, groupId);
+      if (link != null) {
+        link.announce(groupId, term);
+        links.add(link);
+      }
+    }
+    for (OutboundLink link : announcedLinks) {
+      if (!links.contains(link)) {
+        link.announce(groupId, 0);
+      }
+    }
+    announcedLinks = links;
+    peers.requestHeartbeats();
+  }
+
+  @Override
+  public void send(int nodeId, Message message) {
+    host.send(nodeId, groupId, message);
+  }
+
+  @Override
+  public boolean canSendEntries(int nodeId) {
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    return link != null && link.isWritable();
+  }
+
+  @Override
+  public void requestConfirmation(int nodeId) {
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    if (link != null) {
+      link.addConfirmation(groupId, replica.getTerm());
+      peers.requestHeartbeats();
+    }
+  }
+
+  @Override
+  public long getNextRound() {
+    return peers.getNextRound();
+  }
+
+  @Override
+  public boolean isReachable(int nodeId) {
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    return link != null && link.isReachable();
+  }
+
+  @Override
+  public boolean isLeaderAlive(int nodeId, long term) {
+    return peers.isLeaderAlive(nodeId, groupId, term);
+  }
+
+  @Override
+  public Set<Integer> getLostNodes() {
+    return peers.getLostNodes();
+  }
+
+  @Override
+  public boolean isReady() {
+    return host.getDisk().isHealthy() && replica.getStateMachine().isReady();
+  }
+
+  @Override
+  public boolean canLead() {
+    return !host.isStopping() && !host.getDisk().isStalled();
+  }
+
+  @Override
+  public @Nullable Snapshot createSnapshot() {
+    return replica.getStateMachine().createSnapshot();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return host.getLoop().getRandom();
+  }
+}

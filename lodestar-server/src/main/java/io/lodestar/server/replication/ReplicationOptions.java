@@ -1,0 +1,32 @@
+package io.lodestar.server.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.raft.RaftOptions;
+
+/**
+ * The timing of a {@link ReplicaHost}.
+ *
+ * @param tickNanos the unit of all timeouts. They count ticks, not elapsed time, so that a process
+ *     that was paused does not blame its peers.
+ * @param flushIntervalNanos the average time between frames and WAL syncs under load. An idle shard
+ *     flushes at once.
+ * @param confirmationIntervalNanos the same for rounds that confirm leadership for reads
+ * @param stallTicks how long a sync may take before the shard gives up its leaderships
+ * @param maxUnsyncedBytes the unsynced WAL bytes above which followers drop appends
+ */
+public record ReplicationOptions(
+    long tickNanos,
+    long flushIntervalNanos,
+    long confirmationIntervalNanos,
+    int stallTicks,
+    long maxUnsyncedBytes,
+    RaftOptions raft) {
+  public static final ReplicationOptions DEFAULT =
+      new ReplicationOptions(50_000_000, 1_000_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
+
+  public ReplicationOptions {
+    checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);
+    checkArgument(stallTicks > 0, "stallTicks=%s must be positive", stallTicks);
+  }
+}

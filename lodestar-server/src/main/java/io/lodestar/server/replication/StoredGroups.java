@@ -1,0 +1,92 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Configuration;
+import io.lodestar.raft.HardState;
+import io.lodestar.raft.LogPosition;
+import io.lodestar.raft.Message.RecoveryResponse;
+import io.lodestar.server.replication.StoredState.Tombstone;
+import io.lodestar.storage.wal.GroupLog;
+import io.lodestar.storage.wal.Wal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, marks and removes the groups in a WAL. */
+final class StoredGroups {
+  private final Wal wal;
+
+  StoredGroups(Wal wal) {
+    this.wal = wal;
+  }
+
+  /** Marks every replica as recovering, unless the WAL has proved that it is current. */
+  void markRecoveringIfStale() {
+    if (wal.isCurrent()) {
+      return;
+    }
+    for (GroupLog log : wal.listGroups()) {
+      if (StoredState.decodeTombstone(log.getHardState()) == null) {
+        HardState state = StoredState.decodeHardState(log.getHardState());
+        log.setHardState(
+            StoredState.encodeHardState(
+                new HardState(state.term(), state.votedFor(), true, state.commitIndex())));
+      }
+    }
+    wal.markCurrent();
+    wal.sync(() -> {});
+  }
+
+  /** Returns the log of a replica, creating an empty one in place of none or of a tombstone. */
+  GroupLog openLog(long groupId) {
+    GroupLog log = wal.getGroup(groupId);
+    if (log != null && StoredState.decodeTombstone(log.getHardState()) == null) {
+      return log;
+    }
+    wal.dropGroup(groupId);
+    return wal.createGroup(groupId);
+  }
+
+  void replaceWithTombstone(long groupId) {
+    GroupLog log = wal.getGroup(groupId);
+    if (log == null) {
+      return;
+    }
+    if (StoredState.decodeTombstone(log.getHardState()) == null) {
+      var raftLog = new WalRaftLog(log, () -> {});
+      List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
+      configurations.addFirst(raftLog.getStart().configuration());
+      Configuration latest = configurations.removeLast();
+      boolean isCommitted =
+          configurations.isEmpty() || raftLog.getHardState().commitIndex() >= latest.index();
+      var tombstone =
+          new Tombstone(
+              raftLog.getHardState().term(),
+              isCommitted ? latest : configurations.getLast(),
+              latest);
+      log.setHardState(StoredState.encodeTombstone(tombstone));
+    }
+    if (log.getLastIndex() > 0) {
+      log.reset(0, 0, new byte[0]);
+      wal.sync(() -> {});
+    }
+  }
+
+  /**
+   * Returns a tombstone's answer to a recovering replica, or null if there is no tombstone. It has
+   * no log end: the remaining voters held every committed entry when the removal committed.
+   */
+  @Nullable RecoveryResponse answerFromTombstone(long groupId, long nonce, Set<Integer> lostNodes) {
+    GroupLog log = wal.getGroup(groupId);
+    Tombstone tombstone = log == null ? null : StoredState.decodeTombstone(log.getHardState());
+    return tombstone == null
+        ? null
+        : new RecoveryResponse(
+            tombstone.term(),
+            nonce,
+            LogPosition.EMPTY,
+            tombstone.committed(),
+            tombstone.latest(),
+            List.copyOf(lostNodes));
+  }
+}

@@ -1,0 +1,98 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.raft.Configuration;
+import io.lodestar.raft.Entry;
+import io.lodestar.raft.HardState;
+import io.lodestar.raft.LogStart;
+import io.lodestar.raft.RaftLog;
+import io.lodestar.storage.wal.GroupLog;
+import io.lodestar.storage.wal.WalEntry;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RaftLog} in a group's part of the shared WAL. */
+final class WalRaftLog implements RaftLog {
+  private final GroupLog log;
+  private final Runnable onEntriesLoaded;
+
+  WalRaftLog(GroupLog log, Runnable onEntriesLoaded) {
+    this.log = log;
+    this.onEntriesLoaded = onEntriesLoaded;
+  }
+
+  @Override
+  public HardState getHardState() {
+    return StoredState.decodeHardState(log.getHardState());
+  }
+
+  @Override
+  public void setHardState(HardState hardState) {
+    log.setHardState(StoredState.encodeHardState(hardState));
+  }
+
+  @Override
+  public LogStart getStart() {
+    return StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot());
+  }
+
+  @Override
+  public long getStartIndex() {
+    return log.getStartIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    return log.getTerm(index);
+  }
+
+  @Override
+  public List<Configuration> listConfigurations() {
+    return log.listControlEntries().stream()
+        .filter(entry -> entry.type() == Entry.CONFIGURATION)
+        .map(entry -> convertEntry(entry).decodeConfiguration())
+        .toList();
+  }
+
+  @Override
+  public @Nullable Entry getCachedEntry(long index) {
+    byte[] payload = log.getCachedPayload(index);
+    return payload == null ? null : new Entry(log.getTerm(index), log.getType(index), payload);
+  }
+
+  @Override
+  public void loadEntries(long fromIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    log.readEntries(
+        fromIndex,
+        log.getLastIndex(),
+        maxBytes,
+        entries -> {
+          callback.accept(entries.stream().map(WalRaftLog::convertEntry).toList());
+          onEntriesLoaded.run();
+        });
+  }
+
+  @Override
+  public void append(long index, Entry entry) {
+    log.append(index, entry.term(), entry.type(), entry.payload());
+  }
+
+  @Override
+  public void compact(LogStart start) {
+    log.compact(start.snapshot().index(), StoredState.encodeLogStart(start));
+  }
+
+  @Override
+  public void reset(LogStart start) {
+    log.reset(start.snapshot().index(), start.term(), StoredState.encodeLogStart(start));
+  }
+
+  private static Entry convertEntry(WalEntry entry) {
+    return new Entry(entry.term(), entry.type(), entry.payload());
+  }
+}
