@@ -1,0 +1,105 @@
+package io.lodestar.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ModuleBoundaryTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.lodestar");
+
+  /** The code that the simulator runs from one seed. */
+  private static final String[] DETERMINISTIC_PACKAGES = {
+    "io.lodestar.raft..",
+    "io.lodestar.server.bucket..",
+    "io.lodestar.server.shard..",
+    "io.lodestar.server.replication..",
+    "io.lodestar.server.controller..",
+    "io.lodestar.server.stream..",
+    "io.lodestar.server.tiering..",
+    "io.lodestar.client.dispatch.."
+  };
+
+  @Test
+  void modulesDependOnlyDownwards() {
+    var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    for (String name :
+        List.of(
+            "core", "parquet", "client", "raft", "storage", "history", "server", "testkit", "bench",
+            "cli")) {
+      modules = modules.layer(name).definedBy("io.lodestar." + name + "..");
+    }
+    modules
+        .whereLayer("core")
+        .mayNotAccessAnyLayer()
+        .whereLayer("parquet")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("core", "parquet")
+        .whereLayer("raft")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("history")
+        .mayOnlyAccessLayers("core", "parquet")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("core", "parquet", "client", "raft", "storage", "history")
+        .whereLayer("testkit")
+        .mayOnlyBeAccessedByLayers("bench", "cli")
+        .whereLayer("bench")
+        .mayOnlyBeAccessedByLayers("cli")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void raftDoesNoIo() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.lodestar.raft..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.net..",
+            "java.util.concurrent",
+            "io.lodestar.core.runtime..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void protocolLogicUsesOnlyInjectedClocksThreadsAndRandomSources() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            java.util.concurrent.ThreadLocalRandom.class, java.util.concurrent.Executors.class)
+        .orShould()
+        .callConstructor(Thread.class, Runnable.class)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "io.lodestar.core.net..")
+        .check(CLASSES);
+  }
+}
