@@ -2,7 +2,11 @@ package io.lodestar.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.cli.data.GetCommand;
+import io.lodestar.cli.data.TableCommand;
+import io.lodestar.cli.data.WriteCommand;
 import io.lodestar.cli.output.OutputClosedException;
+import io.lodestar.cli.security.CertsCommand;
 import io.lodestar.core.runtime.Address;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -31,6 +35,10 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // One command per line, in the order of the help text.
+          TableCommand.class,
+          WriteCommand.class,
+          GetCommand.class,
+          CertsCommand.class,
           CommandLine.HelpCommand.class);
 
   private final StandardStreams streams;

@@ -6,6 +6,7 @@ import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,16 @@ public final class Row {
       row.values[i] = reader.getObject(columns[i]);
     }
     return row;
+  }
+
+  /** Decodes the bucket-key columns of a builder. */
+  public static Row copyBucketKeyOf(RowBuilder builder) {
+    Schema schema = builder.getSchema();
+    byte[] bucketKey = builder.toBucketKey();
+    var reader = new RowReader(schema);
+    reader.wrapKey(bucketKey, 0, bucketKey.length);
+    return copyOf(
+        reader, schema.getBucketKey().stream().mapToInt(schema::getColumnIndex).toArray());
   }
 
   /** Returns a copy with one more, or one replaced, value. */

@@ -1,6 +1,7 @@
 package io.lodestar.core.protocol;
 
 import io.lodestar.core.bytes.MalformedDataException;
+import java.util.Locale;
 
 /** The committed outcome of a write. A retry gets the same one. */
 public enum WriteStatus {
@@ -23,6 +24,11 @@ public enum WriteStatus {
 
   public int getCode() {
     return code;
+  }
+
+  /** Returns the name in the output of the command line and of HTTP, such as {@code not_found}. */
+  public String getJsonName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   public static WriteStatus fromCode(int code) {

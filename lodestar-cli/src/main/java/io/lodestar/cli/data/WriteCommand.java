@@ -1,0 +1,98 @@
+package io.lodestar.cli.data;
+
+import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.CommandException;
+import io.lodestar.cli.StandardStreams;
+import io.lodestar.cli.output.OutputClosedException;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.RequestBuffer;
+import io.lodestar.client.WriteCallback;
+import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.protocol.WriteStatus;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code lodestar write}. */
+@Command(
+    name = "write",
+    description =
+        "Applies the JSON operations on standard input, one per line, and prints one result each.",
+    footer = {
+      "%nOperations:",
+      "  {\"op\": \"upsert\", \"row\": {\"sku\": \"milk\", \"stock\": 12}}",
+      "  {\"op\": \"update\", \"key\": {\"sku\": \"milk\"}, \"set\": {...}, \"add\": {...}}",
+      "  {\"op\": \"delete\", \"key\": {\"sku\": \"milk\"}}",
+      "  {\"op\": \"batch\", \"ops\": [...]}",
+      "Conditions: \"if\": \"stock >= 2\", \"if_version\": 41, \"if_exists\": false"
+    })
+public final class WriteCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "NAME", description = "The table.")
+  private String tableName = "";
+
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (Lodestar client = clientOptions.connect()) {
+      var pipeline = new RequestPipeline(client.openTable(tableName), new WriteHandler());
+      StandardStreams streams = output.getStreams();
+      return pipeline.run(
+          streams.in(), output.openPrinter("status", "bucket", "offset", "error"), streams);
+    } catch (OutputClosedException e) {
+      throw new CommandException(
+          "standard output was closed before all operations were written", e);
+    }
+  }
+
+  private static final class WriteHandler implements RequestPipeline.Handler {
+    @Override
+    public void addRequest(
+        JsonRequestParser parser,
+        byte[] json,
+        int offset,
+        int length,
+        RequestBuffer buffer,
+        CompletableFuture<@Nullable Object[]> result) {
+      buffer.addWrite(parser.parseOperation(json, offset, length), new ResultCallback(result));
+    }
+
+    @Override
+    public @Nullable Object[] formatFailure(RuntimeException failure) {
+      return new Object[] {
+        failure instanceof OutcomeUnknownException ? "unknown" : "rejected",
+        null,
+        null,
+        failure.getMessage()
+      };
+    }
+
+    @Override
+    public int estimateResultBytes() {
+      return 1 << 10;
+    }
+  }
+
+  private record ResultCallback(CompletableFuture<@Nullable Object[]> result)
+      implements WriteCallback {
+    @Override
+    public void onResult(WriteStatus status, int bucket, long offset) {
+      result.complete(
+          new Object[] {
+            status.getJsonName(), bucket, status == WriteStatus.APPLIED ? offset : null, null
+          });
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+}

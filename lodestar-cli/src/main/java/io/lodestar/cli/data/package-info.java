@@ -1,0 +1,2 @@
+/** The commands that define, write and read tables. */
+package io.lodestar.cli.data;

@@ -1,0 +1,2 @@
+/** Generates a cluster's certificate authority, certificates and tokens. */
+package io.lodestar.cli.security;

@@ -1,0 +1,378 @@
+package io.lodestar.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.core.schema.Schema;
+import java.io.Closeable;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Three nodes in virtual time that speak the data protocol for one bucket. They share one state, as
+ * if replication were instant, and follow the session rules of {@link WriteRequestWriter}.
+ */
+final class FakeCluster implements Environment, EventLoop, Network {
+  static final Schema SCHEMA = Schema.parse("id BIGINT, stock BIGINT", "id");
+  static final long LATENCY_NANOS = 100_000;
+
+  enum NodeState {
+    UP,
+    KILLED,
+    PAUSED
+  }
+
+  private record Task(long dueNanos, long order, Runnable action) {}
+
+  private static final class Session {
+    final Map<Long, Long> offsets = new HashMap<>();
+    long stamp;
+    long nextSequence;
+  }
+
+  /** The ids of the applied writes, by offset. */
+  final List<Long> appliedIds = new ArrayList<>();
+
+  final List<Integer> writeCountsPerFrame = new ArrayList<>();
+  final NodeState[] nodeStates = {null, NodeState.UP, NodeState.UP, NodeState.UP};
+  TableInfo table = new TableInfo(1, new UUID(1, 1), "items", SCHEMA, 1, 3, Map.of());
+  long metadataVersion = 1;
+  int leaderId = 1;
+  boolean dropped;
+  Supplier<Refusal> writeRefusals = () -> null;
+  BooleanSupplier losesLeadershipAfterApply = () -> false;
+  int connectionCount;
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+  private final List<FakeConnection> connections = new ArrayList<>();
+  private final Map<Long, Session> sessions = new HashMap<>();
+  private final RpcServer rpc = new RpcServer(this);
+  private final Random random;
+  private long nowNanos;
+  private long taskCount;
+  private long stampFloor = Long.MIN_VALUE;
+
+  FakeCluster(long seed) {
+    random = new Random(seed);
+    rpc.registerImmediate(
+        AdminRpcs.GET_ROUTING,
+        (request, context) -> {
+          if (dropped) {
+            throw new RpcException(RpcError.NOT_FOUND, "unknown table");
+          }
+          var nodes = new TreeMap<Integer, NodeInfo>();
+          for (int id = 1; id <= 3; id++) {
+            nodes.put(id, new NodeInfo(id, new Address("node", id), "rack", 1));
+          }
+          return new TableRouting(
+              table, metadataVersion, new TreeMap<>(Map.of(0, List.of(1, 2, 3))), nodes);
+        });
+  }
+
+  void runFor(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
+    while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
+      runNextTask();
+    }
+    nowNanos = endNanos;
+  }
+
+  /** Returns the virtual time that passed until {@code condition} held. */
+  Duration runUntil(BooleanSupplier condition) {
+    long startNanos = nowNanos;
+    while (!condition.getAsBoolean()) {
+      assertThat(nowNanos - startNanos).isLessThan(TimeUnit.MINUTES.toNanos(5));
+      runNextTask();
+    }
+    return Duration.ofNanos(nowNanos - startNanos);
+  }
+
+  void setNodeState(int nodeId, NodeState state) {
+    nodeStates[nodeId] = state;
+    for (FakeConnection connection : List.copyOf(connections)) {
+      if (connection.nodeId == nodeId && state == NodeState.KILLED) {
+        connection.reset(new SocketException("Connection reset"));
+      } else {
+        connection.serveRequests();
+      }
+    }
+  }
+
+  void expireSessions() {
+    sessions.values().forEach(session -> stampFloor = Math.max(stampFloor, session.stamp));
+    sessions.clear();
+  }
+
+  @Override
+  public Connection connect(
+      EventLoop loop, Address address, int endpoint, ConnectionListener listener) {
+    var connection = new FakeConnection(address.port(), listener);
+    connections.add(connection);
+    connectionCount++;
+    if (nodeStates[address.port()] == NodeState.KILLED) {
+      connection.reset(new ConnectException("Connection refused"));
+    }
+    return connection;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable action) {
+    var task = new Task(nowNanos + delayNanos, taskCount++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public void execute(Runnable action) {
+    schedule(0, action);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getCurrentTimeMicros() {
+    return nowNanos / 1000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public EventLoop newEventLoop(String name) {
+    return this;
+  }
+
+  @Override
+  public Executor newBlockingExecutor(String name, int threadCount) {
+    return this;
+  }
+
+  @Override
+  public Network getNetwork() {
+    return this;
+  }
+
+  @Override
+  public Closeable listen(Address address, Acceptor acceptor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    throw new AssertionError(reason, cause);
+  }
+
+  private void runNextTask() {
+    Task task = tasks.remove();
+    nowNanos = Math.max(nowNanos, task.dueNanos());
+    task.action().run();
+  }
+
+  private Refusal checkLeadership(int nodeId) {
+    return dropped ? Refusal.UNKNOWN_BUCKET : nodeId != leaderId ? Refusal.NOT_LEADER : null;
+  }
+
+  private void serveRun(int nodeId, WriteRun run, ByteWriter response) {
+    Refusal refusal = checkLeadership(nodeId);
+    refusal = refusal != null ? refusal : writeRefusals.get();
+    Session session = sessions.getOrDefault(run.sessionId(), new Session());
+    long nextSequence = Math.max(session.nextSequence, run.confirmedSequence());
+    if (refusal == null
+        && !sessions.containsKey(run.sessionId())
+        && run.sessionStamp() <= stampFloor) {
+      Responses.writeWriteRefusal(
+          response,
+          run,
+          Refusal.SESSION_EXPIRED,
+          Math.max(stampFloor + 1, getCurrentTimeMicros()),
+          "expired");
+      return;
+    }
+    if (refusal != null || run.firstSequence() > nextSequence) {
+      Responses.writeWriteRefusal(
+          response,
+          run,
+          refusal == null ? Refusal.SEQUENCE_GAP : refusal,
+          leaderId,
+          "refused as " + refusal);
+      return;
+    }
+    sessions.put(run.sessionId(), session);
+    session.stamp = Math.max(session.stamp, run.sessionStamp());
+    var operations = new ByteReader(run.frame(), run.operationsOffset(), run.operationsLength());
+    for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
+      byte[] operation = operations.readSizedBytes();
+      if (sequence == nextSequence) {
+        session.offsets.put(nextSequence++, (long) appliedIds.size());
+        appliedIds.add(Bytes.getLong(operation, 2));
+      }
+    }
+    session.nextSequence = nextSequence;
+    if (losesLeadershipAfterApply.getAsBoolean()) {
+      Responses.writeWriteRefusal(response, run, Refusal.LEADERSHIP_LOST, leaderId, "stepped down");
+      return;
+    }
+    for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
+      if (session.offsets.containsKey(sequence)) {
+        Responses.writeWriteResult(
+            response, run.tag(), sequence, WriteStatus.APPLIED, session.offsets.get(sequence), "");
+      }
+    }
+  }
+
+  /** Answers with a row whose value columns all equal its id. */
+  private void serveLookup(int nodeId, ByteReader input, ByteWriter response) {
+    assertThat(input.readByte()).isEqualTo(LookupRequests.KEY);
+    long tag = input.readVarLong();
+    assertThat(input.readVarLong()).isEqualTo(table.getGroupId(0));
+    long id = Bytes.getLong(input.readSizedBytes(), 0);
+    Refusal refusal = checkLeadership(nodeId);
+    if (refusal != null) {
+      Responses.writeLookupRefusal(response, tag, refusal, leaderId, "refused");
+      return;
+    }
+    var row = new RowBuilder(table.schema());
+    IntStream.range(0, table.schema().getColumnCount()).forEach(column -> row.setLong(column, id));
+    byte[] value = row.toValue();
+    Responses.writeRow(response, tag, id, value, 0, value.length);
+  }
+
+  private abstract static class BaseConnection implements Connection {
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private final class FakeConnection extends BaseConnection {
+    private final int nodeId;
+    private final ConnectionListener listener;
+    private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
+    private boolean closed;
+    private final Connection serverSide =
+        new BaseConnection() {
+          @Override
+          public void send(byte[] frame, int offset, int length) {
+            byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
+            schedule(
+                LATENCY_NANOS,
+                () -> {
+                  if (!closed) {
+                    listener.onFrame(FakeConnection.this, copy);
+                  }
+                });
+          }
+        };
+
+    FakeConnection(int nodeId, ConnectionListener listener) {
+      this.nodeId = nodeId;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(byte[] frame, int offset, int length) {
+      byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
+      schedule(
+          LATENCY_NANOS,
+          () -> {
+            requests.add(copy);
+            serveRequests();
+          });
+    }
+
+    @Override
+    public void close() {
+      reset(null);
+    }
+
+    void reset(Throwable cause) {
+      if (!closed) {
+        closed = true;
+        connections.remove(this);
+        schedule(LATENCY_NANOS, () -> listener.onClose(this, cause));
+      }
+    }
+
+    void serveRequests() {
+      while (!closed && nodeStates[nodeId] == NodeState.UP && !requests.isEmpty()) {
+        byte[] frame = requests.remove();
+        if (frame[0] == FrameType.RPC_REQUEST) {
+          rpc.onFrame(serverSide, frame);
+        } else {
+          serverSide.send(serveDataFrame(frame));
+        }
+      }
+    }
+
+    private ByteWriter serveDataFrame(byte[] frame) {
+      var response = new ByteWriter();
+      response.writeByte(frame[0] == FrameType.PING ? FrameType.PONG : FrameType.RESPONSE);
+      int writeCount = 0;
+      for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
+        if (frame[0] == FrameType.WRITE) {
+          WriteRun run = WriteRun.read(input);
+          writeCount += run.count();
+          serveRun(nodeId, run, response);
+        } else {
+          serveLookup(nodeId, input, response);
+        }
+      }
+      if (writeCount > 0) {
+        writeCountsPerFrame.add(writeCount);
+      }
+      return response;
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.lodestar.core.json;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.ComparisonParser;
+import io.lodestar.core.row.Condition;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes write operations and keys from their JSON form, for one schema. It is reusable and not
+ * thread-safe. Invalid input throws {@link IllegalArgumentException}, which names the cause.
+ *
+ * <pre>
+ * {"op": "upsert", "row": {...}}
+ * {"op": "update", "key": {...}, "set": {...}, "add": {...}}
+ * {"op": "delete", "key": {...}}
+ * {"op": "batch", "ops": [...]}
+ * </pre>
+ *
+ * All but a batch may have the conditions {@code if}, {@code if_version} and {@code if_exists}.
+ */
+public final class JsonRequestParser {
+  /** Leaves space for base64 and escapes in an operation of the maximum size. */
+  public static final int MAX_JSON_BYTES = 8 * Limits.MAX_OPERATION_BYTES;
+
+  private interface Reader {
+    void read(JsonParser parser) throws IOException;
+  }
+
+  /** The columns that an object may name. */
+  private enum Scope {
+    ANY,
+    KEY,
+    BUCKET_KEY,
+    VALUE
+  }
+
+  private static final Map<String, List<String>> FIELDS_BY_OPERATION =
+      Map.of(
+          "upsert", List.of("row", "if", "if_version", "if_exists"),
+          "update", List.of("key", "set", "add", "if", "if_version", "if_exists"),
+          "delete", List.of("key", "if", "if_version", "if_exists"),
+          "batch", List.of("ops"));
+
+  private final Schema schema;
+  private final RowBuilder row;
+  private final RowBuilder increments;
+  private final List<Condition> conditions = new ArrayList<>();
+  private final ByteWriter output = new ByteWriter();
+  private String lastExpression = "";
+  private List<Comparison> lastComparisons = List.of();
+
+  public JsonRequestParser(Schema schema) {
+    this.schema = schema;
+    row = new RowBuilder(schema);
+    increments = new RowBuilder(schema);
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns the encoded operation, in a buffer that the next call reuses. */
+  public ByteWriter parseOperation(byte[] json, int offset, int length) {
+    output.clear();
+    parseDocument(json, offset, length, parser -> readOperation(parser, false));
+    return output;
+  }
+
+  /** Returns the primary key that an object holds, in a builder that the next call reuses. */
+  public RowBuilder parseKey(byte[] json, int offset, int length) {
+    parseDocument(
+        json, offset, length, parser -> readColumns(parser, "the key", Scope.KEY, row.clear()));
+    return row;
+  }
+
+  /** Returns the encoded primary keys of a JSON array of at most {@code maxCount} objects. */
+  public List<byte[]> parseKeys(byte[] json, int maxCount) {
+    List<byte[]> keys = new ArrayList<>();
+    parseDocument(
+        json,
+        0,
+        json.length,
+        parser -> {
+          checkArgument(
+              parser.currentToken() == JsonToken.START_ARRAY, "the keys must be a JSON array");
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            checkArgument(keys.size() < maxCount, "there are more than %s keys", maxCount);
+            readColumns(parser, "a key", Scope.KEY, row.clear());
+            keys.add(row.toKey());
+          }
+        });
+    return keys;
+  }
+
+  /** Like {@link #parseKey}, for the columns of the bucket key. */
+  public RowBuilder parseBucketKey(byte[] json) {
+    parseDocument(
+        json,
+        0,
+        json.length,
+        parser -> readColumns(parser, "the bucket key", Scope.BUCKET_KEY, row.clear()));
+    return row;
+  }
+
+  private static void parseDocument(byte[] json, int offset, int length, Reader reader) {
+    try (JsonParser parser = JsonValues.newParser(json, offset, length)) {
+      parser.nextToken();
+      reader.read(parser);
+      checkArgument(parser.nextToken() == null, "invalid JSON: more follows the first value");
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "invalid JSON: " + e.getOriginalMessage().replaceFirst("\\s*\\([^(]*\\[Source:.*", ""),
+          e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("invalid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  private void readOperation(JsonParser parser, boolean inBatch) throws IOException {
+    checkArgument(
+        parser.currentToken() == JsonToken.START_OBJECT, "an operation must be a JSON object");
+    row.clear();
+    increments.clear();
+    conditions.clear();
+    String kind = null;
+    List<String> fields = new ArrayList<>(4);
+    for (String field; (field = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      if (field.equals("op")) {
+        kind = parser.getText();
+        parser.skipChildren();
+      } else {
+        fields.add(field);
+        readField(parser, field, inBatch);
+      }
+    }
+    checkFields(kind, fields);
+    switch (requireNonNull(kind)) {
+      case "upsert" -> OperationWriter.writeUpsert(output, row, conditions);
+      case "update" -> OperationWriter.writeUpdate(output, row, increments, conditions);
+      case "delete" -> OperationWriter.writeDelete(output, row, conditions);
+      default -> {} // readBatch has encoded it.
+    }
+    OperationWriter.checkOperationLength(output.getLength());
+  }
+
+  private void readField(JsonParser parser, String field, boolean inBatch) throws IOException {
+    JsonToken token = parser.currentToken();
+    switch (field) {
+      case "row" -> readColumns(parser, "'row'", Scope.ANY, row);
+      case "key" -> readColumns(parser, "'key'", Scope.KEY, row);
+      case "set" -> readColumns(parser, "'set'", Scope.VALUE, row);
+      case "add" -> readColumns(parser, "'add'", Scope.VALUE, increments);
+      case "ops" -> {
+        checkArgument(!inBatch, "a batch cannot contain a batch");
+        readBatch(parser);
+      }
+      case "if" -> {
+        checkArgument(
+            token == JsonToken.VALUE_STRING, "'if' must be a string, such as \"stock >= 2\"");
+        conditions.addAll(parseExpression(parser.getText()));
+      }
+      case "if_version" -> {
+        checkArgument(
+            token == JsonToken.VALUE_NUMBER_INT && parser.getLongValue() >= 0,
+            "'if_version' must be a non-negative integer");
+        conditions.add(new Condition.VersionEquals(parser.getLongValue()));
+      }
+      case "if_exists" -> {
+        checkArgument(token.isBoolean(), "'if_exists' must be true or false");
+        conditions.add(parser.getBooleanValue() ? Condition.ROW_EXISTS : Condition.ROW_ABSENT);
+      }
+      default -> parser.skipChildren(); // checkFields reports it, once the operation is known.
+    }
+  }
+
+  private void readBatch(JsonParser parser) throws IOException {
+    checkArgument(parser.currentToken() == JsonToken.START_ARRAY, "'ops' must be a JSON array");
+    int count = 0;
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      readOperation(parser, true);
+      count++;
+    }
+    byte[] operations = output.toByteArray();
+    output.clear();
+    OperationWriter.writeBatchHeader(output, count);
+    output.writeBytes(operations);
+  }
+
+  private void readColumns(JsonParser parser, String description, Scope scope, RowBuilder target)
+      throws IOException {
+    checkArgument(
+        parser.currentToken() == JsonToken.START_OBJECT, "%s must be a JSON object", description);
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      int column = schema.getColumnIndex(name);
+      if (scope == Scope.VALUE) {
+        checkArgument(
+            !schema.isKeyColumn(column), "key column '%s' cannot be in %s", name, description);
+      } else if (scope != Scope.ANY) {
+        List<String> key = scope == Scope.KEY ? schema.getPrimaryKey() : schema.getBucketKey();
+        checkArgument(key.contains(name), "column '%s' is not in the key %s", name, key);
+      }
+      parser.nextToken();
+      target.set(column, JsonValues.read(parser, schema.getColumn(column)));
+    }
+  }
+
+  /** Consecutive operations usually repeat their expression. */
+  private List<Comparison> parseExpression(String expression) {
+    if (lastComparisons.isEmpty() || !expression.equals(lastExpression)) {
+      lastComparisons = ComparisonParser.parse(schema, expression);
+      lastExpression = expression;
+    }
+    return lastComparisons;
+  }
+
+  private static void checkFields(@Nullable String kind, List<String> fields) {
+    checkArgument(kind != null, "'op' is missing; expected upsert, update, delete or batch");
+    List<String> allowed = FIELDS_BY_OPERATION.get(kind);
+    checkArgument(
+        allowed != null, "unknown op '%s'; expected upsert, update, delete or batch", kind);
+    for (String field : fields) {
+      checkArgument(
+          allowed.contains(field),
+          "op '%s' has no field '%s'; its fields are %s",
+          kind,
+          field,
+          allowed);
+    }
+    checkArgument(
+        fields.contains(allowed.get(0)), "op '%s' needs the field '%s'", kind, allowed.get(0));
+  }
+}
