@@ -1,0 +1,184 @@
+package io.lodestar.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.parquet.column.ColumnVector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads slices of changelog files as change batches, in list order. {@link SliceOrder#groupByFile}
+ * gives the order that reads each file once.
+ *
+ * <p>A batch is a run of changes with one timestamp, not necessarily one log entry. A change has
+ * the value columns of its file's schema, so it can be longer than the original, by null columns
+ * that were added before it was tiered.
+ */
+public final class ChangelogReader implements ChangeSource {
+  /** Keeps the batches' arrays below the size that a garbage collector treats as a large object. */
+  private static final int MAX_ARRAY_BYTES = 256 << 10;
+
+  private final @Nullable BitSet columns;
+  private final PageScanner scanner;
+  private final ByteWriter output = new ByteWriter();
+  private final IntArrayList changeOffsets = new IntArrayList();
+  private final ArrayDeque<ChangeBatch> batches = new ArrayDeque<>();
+  private @Nullable RowAssembler assembler;
+  private int nextRow;
+
+  /**
+   * Creates a reader. The slices of each bucket must be contiguous.
+   *
+   * @param columns the indexes of the columns to read, or null for all that a file has. The others
+   *     are null.
+   */
+  public ChangelogReader(FileOpener opener, @Nullable BitSet columns, List<FileSlice> slices) {
+    SliceOrder.checkContiguous(slices);
+    this.columns = columns;
+    scanner = new PageScanner(new FooterCache(opener), slices, this::selectFields);
+  }
+
+  /**
+   * Returns the first offset in {@code slice} with a timestamp of at least {@code timestampMicros},
+   * else its end.
+   */
+  public static long findOffset(FileOpener opener, FileSlice slice, long timestampMicros)
+      throws IOException {
+    PageScanner.Selector selector =
+        new PageScanner.Selector() {
+          @Override
+          public BitSet selectFields(FileLayout layout) {
+            BitSet fields = new BitSet();
+            fields.set(FileLayout.TIMESTAMP_INDEX);
+            return fields;
+          }
+
+          @Override
+          public boolean isGroupSelected(FileFooter.Group group) {
+            return group.chunks().get(FileLayout.TIMESTAMP_INDEX).maxValue() >= timestampMicros;
+          }
+        };
+    try (PageScanner scanner = new PageScanner(new FooterCache(opener), List.of(slice), selector)) {
+      while (scanner.next()) {
+        ColumnVector timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
+        for (int row = scanner.getStartRow(); row < scanner.getEndRow(); row++) {
+          if (timestamps.getLong(row) >= timestampMicros) {
+            return scanner.readField(FileLayout.OFFSET_INDEX).getLong(row);
+          }
+        }
+      }
+    }
+    return slice.endOffset();
+  }
+
+  @Override
+  public @Nullable ChangeBatch readBatch() throws IOException {
+    if (batches.isEmpty()) {
+      if (nextRow == scanner.getEndRow()) {
+        if (!scanner.next()) {
+          return null;
+        }
+        nextRow = scanner.getStartRow();
+      }
+      int startRow = nextRow;
+      encodeChanges();
+      addBatches(startRow);
+    }
+    return batches.poll();
+  }
+
+  @Override
+  public void close() throws IOException {
+    scanner.close();
+  }
+
+  /** Decodes a value of {@link FileLayout#OPERATION}, whose labels differ in their first letter. */
+  static ChangeType getChangeType(ColumnVector operations, int row) {
+    byte letter = operations.getContents()[operations.getContentOffset(row)];
+    return letter == 'u'
+        ? ChangeType.UPDATE
+        : letter == 'i' ? ChangeType.INSERT : ChangeType.DELETE;
+  }
+
+  private BitSet selectFields(FileLayout layout) {
+    checkArgument(!layout.isBase(), "expected a changelog file, found a base");
+    assembler = new RowAssembler(layout, columns);
+    BitSet fields = new BitSet();
+    fields.set(FileLayout.TIMESTAMP_INDEX, FileLayout.PREVIOUS_OFFSET_INDEX + 1);
+    fields.set(FileLayout.CHANGED_INDEX, assembler.hasValueColumns());
+    assembler.addRowFields(fields);
+    assembler.addOldValueFields(fields);
+    return fields;
+  }
+
+  /** Encodes the next rows of the current run into {@link #output}. */
+  private void encodeChanges() throws IOException {
+    RowAssembler rows = requireNonNull(assembler);
+    rows.loadRows(scanner);
+    rows.loadOldValues(scanner);
+    ColumnVector operations = scanner.readField(FileLayout.OPERATION_INDEX);
+    ColumnVector previousOffsets = scanner.readField(FileLayout.PREVIOUS_OFFSET_INDEX);
+    ColumnVector masks =
+        rows.hasValueColumns() ? scanner.readField(FileLayout.CHANGED_INDEX) : null;
+    output.clear();
+    changeOffsets.clear();
+    for (int endRow = scanner.getEndRow();
+        nextRow < endRow && output.getLength() < MAX_ARRAY_BYTES;
+        nextRow++) {
+      changeOffsets.add(output.getLength());
+      ChangeType type = getChangeType(operations, nextRow);
+      ChangeWriter.writeHeader(
+          output,
+          type,
+          type == ChangeType.INSERT ? ChangeReader.NO_OFFSET : previousOffsets.getLong(nextRow));
+      int lengthOffset = output.reserve(1);
+      rows.writeKey(nextRow, output);
+      output.finishSizedSection(lengthOffset);
+      lengthOffset = output.reserve(1);
+      rows.writeValue(nextRow, output);
+      output.finishSizedSection(lengthOffset);
+      if (type == ChangeType.UPDATE) {
+        lengthOffset = output.reserve(1);
+        rows.writeUndo(nextRow, masks, output);
+        output.finishSizedSection(lengthOffset);
+      }
+    }
+    changeOffsets.add(output.getLength());
+  }
+
+  /**
+   * Divides the encoded changes of the rows from {@code firstRow} wherever the timestamp changes.
+   */
+  private void addBatches(int firstRow) throws IOException {
+    ColumnVector offsets = scanner.readField(FileLayout.OFFSET_INDEX);
+    ColumnVector timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
+    byte[] array = output.toByteArray();
+    int bucket = scanner.getSlice().bucket();
+    for (int start = firstRow, end = firstRow + 1; start < nextRow; end++) {
+      long timestampMicros = timestamps.getLong(start);
+      if (end == nextRow || timestamps.getLong(end) != timestampMicros) {
+        int arrayOffset = changeOffsets.getInt(start - firstRow);
+        batches.add(
+            new ChangeBatch(
+                bucket,
+                offsets.getLong(start),
+                timestampMicros,
+                end - start,
+                array,
+                arrayOffset,
+                changeOffsets.getInt(end - firstRow) - arrayOffset));
+        start = end;
+      }
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.lodestar.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.parquet.column.ColumnBuffer;
+import io.lodestar.parquet.column.ColumnVector;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of base and changelog files that are neither deletes nor superseded, and that match a
+ * filter.
+ */
+final class ColdRowCursor implements RowCursor, PageScanner.Selector {
+  private final RowSelection selection;
+  private final IntFunction<SupersededVersions> buckets;
+  private final PageScanner scanner;
+  private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
+  private final ByteWriter encodedRow = new ByteWriter();
+  private List<ColumnFilter> filters = List.of();
+  private boolean isBase;
+  private @Nullable RowAssembler assembler;
+  private @Nullable ColumnVector versions;
+  private @Nullable ColumnVector timestamps;
+  private int selectedCount;
+  private int nextIndex;
+  private int bucket;
+  private int row;
+  private int keyLength;
+
+  ColdRowCursor(
+      FooterCache footers,
+      List<FileSlice> slices,
+      RowSelection selection,
+      IntFunction<SupersededVersions> buckets) {
+    this.selection = selection;
+    this.buckets = buckets;
+    scanner = new PageScanner(footers, slices, this);
+  }
+
+  @Override
+  public BitSet selectFields(FileLayout layout) {
+    isBase = layout.isBase();
+    assembler = new RowAssembler(layout, selection.columns());
+    filters =
+        selection.filter().stream()
+            .map(
+                comparison ->
+                    new ColumnFilter(
+                        comparison, selection.schema().getType(comparison.column()), layout))
+            .toList();
+    BitSet fields = new BitSet();
+    fields.set(FileLayout.TIMESTAMP_INDEX);
+    fields.set(FileLayout.OPERATION_INDEX, !isBase);
+    assembler.addRowFields(fields);
+    filters.forEach(filter -> filter.addField(fields));
+    return fields;
+  }
+
+  @Override
+  public boolean isGroupSelected(FileFooter.Group group) {
+    return filters.stream().allMatch(filter -> filter.mayMatch(group));
+  }
+
+  @Override
+  public boolean next() throws IOException {
+    while (nextIndex == selectedCount) {
+      if (!scanner.next()) {
+        return false;
+      }
+      selectRows();
+    }
+    row = selectedRows[nextIndex++];
+    RowAssembler rows = requireNonNull(assembler);
+    encodedRow.clear();
+    rows.writeKey(row, encodedRow);
+    keyLength = encodedRow.getLength();
+    rows.writeValue(row, encodedRow);
+    return true;
+  }
+
+  @Override
+  public int getBucket() {
+    return bucket;
+  }
+
+  @Override
+  public long getVersion() {
+    return requireNonNull(versions).getLong(row);
+  }
+
+  @Override
+  public long getTimestampMicros() {
+    return requireNonNull(timestamps).getLong(row);
+  }
+
+  @Override
+  public byte[] getArray() {
+    return encodedRow.getArray();
+  }
+
+  @Override
+  public int getKeyOffset() {
+    return 0;
+  }
+
+  @Override
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  @Override
+  public int getValueOffset() {
+    return keyLength;
+  }
+
+  @Override
+  public int getValueLength() {
+    return encodedRow.getLength() - keyLength;
+  }
+
+  @Override
+  public void close() throws IOException {
+    scanner.close();
+  }
+
+  /** Selects the rows of the current run. A column is not decoded once no row remains. */
+  private void selectRows() throws IOException {
+    FileSlice slice = scanner.getSlice();
+    bucket = slice.bucket();
+    SupersededVersions superseded = buckets.apply(bucket);
+    ColumnVector offsets = scanner.readField(FileLayout.OFFSET_INDEX);
+    ColumnVector operations = isBase ? null : scanner.readField(FileLayout.OPERATION_INDEX);
+    int count = 0;
+    for (int candidate = scanner.getStartRow(); candidate < scanner.getEndRow(); candidate++) {
+      long version = offsets.getLong(candidate);
+      boolean isLive =
+          version >= slice.startOffset()
+              && version < slice.endOffset()
+              && !superseded.contains(version)
+              && (operations == null
+                  || ChangelogReader.getChangeType(operations, candidate) != ChangeType.DELETE);
+      selectedRows[count] = candidate;
+      count += isLive ? 1 : 0;
+    }
+    for (int index = 0; index < filters.size() && count > 0; index++) {
+      count = filters.get(index).retainMatches(scanner, selectedRows, count);
+    }
+    if (count > 0) {
+      versions = offsets;
+      timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
+      requireNonNull(assembler).loadRows(scanner);
+    }
+    selectedCount = count;
+    nextIndex = 0;
+  }
+}

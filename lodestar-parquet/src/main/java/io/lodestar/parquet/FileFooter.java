@@ -1,0 +1,219 @@
+package io.lodestar.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.column.ChunkInfo;
+import io.lodestar.parquet.column.PhysicalTypes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Parquet footer, with two key-value entries that describe the table and its buckets.
+ *
+ * <pre>
+ * file            "PAR1", row groups, int footerChecksum, footer, int footerLength, "PAR1"
+ * lodestar.schema the table's schema as JSON
+ * lodestar.index  base64 of: byte version, boolean isBase, varint rangeCount, the ranges,
+ *                 and the checksum of each column chunk
+ * </pre>
+ */
+record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> groups) {
+  /** A row group, with one chunk for each field of the layout. */
+  record Group(long firstRow, int rowCount, List<ChunkInfo> chunks) {
+    long getEndRow() {
+      return firstRow + rowCount;
+    }
+  }
+
+  /** {@code PAR1} as a little-endian int. */
+  static final int MAGIC = 0x31524150;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final String SCHEMA_KEY = "lodestar.schema";
+  private static final String INDEX_KEY = "lodestar.index";
+  private static final int TRAILER_LENGTH = 2 * Integer.BYTES;
+  private static final int EXPECTED_LENGTH = 128 << 10;
+  private static final int MAX_LENGTH = 100 << 20;
+
+  /** Appends everything that follows the last row group. */
+  static void write(
+      FileLayout layout,
+      List<BucketRange> ranges,
+      List<RowGroup> rowGroups,
+      IntArrayList chunkChecksums,
+      ByteWriter output)
+      throws IOException {
+    List<SchemaElement> elements = new ArrayList<>();
+    elements.add(new SchemaElement("table").setNum_children(layout.getFields().size()));
+    for (FileField field : layout.getFields()) {
+      elements.add(
+          PhysicalTypes.newSchemaElement(field.id(), field.name(), field.type(), field.required()));
+    }
+    ByteWriter index = new ByteWriter();
+    index.writeByte(FORMAT_VERSION);
+    index.writeBoolean(layout.isBase());
+    index.writeVarInt(ranges.size());
+    for (BucketRange range : ranges) {
+      index.writeVarInt(range.bucket());
+      for (long value :
+          new long[] {
+            range.startOffset(),
+            range.endOffset(),
+            range.minTimestampMicros(),
+            range.maxTimestampMicros(),
+            range.firstRow(),
+            range.rowCount(),
+            range.byteCount()
+          }) {
+        index.writeVarLong(value);
+      }
+    }
+    chunkChecksums.forEach(index::writeInt);
+    FileMetaData metadata =
+        new FileMetaData(
+                1, elements, rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum(), rowGroups)
+            .setCreated_by("lodestar version " + FORMAT_VERSION + ".0.0 (build 0)")
+            .setColumn_orders(
+                Collections.nCopies(
+                    layout.getFields().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
+            .setKey_value_metadata(
+                List.of(
+                    new KeyValue(SCHEMA_KEY)
+                        .setValue(
+                            new String(Json.encode(layout.getSchema()), StandardCharsets.UTF_8)),
+                    new KeyValue(INDEX_KEY)
+                        .setValue(Base64.getEncoder().encodeToString(index.toByteArray()))));
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, encoded);
+    byte[] footer = encoded.toByteArray();
+    output.writeInt(computeChecksum(footer, 0, footer.length));
+    output.writeBytes(footer);
+    output.writeInt(footer.length);
+    output.writeInt(MAGIC);
+  }
+
+  static FileFooter read(RangeSource source, String fileName, long fileLength) throws IOException {
+    byte[] tail = readTail(source, fileLength, EXPECTED_LENGTH);
+    if (tail.length < TRAILER_LENGTH || Bytes.getInt(tail, tail.length - Integer.BYTES) != MAGIC) {
+      throw new CorruptFileException(fileName, "its " + fileLength + " bytes do not end in PAR1");
+    }
+    int length = Bytes.getInt(tail, tail.length - TRAILER_LENGTH);
+    int tailLength = Integer.BYTES + length + TRAILER_LENGTH;
+    if (length <= 0 || length > MAX_LENGTH || tailLength > fileLength) {
+      throw new CorruptFileException(fileName, "its footer length is " + length);
+    }
+    if (tailLength > tail.length) {
+      tail = readTail(source, fileLength, tailLength);
+    }
+    int offset = tail.length - TRAILER_LENGTH - length;
+    if (Bytes.getInt(tail, offset - Integer.BYTES) != computeChecksum(tail, offset, length)) {
+      throw new CorruptFileException(fileName, "its footer fails the checksum");
+    }
+    return decode(Util.readFileMetaData(new ByteArrayInputStream(tail, offset, length)), fileName);
+  }
+
+  static int computeChecksum(byte[] array, int offset, int length) {
+    CRC32 checksum = new CRC32();
+    checksum.update(array, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the range of {@code bucket} that holds {@code offset}, or null. */
+  @Nullable BucketRange findRange(int bucket, long offset) {
+    int low = 0;
+    int high = ranges.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      BucketRange range = ranges.get(middle);
+      if (range.bucket() < bucket || (range.bucket() == bucket && range.endOffset() <= offset)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < ranges.size()
+            && ranges.get(low).bucket() == bucket
+            && ranges.get(low).startOffset() <= offset
+        ? ranges.get(low)
+        : null;
+  }
+
+  /** Returns the index of the row group that holds {@code row}. */
+  int findGroup(long row) {
+    int index =
+        Collections.binarySearch(
+            com.google.common.collect.Lists.transform(groups, Group::firstRow), row);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  private static byte[] readTail(RangeSource source, long fileLength, int maxLength)
+      throws IOException {
+    byte[] tail = new byte[(int) Math.min(fileLength, maxLength)];
+    source.readFully(fileLength - tail.length, tail, 0, tail.length);
+    return tail;
+  }
+
+  private static FileFooter decode(FileMetaData metadata, String fileName) throws IOException {
+    Map<String, String> entries =
+        metadata.getKey_value_metadata().stream()
+            .collect(Collectors.toMap(KeyValue::getKey, KeyValue::getValue));
+    ByteReader index =
+        new ByteReader(Base64.getDecoder().decode(requireNonNull(entries.get(INDEX_KEY))));
+    int version = index.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new CorruptFileException(
+          fileName, "its format version is " + version + "; expected " + FORMAT_VERSION);
+    }
+    Schema schema =
+        Json.decode(
+            requireNonNull(entries.get(SCHEMA_KEY)).getBytes(StandardCharsets.UTF_8), Schema.class);
+    FileLayout layout = new FileLayout(schema, index.readBoolean());
+    List<BucketRange> ranges = new ArrayList<>();
+    for (int remaining = index.readCount(); remaining > 0; remaining--) {
+      ranges.add(
+          new BucketRange(
+              index.readVarInt(),
+              index.readVarLong(),
+              index.readVarLong(),
+              index.readVarLong(),
+              index.readVarLong(),
+              index.readVarLong(),
+              index.readVarLong(),
+              index.readVarLong()));
+    }
+    List<Group> groups = new ArrayList<>();
+    long firstRow = 0;
+    for (RowGroup rowGroup : metadata.getRow_groups()) {
+      List<ChunkInfo> chunks = new ArrayList<>(rowGroup.getColumnsSize());
+      rowGroup
+          .getColumns()
+          .forEach(chunk -> chunks.add(ChunkInfo.fromFooter(chunk, index.readInt())));
+      groups.add(new Group(firstRow, Math.toIntExact(rowGroup.getNum_rows()), chunks));
+      firstRow += rowGroup.getNum_rows();
+    }
+    return new FileFooter(layout, ranges, groups);
+  }
+}

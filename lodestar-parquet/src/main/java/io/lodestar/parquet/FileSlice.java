@@ -1,0 +1,37 @@
+package io.lodestar.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** The rows of {@code bucket} in one file whose offsets are in {@code [startOffset, endOffset)}. */
+public record FileSlice(
+    String location, long fileLength, int bucket, long startOffset, long endOffset) {
+  public FileSlice {
+    checkArgument(
+        startOffset >= 0 && startOffset <= endOffset,
+        "startOffset=%s is outside 0..endOffset=%s",
+        startOffset,
+        endOffset);
+  }
+
+  /** Returns the location without the query of a presigned URL, which is a credential. */
+  public String getFileName() {
+    return removeQuery(location);
+  }
+
+  static String removeQuery(String location) {
+    int queryStart = location.indexOf('?');
+    return queryStart < 0 ? location : location.substring(0, queryStart);
+  }
+
+  @Override
+  public String toString() {
+    return "offsets ["
+        + startOffset
+        + ", "
+        + endOffset
+        + ") of bucket "
+        + bucket
+        + " in "
+        + getFileName();
+  }
+}

@@ -1,0 +1,39 @@
+package io.lodestar.parquet;
+
+import io.lodestar.core.row.RowReader;
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * A cursor over live rows. Versions ascend within a bucket, and buckets may interleave. The getters
+ * describe the current row, whose bytes are valid until the next call of {@link #next}.
+ */
+public interface RowCursor extends Closeable {
+  /** Advances to the next row, or returns false after the last. */
+  boolean next() throws IOException;
+
+  int getBucket();
+
+  /** Returns the offset of the change that wrote the row. */
+  long getVersion();
+
+  /** Returns the timestamp of that change. */
+  long getTimestampMicros();
+
+  /** Returns the array that holds the encoded key and value. */
+  byte[] getArray();
+
+  int getKeyOffset();
+
+  int getKeyLength();
+
+  int getValueOffset();
+
+  int getValueLength();
+
+  /** Points {@code row} at the current row. */
+  default void readRow(RowReader row) {
+    row.wrapKey(getArray(), getKeyOffset(), getKeyLength());
+    row.wrapValue(getArray(), getValueOffset());
+  }
+}

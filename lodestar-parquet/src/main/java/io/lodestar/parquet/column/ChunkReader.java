@@ -1,0 +1,187 @@
+package io.lodestar.parquet.column;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.schema.DataType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+
+/**
+ * Decodes the pages that a {@link ChunkWriter} wrote, from bytes whose checksum was verified. It
+ * decompresses only the pages that are requested.
+ */
+public final class ChunkReader {
+  private final Type type;
+  private final boolean required;
+  private final ZstdDecompressCtx decompressor;
+  private final ColumnVector vector;
+  private final ByteWriter body = new ByteWriter();
+  private final ByteWriter dictionaryBody = new ByteWriter();
+  private final LongArrayList dictionary = new LongArrayList();
+  private byte[] chunk = new byte[0];
+  private int chunkStart;
+  private int chunkEnd;
+  private int nextHeaderOffset;
+  private int pageStartRow;
+  private int pageEndRow;
+
+  public ChunkReader(DataType dataType, boolean required, ZstdDecompressCtx decompressor) {
+    this.required = required;
+    this.decompressor = decompressor;
+    type = PhysicalTypes.getPhysicalType(dataType);
+    vector = new ColumnVector(dataType);
+    Arrays.fill(vector.presence, -1L);
+  }
+
+  /** Switches to the chunk in {@code array[offset, offset + length)}. */
+  public void wrap(byte[] array, int offset, int length) {
+    chunk = array;
+    chunkStart = offset;
+    chunkEnd = offset + length;
+    rewind();
+  }
+
+  /** Returns the first row of the current page, counted from the start of the chunk. */
+  public int getPageStartRow() {
+    return pageStartRow;
+  }
+
+  public int getPageEndRow() {
+    return pageEndRow;
+  }
+
+  /** Returns the page that holds {@code row}. The result is valid until the next call. */
+  public ColumnVector readPage(int row) throws IOException {
+    if (row < pageStartRow) {
+      rewind();
+    }
+    while (row >= pageEndRow) {
+      ByteArrayInputStream input =
+          new ByteArrayInputStream(chunk, nextHeaderOffset, chunkEnd - nextHeaderOffset);
+      PageHeader header = Util.readPageHeader(input);
+      int bodyOffset = chunkEnd - input.available();
+      nextHeaderOffset = bodyOffset + header.getCompressed_page_size();
+      if (header.isSetDictionary_page_header()) {
+        decodeDictionary(decompress(header, bodyOffset, dictionaryBody));
+        continue;
+      }
+      pageStartRow = pageEndRow;
+      pageEndRow += header.getData_page_header().getNum_values();
+      if (row < pageEndRow) {
+        decodePage(
+            decompress(header, bodyOffset, body), header.getData_page_header().getEncoding());
+      }
+    }
+    return vector;
+  }
+
+  private void rewind() {
+    nextHeaderOffset = chunkStart;
+    pageStartRow = 0;
+    pageEndRow = 0;
+  }
+
+  private ByteReader decompress(PageHeader header, int bodyOffset, ByteWriter output) {
+    int length = header.getUncompressed_page_size();
+    output.clear();
+    output.reserve(length + BitPacking.PADDING);
+    decompressor.decompressByteArray(
+        output.getArray(), 0, length, chunk, bodyOffset, header.getCompressed_page_size());
+    return new ByteReader(output.getArray(), 0, length);
+  }
+
+  private void decodeDictionary(ByteReader input) {
+    dictionary.clear();
+    while (input.hasRemaining()) {
+      int length = input.readInt();
+      dictionary.add(ColumnVector.toContentReference(input.skip(length), length));
+    }
+  }
+
+  private void decodePage(ByteReader input, Encoding encoding) {
+    int rowCount = pageEndRow - pageStartRow;
+    int valueCount =
+        required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
+    if (valueCount == 0) {
+      return;
+    }
+    if (vector.values.length < rowCount) {
+      vector.values = new long[rowCount];
+    }
+    long[] values = vector.values;
+    vector.contents = input.getArray();
+    switch (encoding) {
+      case DELTA_BINARY_PACKED -> decodeIntegers(input, values, valueCount);
+      case DELTA_LENGTH_BYTE_ARRAY -> decodeByteArrays(input, values, valueCount);
+      case RLE_DICTIONARY -> decodeDictionaryIds(input, values, valueCount);
+      case PLAIN -> decodePlain(input, values, valueCount);
+      default -> throw new MalformedDataException("unsupported page encoding " + encoding);
+    }
+    if (valueCount < rowCount) {
+      moveValuesToRows(values, valueCount, rowCount);
+    }
+  }
+
+  private void decodeIntegers(ByteReader input, long[] values, int count) {
+    DeltaEncoding.decode(input, values, count);
+    if (type == Type.INT32) {
+      for (int index = 0; index < count; index++) {
+        values[index] = (int) values[index];
+      }
+    }
+  }
+
+  private static void decodeByteArrays(ByteReader input, long[] values, int count) {
+    DeltaEncoding.decode(input, values, count);
+    for (int index = 0, offset = input.getPosition(); index < count; index++) {
+      int length = (int) values[index];
+      values[index] = ColumnVector.toContentReference(offset, length);
+      offset += length;
+    }
+  }
+
+  private void decodeDictionaryIds(ByteReader input, long[] values, int count) {
+    int width = input.readByte();
+    int groupCount = input.readVarInt() >>> 1;
+    BitPacking.unpack(input.getArray(), input.skip(groupCount * width), width, values, 0, count);
+    long[] entries = dictionary.elements();
+    for (int index = 0; index < count; index++) {
+      values[index] = entries[(int) values[index]];
+    }
+    vector.contents = dictionaryBody.getArray();
+  }
+
+  private void decodePlain(ByteReader input, long[] values, int count) {
+    int offset = input.getPosition();
+    if (type == Type.FIXED_LEN_BYTE_ARRAY) {
+      for (int index = 0; index < count; index++) {
+        values[index] =
+            ColumnVector.toContentReference(
+                offset + index * PhysicalTypes.FIXED_LENGTH, PhysicalTypes.FIXED_LENGTH);
+      }
+    } else {
+      int width = type == Type.BOOLEAN ? 1 : type == Type.FLOAT ? Float.SIZE : Double.SIZE;
+      BitPacking.unpack(input.getArray(), offset, width, values, 0, count);
+    }
+  }
+
+  /** Works backwards, because a value's row is never below its index. */
+  private void moveValuesToRows(long[] values, int valueCount, int rowCount) {
+    int index = valueCount;
+    for (int word = (rowCount - 1) >>> 6; word >= 0; word--) {
+      for (long bits = vector.presence[word]; bits != 0; ) {
+        int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
+        values[word * Long.SIZE + bit] = values[--index];
+        bits ^= 1L << bit;
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.lodestar.parquet.column;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.schema.DataType;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the pages of one column, and keeps them until their row group is complete. */
+public final class ChunkWriter {
+  /** The number of chunks for which no dictionary is tried after one has overflowed. */
+  private static final int DICTIONARY_BACKOFF = 16;
+
+  private final String name;
+  private final Type type;
+  private final boolean required;
+  private final PageCompressor compressor;
+  private final ColumnBuffer page;
+  private final @Nullable DictionaryEncoder dictionary;
+  private final ByteWriter dataPages = new ByteWriter();
+  private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
+  private int dictionaryBackoff;
+  private long rowCount;
+  private long nullCount;
+  private long uncompressedLength;
+  private long minValue = Long.MAX_VALUE;
+  private long maxValue = Long.MIN_VALUE;
+
+  public ChunkWriter(String name, DataType dataType, boolean required, PageCompressor compressor) {
+    this.name = name;
+    this.required = required;
+    this.compressor = compressor;
+    type = PhysicalTypes.getPhysicalType(dataType);
+    page = new ColumnBuffer(dataType);
+    dictionary = type == Type.BYTE_ARRAY ? new DictionaryEncoder() : null;
+  }
+
+  public ColumnBuffer getBuffer() {
+    return page;
+  }
+
+  /** Returns the compressed length of the chunk's finished pages. */
+  public int getLength() {
+    return dataPages.getLength();
+  }
+
+  /** Encodes the buffer as a page of {@code pageRowCount} rows, and clears it. */
+  public void finishPage(int pageRowCount) throws IOException {
+    ByteWriter body = compressor.body;
+    body.clear();
+    if (required) {
+      checkState(
+          page.valueCount == pageRowCount,
+          "required column '%s' has %s values in %s rows",
+          name,
+          page.valueCount,
+          pageRowCount);
+    } else {
+      DefinitionLevels.encode(page.presence, pageRowCount, page.valueCount, body);
+    }
+    Encoding encoding = encodeValues(body);
+    encodings.add(encoding);
+    PageHeader header =
+        new PageHeader()
+            .setData_page_header(
+                new DataPageHeader(pageRowCount, encoding, Encoding.RLE, Encoding.RLE));
+    uncompressedLength += compressor.writePage(header, body, dataPages);
+    rowCount += pageRowCount;
+    nullCount += pageRowCount - page.valueCount;
+    page.clear();
+  }
+
+  /** Appends the chunk, which will be at {@code position} in the file, and starts the next one. */
+  public ColumnChunk finishChunk(long position, ByteWriter output) throws IOException {
+    int start = output.getLength();
+    ColumnMetaData metadata = new ColumnMetaData();
+    if (dictionary != null) {
+      if (encodings.contains(Encoding.RLE_DICTIONARY)) {
+        PageHeader header =
+            new PageHeader()
+                .setDictionary_page_header(
+                    new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
+        uncompressedLength += compressor.writePage(header, dictionary.getEntries(), output);
+        encodings.add(Encoding.PLAIN);
+        metadata.setDictionary_page_offset(position);
+      }
+      dictionary.clear();
+      dictionaryBackoff = Math.max(0, dictionaryBackoff - 1);
+    }
+    metadata.setData_page_offset(position + output.getLength() - start);
+    output.writeBytes(dataPages);
+    Statistics statistics = new Statistics().setNull_count(nullCount);
+    if (minValue <= maxValue) {
+      int length = type == Type.INT32 ? Integer.BYTES : Long.BYTES;
+      statistics
+          .setMin_value(ChunkInfo.encodeBound(minValue, length))
+          .setMax_value(ChunkInfo.encodeBound(maxValue, length));
+    }
+    encodings.add(Encoding.RLE);
+    metadata
+        .setType(type)
+        .setEncodings(List.copyOf(encodings))
+        .setPath_in_schema(List.of(name))
+        .setCodec(CompressionCodec.ZSTD)
+        .setNum_values(rowCount)
+        .setTotal_uncompressed_size(uncompressedLength)
+        .setTotal_compressed_size(output.getLength() - start)
+        .setStatistics(statistics);
+    dataPages.clear();
+    encodings.clear();
+    rowCount = 0;
+    nullCount = 0;
+    uncompressedLength = 0;
+    minValue = Long.MAX_VALUE;
+    maxValue = Long.MIN_VALUE;
+    return new ColumnChunk(0).setMeta_data(metadata);
+  }
+
+  private Encoding encodeValues(ByteWriter body) {
+    if (dictionary != null && dictionaryBackoff == 0) {
+      if (dictionary.encode(page, compressor.scratchValues, body)) {
+        return Encoding.RLE_DICTIONARY;
+      }
+      dictionaryBackoff = DICTIONARY_BACKOFF;
+    }
+    long[] values = page.values;
+    int count = page.valueCount;
+    if (count == 0) {
+      return Encoding.PLAIN;
+    }
+    switch (type) {
+      case INT32, INT64 -> {
+        updateBounds(values, count);
+        DeltaEncoding.encode(values, count, type == Type.INT32, compressor.scratchValues, body);
+        return Encoding.DELTA_BINARY_PACKED;
+      }
+      case BYTE_ARRAY -> {
+        DeltaEncoding.encode(values, count, /* isInt32= */ true, compressor.scratchValues, body);
+        body.writeBytes(page.contents);
+        return Encoding.DELTA_LENGTH_BYTE_ARRAY;
+      }
+      case BOOLEAN -> BitPacking.pack(values, 0, count, 1, body);
+      case FLOAT -> {
+        for (int index = 0; index < count; index++) {
+          body.writeInt((int) values[index]);
+        }
+      }
+      case DOUBLE -> BitPacking.pack(values, 0, count, Long.SIZE, body);
+      default -> body.writeBytes(page.contents);
+    }
+    return Encoding.PLAIN;
+  }
+
+  private void updateBounds(long[] values, int count) {
+    long min = minValue;
+    long max = maxValue;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
+    }
+    minValue = min;
+    maxValue = max;
+  }
+}

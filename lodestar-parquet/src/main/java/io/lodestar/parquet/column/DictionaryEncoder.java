@@ -1,0 +1,95 @@
+package io.lodestar.parquet.column;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.schema.Schema;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** Assigns ids to the distinct strings of a column chunk, as long as there are few of them. */
+final class DictionaryEncoder {
+  private static final int MAX_ENTRY_COUNT = 1024;
+  private static final int MAX_BYTE_COUNT = 32 << 10;
+  private static final int TABLE_SIZE = 4 * MAX_ENTRY_COUNT;
+
+  /** The body of the dictionary page: each entry's 4-byte length and content. */
+  private final ByteWriter entries = new ByteWriter();
+
+  private final IntArrayList entryOffsets = new IntArrayList();
+
+  /** An open-addressing hash table of id + 1. */
+  private final short[] table = new short[TABLE_SIZE];
+
+  ByteWriter getEntries() {
+    return entries;
+  }
+
+  int getEntryCount() {
+    return entryOffsets.size();
+  }
+
+  /**
+   * Appends the page's values as {@code RLE_DICTIONARY}. If the dictionary would grow too large,
+   * drops the page's entries and returns false; this method must not be called again before {@link
+   * #clear}.
+   *
+   * @param ids scratch space for a page of values
+   */
+  boolean encode(ColumnBuffer page, long[] ids, ByteWriter output) {
+    int initialEntryCount = getEntryCount();
+    int initialLength = entries.getLength();
+    byte[] contents = page.contents.getArray();
+    int count = page.valueCount;
+    for (int index = 0, offset = 0; index < count; index++) {
+      int length = (int) page.values[index];
+      int id = findOrAdd(contents, offset, length);
+      if (id < 0) {
+        entryOffsets.size(initialEntryCount);
+        entries.truncate(initialLength);
+        return false;
+      }
+      ids[index] = id;
+      offset += length;
+    }
+    // Ids that do not straddle bytes leave their frequencies visible to the compressor.
+    int width = 1;
+    while (1 << width < getEntryCount()) {
+      width *= 2;
+    }
+    output.writeByte(width);
+    if (count > 0) {
+      int groupCount = Bytes.getBitmapLength(count);
+      Arrays.fill(ids, count, groupCount * Byte.SIZE, 0);
+      output.writeVarInt(groupCount << 1 | 1);
+      BitPacking.pack(ids, 0, groupCount * Byte.SIZE, width, output);
+    }
+    return true;
+  }
+
+  void clear() {
+    entries.clear();
+    entryOffsets.clear();
+    Arrays.fill(table, (short) 0);
+  }
+
+  private int findOrAdd(byte[] array, int offset, int length) {
+    int slot = (int) Schema.hashKey(array, offset, length) & (TABLE_SIZE - 1);
+    byte[] stored = entries.getArray();
+    for (; table[slot] != 0; slot = (slot + 1) & (TABLE_SIZE - 1)) {
+      int id = table[slot] - 1;
+      int start = entryOffsets.getInt(id) + Integer.BYTES;
+      int end = start + Bytes.getInt(stored, start - Integer.BYTES);
+      if (Arrays.equals(stored, start, end, array, offset, offset + length)) {
+        return id;
+      }
+    }
+    if (getEntryCount() == MAX_ENTRY_COUNT || entries.getLength() + length > MAX_BYTE_COUNT) {
+      return -1;
+    }
+    entryOffsets.add(entries.getLength());
+    entries.writeInt(length);
+    entries.writeBytes(array, offset, length);
+    table[slot] = (short) getEntryCount();
+    return getEntryCount() - 1;
+  }
+}

@@ -1,0 +1,2 @@
+/** The Parquet encodings of one column. Internal to this module. */
+package io.lodestar.parquet.column;

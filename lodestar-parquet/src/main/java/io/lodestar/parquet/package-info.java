@@ -1,0 +1,2 @@
+/** Changelog and base files: writers, readers and as-of evaluation. */
+package io.lodestar.parquet;
