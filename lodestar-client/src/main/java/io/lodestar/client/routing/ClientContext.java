@@ -15,6 +15,7 @@ import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.parquet.FileOpener;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +43,7 @@ public final class ClientContext {
   private final Supplier<Executor> blockingExecutor;
   private final Map<UUID, TableContext> tables = new LinkedHashMap<>();
   private final Set<Runnable> closeListeners = Collections.synchronizedSet(new LinkedHashSet<>());
+  private volatile FileOpener fileOpener = FileOpener.newDefault();
   private volatile boolean closed;
 
   public ClientContext(ClientConfig config, Environment environment, EventLoop loop) {
@@ -83,6 +85,15 @@ public final class ClientContext {
   /** Returns the executor for reading and decoding files. */
   public Executor getBlockingExecutor() {
     return blockingExecutor.get();
+  }
+
+  public FileOpener getFileOpener() {
+    return fileOpener;
+  }
+
+  /** Replaces the way in which history files are read, for a simulated blob store. */
+  public void setFileOpener(FileOpener opener) {
+    fileOpener = opener;
   }
 
   public boolean isClosed() {

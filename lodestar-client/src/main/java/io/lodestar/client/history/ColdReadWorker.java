@@ -1,0 +1,249 @@
+package io.lodestar.client.history;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.PlanSlices;
+import io.lodestar.parquet.SliceOrder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans and decodes the changes of some buckets, one step at a time. Its state belongs to the event
+ * loop; the open reader belongs to the blocking task while one runs.
+ */
+final class ColdReadWorker {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int MAX_READY_CHUNK_COUNT = 2;
+
+  /** The estimated memory of a batch object, which dominates with narrow projections. */
+  private static final int BATCH_OVERHEAD_BYTES = 56;
+
+  /** What one task read before it reached the end of its plan, failed, or had enough. */
+  private record Chunk(List<ChangeBatch> batches, boolean isLast, @Nullable Throwable failure) {}
+
+  private final TableContext table;
+  private final ClientContext client;
+  private final @Nullable BitSet columns;
+  private final Runnable onChange;
+  private final RetryBackoff backoff;
+
+  /** The unread part of each unfinished range, as {@code {nextOffset, endOffset}}. */
+  private final Map<Integer, long[]> remaining = new LinkedHashMap<>();
+
+  private final ArrayDeque<List<ChangeBatch>> readyChunks = new ArrayDeque<>();
+  private @Nullable ChangelogReader reader;
+  private @Nullable LodestarException failure;
+
+  /** Whether a plan request, a task or a retry delay is in progress. */
+  private boolean busy;
+
+  private boolean closed;
+
+  ColdReadWorker(
+      TableContext table, @Nullable BitSet columns, List<OffsetRange> ranges, Runnable onChange) {
+    this.table = table;
+    this.columns = columns;
+    this.onChange = onChange;
+    client = table.getClient();
+    backoff = new RetryBackoff(client);
+    ranges.forEach(
+        range ->
+            remaining.put(range.bucket(), new long[] {range.startOffset(), range.endOffset()}));
+    removeFinishedRanges();
+  }
+
+  @Nullable List<ChangeBatch> pollBatches() {
+    List<ChangeBatch> batches = readyChunks.poll();
+    resume();
+    return batches;
+  }
+
+  @Nullable LodestarException getFailure() {
+    return failure;
+  }
+
+  boolean isFinished() {
+    return remaining.isEmpty() && readyChunks.isEmpty();
+  }
+
+  void close() {
+    closed = true;
+    readyChunks.clear();
+    resume();
+  }
+
+  /** Starts the next step, if there is one and its result has room. */
+  void resume() {
+    if (busy) {
+      return;
+    }
+    if (closed || failure != null || remaining.isEmpty()) {
+      closeReader();
+    } else if (readyChunks.size() < MAX_READY_CHUNK_COUNT) {
+      busy = true;
+      ChangelogReader current = reader;
+      if (current == null) {
+        requestPlan();
+      } else {
+        client
+            .getBlockingExecutor()
+            .execute(
+                () -> {
+                  Chunk chunk = readChunk(current);
+                  client.getLoop().execute(() -> finishStep(() -> acceptChunk(chunk)));
+                });
+      }
+    }
+  }
+
+  private void requestPlan() {
+    List<OffsetRange> ranges = new ArrayList<>();
+    remaining.forEach((bucket, range) -> ranges.add(new OffsetRange(bucket, range[0], range[1])));
+    int maxSliceCount = Math.max(1, HistoryRpcs.MAX_SLICE_COUNT / ranges.size());
+    client
+        .call(
+            HistoryRpcs.PLAN_CHANGES,
+            new HistoryRpcs.PlanRequest(
+                HistoryRpcs.TableReference.of(table.getInfo()), ranges, maxSliceCount))
+        .whenCompleteAsync(
+            (plan, cause) ->
+                finishStep(
+                    () -> {
+                      if (cause == null) {
+                        acceptPlan(plan);
+                      } else {
+                        failure =
+                            HistoryErrors.convertFailure(
+                                table.getInfo(),
+                                cause instanceof CompletionException
+                                    ? requireNonNull(cause.getCause())
+                                    : cause);
+                      }
+                    }),
+            client.getLoop());
+  }
+
+  private void finishStep(Runnable acceptResult) {
+    busy = false;
+    if (!closed) {
+      try {
+        acceptResult.run();
+      } catch (RuntimeException e) {
+        failure = HistoryErrors.convertFailure(table.getInfo(), e);
+      }
+    }
+    resume();
+    onChange.run();
+  }
+
+  private void acceptPlan(HistoryPlan plan) {
+    List<FileSlice> slices = new ArrayList<>();
+    for (HistoryPlan.BucketPlan bucket : plan.buckets()) {
+      long[] range = requireNonNull(remaining.get(bucket.bucket()));
+      if (bucket.expired()) {
+        throw HistoryErrors.newExpiredException(table.getInfo(), bucket, "from offset " + range[0]);
+      }
+      if (range[1] == Long.MAX_VALUE) {
+        range[1] = Math.max(range[0], bucket.tieredOffset());
+      }
+      slices.addAll(PlanSlices.getChanges(plan, bucket));
+    }
+    int rangeCount = remaining.size();
+    removeFinishedRanges();
+    if (!slices.isEmpty()) {
+      reader = new ChangelogReader(client.getFileOpener(), columns, SliceOrder.groupByFile(slices));
+    } else if (remaining.size() == rangeCount) {
+      HistoryPlan.BucketPlan bucket = plan.buckets().get(0);
+      retryLater(
+          new IOException(
+              "the history of bucket "
+                  + bucket.bucket()
+                  + " ends at offset "
+                  + bucket.tieredOffset()
+                  + "; expected "
+                  + requireNonNull(remaining.get(bucket.bucket()))[1]));
+    }
+  }
+
+  private static Chunk readChunk(ChangelogReader source) {
+    List<ChangeBatch> batches = new ArrayList<>();
+    try {
+      for (int byteCount = 0; byteCount < CHUNK_BYTES; ) {
+        ChangeBatch batch = source.readBatch();
+        if (batch == null) {
+          return new Chunk(batches, true, null);
+        }
+        batches.add(batch);
+        byteCount += batch.byteCount() + BATCH_OVERHEAD_BYTES;
+      }
+      return new Chunk(batches, false, null);
+    } catch (IOException | RuntimeException | LinkageError e) {
+      return new Chunk(batches, true, e);
+    }
+  }
+
+  private void acceptChunk(Chunk chunk) {
+    int bucket = -1;
+    long[] range = {};
+    for (ChangeBatch batch : chunk.batches()) {
+      if (batch.bucket() != bucket) {
+        bucket = batch.bucket();
+        range = requireNonNull(remaining.get(bucket));
+      }
+      checkState(
+          batch.baseOffset() == range[0],
+          "history continues at offset %s; expected %s",
+          batch.baseOffset(),
+          range[0]);
+      range[0] = batch.getEndOffset();
+    }
+    if (!chunk.batches().isEmpty()) {
+      readyChunks.add(chunk.batches());
+      backoff.recordProgress();
+    }
+    if (chunk.isLast()) {
+      closeReader();
+      removeFinishedRanges();
+    }
+    if (chunk.failure() != null) {
+      retryLater(chunk.failure());
+    }
+  }
+
+  private void retryLater(Throwable cause) {
+    if (!HistoryErrors.isRetriable(cause) || !backoff.recordFailure()) {
+      throw HistoryErrors.convertFailure(table.getInfo(), cause);
+    }
+    busy = true;
+    client.getLoop().schedule(backoff.getDelayNanos(), () -> finishStep(() -> {}));
+  }
+
+  private void removeFinishedRanges() {
+    remaining.values().removeIf(range -> range[0] >= range[1]);
+  }
+
+  private void closeReader() {
+    ChangelogReader finished = reader;
+    reader = null;
+    if (finished != null) {
+      client.getBlockingExecutor().execute(() -> HistoryErrors.closeQuietly(finished));
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.lodestar.client.history;
+
+import io.lodestar.client.routing.ClientContext;
+import java.util.concurrent.TimeUnit;
+
+/** Paces the retries of a history read, until it has made no progress for the request timeout. */
+final class RetryBackoff {
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ClientContext client;
+  private long firstFailureNanos;
+  private long delayNanos;
+
+  RetryBackoff(ClientContext client) {
+    this.client = client;
+  }
+
+  void recordProgress() {
+    delayNanos = 0;
+  }
+
+  /**
+   * Returns false once the timeout has passed. The first failure after progress is always retried.
+   */
+  boolean recordFailure() {
+    long nowNanos = client.getLoop().getNanoTime();
+    if (delayNanos == 0) {
+      firstFailureNanos = nowNanos;
+    }
+    delayNanos = Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, 2 * delayNanos));
+    return nowNanos - firstFailureNanos < client.getConfig().requestTimeout().toNanos();
+  }
+
+  long getDelayNanos() {
+    return delayNanos;
+  }
+}

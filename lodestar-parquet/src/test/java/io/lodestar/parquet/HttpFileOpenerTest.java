@@ -1,0 +1,100 @@
+package io.lodestar.parquet;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HttpFileOpenerTest {
+  private enum Fault {
+    SERVER_ERROR,
+    STALLED_BODY,
+    EXPIRED
+  }
+
+  private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
+
+  private final RandomTable table = new RandomTable(3, 1, 100);
+  private final ConcurrentLinkedQueue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private HttpServer server;
+  private byte[] file;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    file = table.getFile(table.appendFile(500, 0).get(0).location());
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::serveRange);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void retriesAfterAnErrorAndAStalledBody() throws IOException {
+    faults.addAll(List.of(Fault.SERVER_ERROR, Fault.STALLED_BODY));
+    assertThat(readChanges(Duration.ofSeconds(3))).isEqualTo(table.getChanges(0));
+  }
+
+  @Test
+  void failsWhenEveryAttemptStalls() {
+    faults.addAll(Collections.nCopies(3, Fault.STALLED_BODY));
+    assertThatThrownBy(() -> readChanges(Duration.ofMillis(100)))
+        .hasMessageContaining("3 attempts: no complete response within 100 ms")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void reportsAnExpiredUrlWithoutRetryingOrRevealingItsSignature() {
+    faults.add(Fault.EXPIRED);
+    assertThatThrownBy(() -> readChanges(Duration.ofSeconds(30)))
+        .isInstanceOf(FileNotFoundException.class)
+        .hasMessageContaining("403")
+        .hasMessageNotContaining("secret");
+  }
+
+  private List<RandomTable.Change> readChanges(Duration timeout) throws IOException {
+    String url = "http://localhost:" + server.getAddress().getPort() + "/file?signature=secret";
+    return RandomTable.decodeChanges(
+        new ChangelogReader(
+            new HttpFileOpener(timeout),
+            null,
+            List.of(new FileSlice(url, file.length, 0, 0, 500))));
+  }
+
+  private void serveRange(HttpExchange exchange) throws IOException {
+    Matcher range = RANGE.matcher(exchange.getRequestHeaders().getFirst("Range"));
+    checkState(range.matches());
+    int start = Integer.parseInt(range.group(1));
+    int length = Integer.parseInt(range.group(2)) + 1 - start;
+    Fault fault = faults.poll();
+    if (fault == Fault.SERVER_ERROR || fault == Fault.EXPIRED) {
+      exchange.sendResponseHeaders(fault == Fault.EXPIRED ? 403 : 503, -1);
+      exchange.close();
+      return;
+    }
+    exchange.sendResponseHeaders(206, length);
+    exchange.getResponseBody().write(file, start, fault == null ? length : length / 2);
+    exchange.getResponseBody().flush();
+    if (fault == null) {
+      exchange.close();
+    }
+  }
+}
