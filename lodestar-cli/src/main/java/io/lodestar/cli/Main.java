@@ -2,6 +2,9 @@ package io.lodestar.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.cli.cluster.ClusterCommand;
+import io.lodestar.cli.cluster.NodeCommand;
+import io.lodestar.cli.cluster.ServerCommand;
 import io.lodestar.cli.data.GetCommand;
 import io.lodestar.cli.data.TableCommand;
 import io.lodestar.cli.data.WriteCommand;
@@ -39,6 +42,9 @@ public final class Main {
           WriteCommand.class,
           GetCommand.class,
           CertsCommand.class,
+          ClusterCommand.class,
+          ServerCommand.class,
+          NodeCommand.class,
           CommandLine.HelpCommand.class);
 
   private final StandardStreams streams;

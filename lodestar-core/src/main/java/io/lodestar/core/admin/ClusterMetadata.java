@@ -6,6 +6,8 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.lodestar.core.admin.MetadataDelta.TableDelta;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,6 +90,21 @@ public record ClusterMetadata(
         .orElse(null);
   }
 
+  /** Returns a member, or throws {@link RpcError#NOT_FOUND}. */
+  public NodeMetadata getMember(int nodeId) {
+    NodeMetadata node = nodes.get(nodeId);
+    if (node == null || !node.state().isMember()) {
+      throw new RpcException(
+          RpcError.NOT_FOUND, "node " + nodeId + " is not a member of the cluster");
+    }
+    return node;
+  }
+
+  /** Returns whether {@code nodeId} was removed or declared lost. */
+  public boolean hasNodeLeft(int nodeId) {
+    return isNodeInState(nodeId, NodeState.REMOVED) || isNodeInState(nodeId, NodeState.LOST);
+  }
+
   /** Returns whether {@code nodeId} is in {@code state}. */
   public boolean isNodeInState(int nodeId, NodeState state) {
     NodeMetadata node = nodes.get(nodeId);
@@ -105,6 +122,15 @@ public record ClusterMetadata(
       }
     }
     return null;
+  }
+
+  /** Returns a table, or throws {@link RpcError#NOT_FOUND}. */
+  public TableMetadata getTable(String name) {
+    TableMetadata table = findTable(name);
+    if (table == null) {
+      throw new RpcException(RpcError.NOT_FOUND, "table '" + name + "' does not exist");
+    }
+    return table;
   }
 
   /** Returns true for a dropped table, and false for one that was created after this version. */

@@ -1,5 +1,6 @@
 package io.lodestar.core.admin;
 
+import io.lodestar.core.security.Caller;
 import java.util.List;
 import java.util.UUID;
 
@@ -7,18 +8,26 @@ import java.util.UUID;
  * The cluster's health.
  *
  * @param controllerLeaderId the node that leads the controller, or {@link NodeInfo#NO_NODE} if the
- *     answering node reached no leader and probed the other nodes itself
- * @param unavailableBucketCount buckets that no live node reports leading
- * @param underReplicatedBucketCount buckets with fewer live voters than their table asks for
- * @param warnings conditions that need an operator, each with the command that resolves it
+ *     answering node reached no leader and asked the other nodes itself
+ * @param tables those that the caller may describe
+ * @param warnings conditions that may need an operator
  */
 public record ClusterStatus(
     UUID clusterId,
     long metadataVersion,
     int controllerLeaderId,
     List<NodeStatus> nodes,
-    int bucketCount,
-    int unavailableBucketCount,
-    int underReplicatedBucketCount,
-    int movingBucketCount,
-    List<String> warnings) {}
+    List<TableStatus> tables,
+    List<String> warnings) {
+
+  public int countBuckets(BucketHealth condition) {
+    return tables.stream().mapToInt(table -> table.countBuckets(condition)).sum();
+  }
+
+  /** Returns this status with only the tables that {@code caller} may describe. */
+  public ClusterStatus restrictTo(Caller caller) {
+    var visibleTables = tables.stream().filter(table -> caller.canDescribe(table.name())).toList();
+    return new ClusterStatus(
+        clusterId, metadataVersion, controllerLeaderId, nodes, visibleTables, warnings);
+  }
+}

@@ -20,5 +20,4 @@ public record NodeStatus(
     int replicaCount,
     int leaderCount,
     int recoveringCount,
-    long diskFreeBytes,
-    long diskTotalBytes) {}
+    long diskFreeBytes) {}

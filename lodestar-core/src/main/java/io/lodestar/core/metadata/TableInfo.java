@@ -39,6 +39,10 @@ public record TableInfo(
     return new TableInfo(id, uuid, name, newSchema, bucketCount, replicaCount, options);
   }
 
+  public TableInfo withOptions(Map<String, String> newOptions) {
+    return new TableInfo(id, uuid, name, schema, bucketCount, replicaCount, newOptions);
+  }
+
   public long getGroupId(int bucket) {
     return GroupIds.of(id, bucket);
   }

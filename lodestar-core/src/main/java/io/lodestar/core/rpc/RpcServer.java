@@ -48,10 +48,16 @@ public final class RpcServer implements ConnectionListener {
   private final EventLoop loop;
   private final Map<String, Registration<?, ?>> registrations = new HashMap<>();
   private int activeCallCount;
+  private boolean starting;
 
   public RpcServer(EventLoop loop) {
     this.loop = loop;
     registerImmediate(PING, (request, context) -> Empty.INSTANCE);
+  }
+
+  /** While {@code starting}, a method that has no handler yet is refused as retriable. */
+  public void setStarting(boolean starting) {
+    this.starting = starting;
   }
 
   /** Registers a handler. Call it on the loop, or before the first connection is accepted. */
@@ -124,7 +130,9 @@ public final class RpcServer implements ConnectionListener {
   private Registration<?, ?> getRegistration(String methodName) {
     Registration<?, ?> registration = registrations.get(methodName);
     if (registration == null) {
-      throw new RpcException(RpcError.UNKNOWN_METHOD, "unknown method '" + methodName + "'");
+      throw starting
+          ? new RpcException(RpcError.UNAVAILABLE, "the node is starting")
+          : new RpcException(RpcError.UNKNOWN_METHOD, "unknown method '" + methodName + "'");
     }
     return registration;
   }

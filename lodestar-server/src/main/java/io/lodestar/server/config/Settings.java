@@ -86,6 +86,13 @@ public final class Settings {
           "The node's failure domain. A bucket's replicas go to different racks where possible."
               + " A node without a rack is a failure domain of its own.");
 
+  public static final Setting<Boolean> WORKER =
+      define(
+          "worker",
+          SettingType.BOOLEAN,
+          "false",
+          "Whether the node only runs history tasks and stores no replicas. Fixed when the node joins.");
+
   public static final Setting<Integer> SHARD_COUNT =
       defineComputed(
           "shards",
@@ -101,6 +108,13 @@ public final class Settings {
           "10s",
           "How long a stopping node tries to hand over the buckets that it leads.");
 
+  public static final Setting<Duration> SESSION_TIMEOUT =
+      define(
+          "session.timeout",
+          ofDuration("1s"),
+          "10m",
+          "How long a bucket keeps the results of an idle client's writes, to answer its retries.");
+
   // Controller
 
   public static final Setting<Duration> REPAIR_DELAY =
@@ -110,10 +124,39 @@ public final class Settings {
           "10m",
           "How long a node is down before its replicas are replaced.");
 
+  public static final Setting<Integer> MAX_MOVES_PER_NODE =
+      define(
+          "repair.max-moves",
+          ofInteger(1, 10_000),
+          "8",
+          "How many of a node's buckets may be moving at once, for repair, draining or balancing.");
+
+  public static final Setting<Integer> CONTROLLER_REPLICA_COUNT =
+      defineComputed(
+          "controller.replicas",
+          ofInteger(1, 9),
+          "the number of `seeds`, from 3 to 9",
+          config -> Math.clamp(config.get(SEEDS).size(), 3, 9),
+          "The number of nodes that run the controller. It grows to this as nodes join.");
+
+  public static final Setting<Boolean> BALANCE_ENABLED =
+      define(
+          "balance.enabled",
+          SettingType.BOOLEAN,
+          "true",
+          "Whether replicas and leaders move to even out the nodes. Repair does not depend on it.");
+
+  public static final Setting<Duration> LEADER_RETURN_DELAY =
+      define(
+          "balance.leader-delay",
+          ofDuration("0"),
+          "10s",
+          "How long a replica leads in place of the preferred leader before it hands leadership back.");
+
   // WAL
 
   public static final Setting<Long> WAL_SEGMENT_SIZE =
-      define("wal.segment-size", ofSize("64KiB"), "64MiB", "The size of one WAL file.");
+      define("wal.segment-size", ofSize("64KiB"), "32MiB", "The size of one WAL file.");
 
   public static final Setting<Long> WAL_RETAINED_SIZE =
       define(

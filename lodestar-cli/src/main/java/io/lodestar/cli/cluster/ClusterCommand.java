@@ -1,0 +1,137 @@
+package io.lodestar.cli.cluster;
+
+import io.lodestar.cli.CommandException;
+import io.lodestar.cli.ExitCodes;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.server.config.Settings;
+import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.LocalCluster;
+import io.lodestar.testkit.process.LocalCluster.Lifetime;
+import io.lodestar.testkit.process.LocalNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lodestar cluster}. */
+@Command(name = "cluster", description = "Runs a cluster of processes on this machine.")
+public final class ClusterCommand {
+  private static final int DEFAULT_NODE_COUNT = 3;
+  private static final String DIRECTORY_HELP = "The directory of the cluster.";
+
+  @Command(
+      name = "start",
+      description = "Creates a cluster, or starts those of its nodes that are down.")
+  int startCluster(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = DIRECTORY_HELP)
+          Path directory,
+      @Option(
+              names = "--nodes",
+              paramLabel = "COUNT",
+              description = "The number of nodes. Default: 3. A higher number grows a cluster.")
+          @Nullable Integer nodeCount,
+      @Option(
+              names = "--port",
+              paramLabel = "PORT",
+              description = "The port of node 1, which the others follow. Default: 7400.")
+          @Nullable Integer firstPort,
+      @Option(
+              names = "--set",
+              paramLabel = "KEY=VALUE",
+              description = "A server setting, kept for later starts.")
+          @Nullable Map<String, String> settings,
+      @Option(
+              names = "--jvm-option",
+              paramLabel = "OPTION",
+              description = "A JVM option of the nodes, kept for later starts.")
+          @Nullable List<String> jvmOptions,
+      @Option(
+              names = "--node",
+              paramLabel = "ID",
+              description = "Starts only this node, and waits only until it listens.")
+          @Nullable Integer nodeId,
+      @Mixin OutputOptions output) {
+    LocalCluster existing =
+        LocalCluster.exists(directory) ? LocalCluster.open(directory, Lifetime.DETACHED) : null;
+    ClusterSpec spec =
+        existing != null
+            ? existing.getSpec()
+            : ClusterSpec.ofNodes(DEFAULT_NODE_COUNT).withFirstPort(Settings.DEFAULT_PORT);
+    spec =
+        spec.withNodeCount(Objects.requireNonNullElse(nodeCount, spec.nodeCount()))
+            .withFirstPort(Objects.requireNonNullElse(firstPort, spec.firstPort()))
+            .withSettings(Objects.requireNonNullElse(settings, Map.of()))
+            .withJvmOptions(Objects.requireNonNullElse(jvmOptions, List.of()));
+    if (existing != null) {
+      existing.updateSpec(spec);
+    }
+    LocalCluster cluster =
+        existing != null ? existing : LocalCluster.create(directory, spec, Lifetime.DETACHED);
+    try {
+      if (nodeId != null) {
+        cluster.startNode(nodeId);
+      } else {
+        cluster.start();
+      }
+    } catch (IllegalStateException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+    printNodes(cluster, output);
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(name = "status", description = "Lists the nodes and their processes.")
+  int printStatus(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = DIRECTORY_HELP)
+          Path directory,
+      @Mixin OutputOptions output) {
+    printNodes(LocalCluster.open(directory, Lifetime.DETACHED), output);
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(name = "stop", description = "Stops the nodes gracefully.")
+  int stopCluster(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = DIRECTORY_HELP)
+          Path directory,
+      @Option(names = "--node", paramLabel = "ID", description = "Stops only this node.")
+          @Nullable Integer nodeId) {
+    LocalCluster cluster = LocalCluster.open(directory, Lifetime.DETACHED);
+    if (nodeId != null) {
+      cluster.getNode(nodeId).stop();
+    } else {
+      cluster.stop();
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private static void printNodes(LocalCluster cluster, OutputOptions output) {
+    try (ResultPrinter printer =
+        output.openPrinter("id", "address", "pid", "data_dir", "http_address")) {
+      for (LocalNode node : cluster.getNodes()) {
+        printer.print(
+            node.getId(),
+            node.getAddress().toString(),
+            node.findProcess().map(ProcessHandle::pid).orElse(null),
+            node.getDataDirectory().toString(),
+            node.getHttpAddress().toString());
+      }
+    }
+  }
+}

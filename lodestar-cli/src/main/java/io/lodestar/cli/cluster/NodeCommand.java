@@ -1,0 +1,156 @@
+package io.lodestar.cli.cluster;
+
+import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.CommandException;
+import io.lodestar.cli.ExitCodes;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.Admin;
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.metadata.NodeInfo;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lodestar node}. */
+@Command(name = "node", description = "Lists, drains and removes nodes.")
+public final class NodeCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Command(
+      name = "list",
+      description = "Lists the nodes. Conditions that need an operator go to standard error.")
+  int listNodes(@Mixin ClientOptions clientOptions, @Mixin OutputOptions output) {
+    ClusterStatus status;
+    try (Lodestar client = clientOptions.connect()) {
+      status = client.getAdmin().getClusterStatus();
+    }
+    try (ResultPrinter printer =
+        output.openPrinter(
+            "id",
+            "address",
+            "rack",
+            "state",
+            "live",
+            "controller",
+            "replicas",
+            "leaders",
+            "recovering",
+            "disk_free_bytes")) {
+      for (NodeStatus node : status.nodes()) {
+        printer.print(
+            node.node().id(),
+            node.node().address().toString(),
+            node.node().rack(),
+            node.state().name().toLowerCase(Locale.ROOT),
+            node.live(),
+            describeControllerRole(status, node),
+            node.replicaCount(),
+            node.leaderCount(),
+            node.recoveringCount(),
+            node.live() ? node.diskFreeBytes() : null);
+      }
+    }
+    status.warnings().forEach(warning -> output.getStreams().err().println("warning: " + warning));
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all replicas off a node, and waits until it has none.")
+  int drainNode(
+      @Parameters(paramLabel = "ID") int nodeId,
+      @Option(names = "--no-wait", description = "Returns once the drain has started.")
+          boolean noWait,
+      @Option(names = "--cancel", description = "Returns a draining node to service.")
+          boolean cancel,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (Lodestar client = clientOptions.connect()) {
+      if (cancel) {
+        client.getAdmin().cancelDrain(nodeId);
+      } else {
+        client.getAdmin().drainNode(nodeId);
+        if (!noWait) {
+          waitUntilDrained(client.getAdmin(), nodeId, output.getStreams().err());
+        }
+      }
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drains a node and removes it from the cluster. Its process exits.")
+  int removeNode(
+      @Parameters(paramLabel = "ID") int nodeId,
+      @Option(
+              names = "--lost",
+              description =
+                  "Declares that the node and its disk will never return, so that no bucket waits for it. Writes that no other node holds are lost.")
+          boolean lost,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (Lodestar client = clientOptions.connect()) {
+      Admin admin = client.getAdmin();
+      if (lost) {
+        admin.removeLostNode(nodeId);
+      } else {
+        admin.drainNode(nodeId);
+        waitUntilDrained(admin, nodeId, output.getStreams().err());
+        admin.removeNode(nodeId);
+      }
+    }
+    output.getStreams().err().println("Removed node " + nodeId + ".");
+    return ExitCodes.SUCCESS;
+  }
+
+  private static void waitUntilDrained(Admin admin, int nodeId, PrintStream progress)
+      throws InterruptedException {
+    String previousLine = "";
+    while (true) {
+      ClusterStatus status = admin.getClusterStatus();
+      NodeStatus node =
+          status.nodes().stream()
+              .filter(member -> member.node().id() == nodeId)
+              .findAny()
+              .orElse(null);
+      int replicaCount = node == null ? 0 : node.replicaCount() + (node.controller() ? 1 : 0);
+      if (node == null || replicaCount == 0) {
+        return;
+      }
+      if (node.state() != NodeState.DRAINING && status.controllerLeaderId() != NodeInfo.NO_NODE) {
+        throw new CommandException("the drain of node " + nodeId + " was cancelled");
+      }
+      String line =
+          ("Node "
+                  + nodeId
+                  + " has "
+                  + replicaCount
+                  + " replicas left. "
+                  + String.join(" ", status.warnings()))
+              .strip();
+      if (!line.equals(previousLine)) {
+        progress.println(line);
+        previousLine = line;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static String describeControllerRole(ClusterStatus status, NodeStatus node) {
+    if (node.node().id() == status.controllerLeaderId()) {
+      return "leader";
+    }
+    return node.controller() ? "follower" : "none";
+  }
+}

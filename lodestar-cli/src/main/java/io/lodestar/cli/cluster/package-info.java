@@ -1,0 +1,2 @@
+/** The commands that run and operate nodes. */
+package io.lodestar.cli.cluster;

@@ -1,0 +1,22 @@
+package io.lodestar.core.admin;
+
+/** The condition of a bucket, with the character that stands for it in a {@link TableStatus}. */
+public enum BucketHealth {
+  HEALTHY('h'),
+  /** It is fully replicated, and a replica is moving to another node. */
+  MOVING('m'),
+  /** It has fewer live voters than its table asks for. */
+  UNDER_REPLICATED('r'),
+  /** No live node reports leading it. */
+  UNAVAILABLE('u');
+
+  private final char code;
+
+  BucketHealth(char code) {
+    this.code = code;
+  }
+
+  public char getCode() {
+    return code;
+  }
+}

@@ -1,0 +1,223 @@
+package io.lodestar.server.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcHandler;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Caller;
+import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.server.replication.ReplicaHost;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part of the controller. Every node serves the controller's calls by forwarding them; the
+ * nodes in its placement also run a replica, on the control loop and with a WAL of their own.
+ */
+public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  private record Leader(Leadership leadership, TableAdmin tables, NodeAdmin nodes) {}
+
+  private final NodeContext node;
+  private final LeaderClient client;
+  private final ControllerState state = new ControllerState();
+  private final ControllerReplica replica;
+  private final Executor planningExecutor;
+  private @Nullable Leader leader;
+
+  public Controller(NodeContext node, LeaderClient client, ReplicaHost host) {
+    this.node = node;
+    this.client = client;
+    planningExecutor = node.environment().newBlockingExecutor("planner", 1);
+    replica = new ControllerReplica(node, host, state, new RoleListener());
+    client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
+    registerRpc(
+        ControllerRpcs.HEARTBEAT,
+        (current, request) -> current.leadership().handleHeartbeat(request));
+    registerRpc(
+        ControllerRpcs.FETCH_METADATA,
+        (current, request) -> current.leadership().fetchMetadata(request.knownVersion()));
+    registerRpc(
+        ControllerRpcs.GET_STATUS, (current, _) -> getConfirmedStatus(current.leadership()));
+    registerRpc(ControllerRpcs.JOIN, (current, request) -> current.nodes().joinNode(request));
+    registerRpc(
+        ControllerRpcs.REMOVE_NODE, (current, request) -> current.nodes().removeNode(request));
+    registerRpc(AdminRpcs.DRAIN_NODE, (current, request) -> current.nodes().drainNode(request));
+    registerRpc(
+        AdminRpcs.CREATE_TABLE, (current, request) -> current.tables().createTable(request));
+    registerRpc(AdminRpcs.DROP_TABLE, (current, request) -> current.tables().dropTable(request));
+    registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
+    registerRpc(
+        AdminRpcs.SET_TABLE_OPTIONS, (current, request) -> current.tables().setOptions(request));
+  }
+
+  /** Adds a module, before the first {@link #updateMetadata}. */
+  public void addModule(ControllerModule module) {
+    module.start(new ModuleContext(module.getName()));
+    state.addModule(module);
+  }
+
+  /** Opens, updates or removes this node's replica, as the node's durable metadata says. */
+  public void updateMetadata(ClusterMetadata metadata) {
+    replica.updatePlacement(metadata.controller());
+  }
+
+  /** Returns this node's replica, if it is a member of the controller. */
+  public Optional<Replica> findReplica() {
+    return Optional.ofNullable(replica.findReplica());
+  }
+
+  /** Returns the cluster's status, if this node leads the controller. */
+  public Optional<ClusterStatus> findStatus() {
+    return Optional.ofNullable(leader).map(current -> buildStatus(current.leadership()));
+  }
+
+  /** Ends a leader's periodic work, before the replica's host is closed. */
+  public void close() {
+    replica.onLeadershipLost();
+  }
+
+  /** Waits for the first reports to a new leader, which would otherwise show every node down. */
+  private CompletableFuture<ClusterStatus> getConfirmedStatus(Leadership leadership) {
+    return leadership
+        .waitForFirstReports()
+        .thenCompose(_ -> replica.confirmLeadership())
+        .thenApply(_ -> buildStatus(leadership));
+  }
+
+  private ClusterStatus buildStatus(Leadership leadership) {
+    return StatusBuilder.buildStatus(
+        leadership.getMetadata(), leadership.getTracker(), node.self().id());
+  }
+
+  private <Q, R> void registerRpc(
+      RpcMethod<Q, R> method, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
+    registerLeaderRpc(method, (request, _) -> handler.apply(requireNonNull(leader), request));
+  }
+
+  private <Q, R> void registerLeaderRpc(RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+    // The forwarding node gives up first, so that the caller learns the cause.
+    node.rpcServer()
+        .register(
+            method,
+            (request, context) ->
+                client.forwardCall(
+                    method, request, context.caller(), context.timeoutNanos() / 10 * 9));
+    node.rpcServer()
+        .register(
+            LeaderClient.toLeaderMethod(method),
+            (call, context) -> {
+              if (leader == null) {
+                throw replica.createNotLeaderException();
+              }
+              Caller caller = Objects.requireNonNullElse(call.caller(), context.caller());
+              return handler.handle(
+                  Json.decode(call.request(), method.requestType()),
+                  new RpcContext(caller, context.timeoutNanos()));
+            });
+  }
+
+  private final class RoleListener implements ControllerReplica.LeadershipListener {
+    @Override
+    public void onLeadershipGained() {
+      Replica raftReplica = findReplica().orElseThrow();
+      LOG.info("Leading the controller in term {}", raftReplica.getTerm());
+      var leadership = new Leadership(node, state, replica, planningExecutor);
+      leader =
+          new Leader(
+              leadership,
+              new TableAdmin(leadership, state.getModules()),
+              new NodeAdmin(leadership));
+      state.getModules().forEach(ControllerModule::onLeadershipGained);
+      new PlacementDriver(node, leadership, raftReplica).runRound();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      LOG.info("No longer leading the controller");
+      Leadership leadership = requireNonNull(leader).leadership();
+      leader = null;
+      leadership.end();
+      state.getModules().forEach(ControllerModule::onLeadershipLost);
+    }
+  }
+
+  private final class ModuleContext implements ControllerContext {
+    private final String moduleName;
+
+    ModuleContext(String moduleName) {
+      this.moduleName = moduleName;
+    }
+
+    @Override
+    public EventLoop getEventLoop() {
+      return node.controlLoop();
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+      return Objects.requireNonNullElseGet(state.findMetadata(), node.metadata());
+    }
+
+    @Override
+    public boolean isLeader() {
+      return leader != null;
+    }
+
+    @Override
+    public long getTerm() {
+      return findReplica().map(Replica::getTerm).orElse(0L);
+    }
+
+    @Override
+    public int getEpoch() {
+      return state.getEpoch();
+    }
+
+    @Override
+    public <Q, R> void registerLeaderRpc(RpcMethod<Q, R> method, RpcHandler<Q, R> handler) {
+      Controller.this.registerLeaderRpc(method, handler);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> propose(byte[] command, Class<R> resultType) {
+      return leader == null
+          ? failedFuture(replica.createNotLeaderException())
+          : replica.propose(moduleName, command).thenApply(resultType::cast);
+    }
+
+    @Override
+    public CompletableFuture<Empty> confirmLeadership() {
+      return replica.confirmLeadership();
+    }
+
+    @Override
+    public boolean isNodeLive(int nodeId) {
+      return leader != null && leader.leadership().getTracker().isLive(nodeId);
+    }
+
+    @Override
+    public int getBucketLeader(long groupId) {
+      return leader == null
+          ? NodeInfo.NO_NODE
+          : leader.leadership().getTracker().getLeader(groupId);
+    }
+  }
+}

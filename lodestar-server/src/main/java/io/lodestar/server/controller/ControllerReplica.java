@@ -1,0 +1,205 @@
+package io.lodestar.server.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.replication.StateMachine;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link ControllerState} on Raft group 0, whenever the placement includes this node. */
+final class ControllerReplica implements StateMachine {
+  private static final int COMPACTION_ENTRY_COUNT = 1000;
+  private static final long COMPACTION_BYTES = 4 << 20;
+  private static final int MAX_PROPOSAL_COUNT = 4096;
+
+  /** Told when this node starts and stops leading. */
+  interface LeadershipListener {
+    void onLeadershipGained();
+
+    void onLeadershipLost();
+  }
+
+  private final NodeContext node;
+  private final ReplicaHost host;
+  private final ControllerState state;
+  private final LeadershipListener listener;
+  private final SortedMap<Long, CompletableFuture<Object>> proposals = new TreeMap<>();
+  private @Nullable Replica replica;
+  private boolean leading;
+  private long uncompactedBytes;
+
+  ControllerReplica(
+      NodeContext node, ReplicaHost host, ControllerState state, LeadershipListener listener) {
+    this.node = node;
+    this.host = host;
+    this.state = state;
+    this.listener = listener;
+  }
+
+  /** Opens, updates or removes the replica. */
+  void updatePlacement(BucketPlacement placement) {
+    if (!placement.isHostedBy(node.self().id())) {
+      if (replica != null || host.listStoredGroups().contains(GroupIds.CONTROLLER)) {
+        host.removeReplica(GroupIds.CONTROLLER);
+        onLeadershipLost();
+        replica = null;
+        state.installSnapshot(new byte[0]);
+      }
+    } else if (replica != null) {
+      replica.setPlacement(RaftPlacements.convert(placement));
+    } else {
+      host.openReplica(
+          GroupIds.CONTROLLER,
+          RaftPlacements.convert(placement),
+          opened -> {
+            replica = opened;
+            return this;
+          });
+    }
+  }
+
+  /** Returns null on a node that is not a member of the controller. */
+  @Nullable Replica findReplica() {
+    return replica;
+  }
+
+  RpcException createNotLeaderException() {
+    return new RpcException(
+        RpcError.NOT_LEADER,
+        "node " + node.self().id() + " does not lead the controller",
+        replica == null ? NodeInfo.NO_NODE : replica.getLeaderId());
+  }
+
+  CompletableFuture<Object> propose(String owner, byte[] command) {
+    if (replica == null || !replica.isLeader()) {
+      return failedFuture(createNotLeaderException());
+    }
+    if (proposals.size() >= MAX_PROPOSAL_COUNT) {
+      return failedFuture(
+          new RpcException(
+              RpcError.UNAVAILABLE,
+              "the controller is at its limit of " + MAX_PROPOSAL_COUNT + " proposals"));
+    }
+    var result = new CompletableFuture<Object>();
+    proposals.put(replica.propose(ControllerState.encodeCommand(owner, command)), result);
+    return result;
+  }
+
+  CompletableFuture<Empty> confirmLeadership() {
+    if (replica == null || !leading) {
+      return failedFuture(createNotLeaderException());
+    }
+    var result = new CompletableFuture<Empty>();
+    replica.confirmLeadership(
+        new Replica.ReadCallback() {
+          @Override
+          public void onConfirmed(long readIndex) {
+            result.complete(Empty.INSTANCE);
+          }
+
+          @Override
+          public void onRefused() {
+            result.completeExceptionally(createNotLeaderException());
+          }
+        });
+    return result;
+  }
+
+  /** The state is in memory only: it restarts from the log's snapshot. */
+  @Override
+  public long getAppliedIndex() {
+    return 0;
+  }
+
+  @Override
+  public void apply(long index, byte[] payload) {
+    CompletableFuture<Object> proposal =
+        Objects.requireNonNullElseGet(proposals.remove(index), CompletableFuture::new);
+    try {
+      proposal.complete(state.applyCommand(payload));
+    } catch (RpcException rejection) {
+      proposal.completeExceptionally(rejection);
+    }
+    uncompactedBytes += payload.length;
+    // Raft counts the entry as applied only after this call.
+    node.controlLoop().execute(this::compactLogIfLong);
+  }
+
+  @Override
+  public void installSnapshot(long index, byte[] payload) {
+    state.installSnapshot(payload);
+    uncompactedBytes = 0;
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    int epoch = requireNonNull(replica).getCommittedConfiguration().epoch();
+    ClusterMetadata stored = state.findMetadata();
+    if (stored != null && epoch == state.getEpoch()) {
+      startLeading();
+      return;
+    }
+    // The log of a new cluster has no metadata, and that of a new epoch may lack the newest.
+    ClusterMetadata cached = node.metadata().get();
+    ClusterMetadata newest =
+        stored == null || cached.version() > stored.version() ? cached : stored;
+    ClusterMetadata adopted =
+        epoch == state.getEpoch() ? newest : MetadataEditor.skipVersions(newest);
+    var command =
+        new ControllerState.MetadataCommand(MetadataCodec.encode(adopted, 0), epoch, null);
+    propose(ControllerState.METADATA_OWNER, Json.encode(command))
+        .thenRun(() -> node.controlLoop().execute(() -> startLeadingIfCurrent(term)));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    boolean wasLeading = leading;
+    leading = false;
+    var failure =
+        new RpcException(
+            RpcError.OUTCOME_UNKNOWN,
+            "node " + node.self().id() + " lost the controller's leadership");
+    List<CompletableFuture<Object>> abandoned = List.copyOf(proposals.values());
+    proposals.clear();
+    abandoned.forEach(proposal -> proposal.completeExceptionally(failure));
+    if (wasLeading) {
+      listener.onLeadershipLost();
+    }
+  }
+
+  private void startLeadingIfCurrent(long term) {
+    if (replica != null && replica.isLeader() && replica.getTerm() == term && !leading) {
+      startLeading();
+    }
+  }
+
+  private void startLeading() {
+    leading = true;
+    listener.onLeadershipGained();
+  }
+
+  private void compactLogIfLong() {
+    if (replica != null
+        && (uncompactedBytes >= COMPACTION_BYTES
+            || replica.getAppliedIndex() - replica.getLogStartIndex() >= COMPACTION_ENTRY_COUNT)) {
+      replica.compactLog(replica.getAppliedIndex(), state.createSnapshot());
+      uncompactedBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.lodestar.server.controller;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import io.lodestar.raft.Configuration;
+import io.lodestar.server.replication.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that nodes make to the controller's leader. */
+public final class ControllerRpcs {
+  /**
+   * A bucket that a node leads.
+   *
+   * @param voters of the committed configuration
+   * @param placementVersion the newest placement that this configuration has acted on, or -1 while
+   *     it has learners
+   */
+  public record LeaderReport(long groupId, long term, List<Integer> voters, long placementVersion) {
+    public static LeaderReport create(Replica replica) {
+      Configuration configuration = replica.getCommittedConfiguration();
+      return new LeaderReport(
+          replica.getGroupId(),
+          replica.getTerm(),
+          configuration.voters(),
+          configuration.learners().isEmpty() ? configuration.placementVersion() : -1);
+    }
+  }
+
+  /**
+   * The state of a node, apart from its leaders.
+   *
+   * @param metadataVersion the version that the node's shards have applied
+   * @param leaderlessCount its replicas that know no leader
+   * @param lostNodeIds nodes that were declared lost and are still members in its metadata
+   */
+  public record NodeReport(
+      NodeInfo node,
+      long metadataVersion,
+      int recoveringCount,
+      int leaderlessCount,
+      long diskFreeBytes,
+      List<Integer> lostNodeIds) {}
+
+  /** A {@link NodeReport} and all buckets that the node leads. */
+  public record FullReport(NodeReport report, List<LeaderReport> leaders) {}
+
+  /**
+   * Reports a node's state. The leader answers once it has newer metadata, or after {@code
+   * maxWaitMillis}.
+   *
+   * @param baseReportId the report to which the two lists are a delta, or 0 if they are complete
+   */
+  public record Heartbeat(
+      UUID clusterId,
+      NodeReport report,
+      long baseReportId,
+      long reportId,
+      List<LeaderReport> changedLeaders,
+      List<Long> formerLeaders,
+      long maxWaitMillis) {}
+
+  /** {@code accepted} is false if the leader lacks the base report. */
+  public record HeartbeatResponse(boolean accepted, byte @Nullable [] delta) {}
+
+  public record FetchMetadata(long knownVersion) {}
+
+  /** Holds a delta in the encoding of {@link MetadataCodec}, or null if nothing changed. */
+  public record MetadataUpdate(byte @Nullable [] delta) {}
+
+  /** Asks for membership. A node id of {@link NodeInfo#NO_NODE} asks for the next unused one. */
+  public record Join(NodeInfo node, NodeState state) {}
+
+  public static final RpcMethod<Heartbeat, HeartbeatResponse> HEARTBEAT =
+      RpcMethod.of(
+          "controller.heartbeat", Heartbeat.class, HeartbeatResponse.class, Permission.NODE);
+
+  /** Returns every change that was committed before the call. */
+  public static final RpcMethod<FetchMetadata, MetadataUpdate> FETCH_METADATA =
+      RpcMethod.of(
+          "controller.fetchMetadata", FetchMetadata.class, MetadataUpdate.class, Permission.NODE);
+
+  /** Returns the complete metadata, with a member at the node's address. Idempotent. */
+  public static final RpcMethod<Join, MetadataUpdate> JOIN =
+      RpcMethod.of("controller.join", Join.class, MetadataUpdate.class, Permission.NODE);
+
+  public static final RpcMethod<Empty, ClusterStatus> GET_STATUS =
+      RpcMethod.of("controller.getStatus", Empty.class, ClusterStatus.class, Permission.NODE);
+
+  public static final RpcMethod<AdminRpcs.RemoveNode, Empty> REMOVE_NODE =
+      RpcMethod.of(
+          "controller.removeNode", AdminRpcs.RemoveNode.class, Empty.class, Permission.NODE);
+
+  private ControllerRpcs() {}
+
+  /** Returns the heartbeat interval, which bounds the leader's load at 500 heartbeats a second. */
+  public static Duration getHeartbeatInterval(ClusterMetadata metadata) {
+    return Duration.ofMillis(Math.max(1000, 2L * metadata.nodes().size()));
+  }
+}

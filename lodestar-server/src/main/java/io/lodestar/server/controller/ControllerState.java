@@ -1,0 +1,180 @@
+package io.lodestar.server.controller;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MetadataDelta;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's replicated state: the metadata and the states of the modules. A metadata command
+ * holds the leader's result, not its input, so replicas agree even if their planners differ.
+ */
+final class ControllerState {
+  static final String METADATA_OWNER = "metadata";
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_REQUEST_COUNT = 128;
+
+  /** The result of a table request, kept for its retries. */
+  record CompletedRequest(UUID requestId, TableInfo table) {}
+
+  /** A delta whose base version is 0 replaces the metadata. */
+  record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {}
+
+  private record MetadataSnapshot(
+      byte @Nullable [] metadata, int epoch, List<CompletedRequest> requests) {}
+
+  private final SortedMap<String, ControllerModule> modules = new TreeMap<>();
+  private final Map<String, byte[]> initialSnapshots = new HashMap<>();
+  private final ArrayDeque<CompletedRequest> requests = new ArrayDeque<>();
+  private @Nullable ClusterMetadata metadata;
+  private int epoch;
+
+  static byte[] encodeCommand(String owner, byte[] command) {
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    output.writeString(owner);
+    output.writeBytes(command);
+    return output.toByteArray();
+  }
+
+  void addModule(ControllerModule module) {
+    checkArgument(
+        !module.getName().equals(METADATA_OWNER) && modules.put(module.getName(), module) == null,
+        "module name '%s' is taken",
+        module.getName());
+    initialSnapshots.put(module.getName(), module.createSnapshot());
+  }
+
+  Collection<ControllerModule> getModules() {
+    return modules.values();
+  }
+
+  /** Returns null until the first leader has stored the metadata of the new cluster. */
+  @Nullable ClusterMetadata findMetadata() {
+    return metadata;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  Optional<TableInfo> findRequestResult(UUID requestId) {
+    return requests.stream()
+        .filter(request -> request.requestId().equals(requestId))
+        .map(CompletedRequest::table)
+        .findAny();
+  }
+
+  /** Returns the command's result, or throws {@link RpcException} if it is rejected. */
+  Object applyCommand(byte[] payload) {
+    ByteReader input = openReader(payload);
+    String owner = input.readString();
+    byte[] command = input.readBytes(input.getRemaining());
+    if (owner.equals(METADATA_OWNER)) {
+      applyMetadata(Json.decode(command, MetadataCommand.class));
+      return Empty.INSTANCE;
+    }
+    return getModule(owner).applyCommand(command);
+  }
+
+  byte[] createSnapshot() {
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    byte[] encodedMetadata = metadata == null ? null : MetadataCodec.encode(metadata, 0);
+    output.writeSizedBytes(
+        Json.encode(new MetadataSnapshot(encodedMetadata, epoch, List.copyOf(requests))));
+    modules.forEach(
+        (name, module) -> {
+          output.writeString(name);
+          output.writeSizedBytes(module.createSnapshot());
+        });
+    return output.toByteArray();
+  }
+
+  /** Replaces the state. An empty {@code payload} stands for the initial state. */
+  void installSnapshot(byte[] payload) {
+    SortedMap<String, byte[]> moduleSnapshots = new TreeMap<>(initialSnapshots);
+    var snapshot = new MetadataSnapshot(null, 0, List.of());
+    if (payload.length > 0) {
+      ByteReader input = openReader(payload);
+      snapshot = Json.decode(input.readSizedBytes(), MetadataSnapshot.class);
+      while (input.hasRemaining()) {
+        moduleSnapshots.put(input.readString(), input.readSizedBytes());
+      }
+    }
+    byte[] encodedMetadata = snapshot.metadata();
+    metadata =
+        encodedMetadata == null
+            ? null
+            : ClusterMetadata.fromDelta(MetadataCodec.decode(encodedMetadata));
+    epoch = snapshot.epoch();
+    requests.clear();
+    requests.addAll(snapshot.requests());
+    moduleSnapshots.forEach(
+        (name, moduleSnapshot) -> getModule(name).installSnapshot(moduleSnapshot));
+  }
+
+  private void applyMetadata(MetadataCommand command) {
+    MetadataDelta delta = MetadataCodec.decode(command.delta());
+    ClusterMetadata previous = metadata;
+    ClusterMetadata current;
+    if (delta.baseVersion() == 0) {
+      current = ClusterMetadata.fromDelta(delta);
+    } else if (previous != null && previous.version() == delta.baseVersion()) {
+      current = previous.applyDelta(delta);
+    } else {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "the metadata changed after version " + delta.baseVersion());
+    }
+    metadata = current;
+    epoch = command.epoch();
+    if (command.request() != null) {
+      requests.addLast(command.request());
+      if (requests.size() > MAX_REQUEST_COUNT) {
+        requests.removeFirst();
+      }
+    }
+    ClusterMetadata before =
+        previous != null ? previous : ClusterMetadata.createInitial(current.clusterId(), List.of());
+    modules.values().forEach(module -> module.onMetadataChanged(before, current));
+  }
+
+  private ControllerModule getModule(String name) {
+    ControllerModule module = modules.get(name);
+    if (module == null) {
+      throw new IllegalStateException(
+          "the controller's log names module '" + name + "', which this release lacks");
+    }
+    return module;
+  }
+
+  private static ByteReader openReader(byte[] payload) {
+    var input = new ByteReader(payload);
+    int formatVersion = input.readByte();
+    checkState(
+        formatVersion == FORMAT_VERSION,
+        "the controller's log has format version %s; expected %s",
+        formatVersion,
+        FORMAT_VERSION);
+    return input;
+  }
+}

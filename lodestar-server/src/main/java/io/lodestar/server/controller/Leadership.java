@@ -1,0 +1,261 @@
+package io.lodestar.server.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.node.NodeContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one term in which this node leads the controller. */
+final class Leadership {
+  private static final int MAX_QUEUED_EDIT_COUNT = 4096;
+
+  private final NodeContext node;
+  private final ControllerState state;
+  private final ControllerReplica replica;
+  private final Executor planningExecutor;
+  private final NodeTracker tracker;
+  private final DeltaCache deltas = new DeltaCache();
+
+  /** The heartbeats that wait for newer metadata, by node id. */
+  private final SortedMap<Integer, CompletableFuture<Empty>> heldHeartbeats = new TreeMap<>();
+
+  private CompletableFuture<?> lastEdit = completedFuture(Empty.INSTANCE);
+  private int queuedEditCount;
+  private boolean ended;
+
+  Leadership(
+      NodeContext node,
+      ControllerState state,
+      ControllerReplica replica,
+      Executor planningExecutor) {
+    this.node = node;
+    this.state = state;
+    this.replica = replica;
+    this.planningExecutor = planningExecutor;
+    tracker = new NodeTracker(node.controlLoop(), getMetadata());
+  }
+
+  ClusterMetadata getMetadata() {
+    return Objects.requireNonNullElseGet(state.findMetadata(), node.metadata());
+  }
+
+  NodeTracker getTracker() {
+    return tracker;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void end() {
+    ended = true;
+    releaseHeartbeats();
+  }
+
+  CompletableFuture<ControllerRpcs.HeartbeatResponse> handleHeartbeat(
+      ControllerRpcs.Heartbeat heartbeat) {
+    int nodeId = heartbeat.report().node().id();
+    long knownVersion = heartbeat.report().metadataVersion();
+    if (!heartbeat.clusterId().equals(getMetadata().clusterId())) {
+      throw new RpcException(
+          RpcError.UNAUTHENTICATED,
+          "node "
+              + nodeId
+              + " belongs to cluster "
+              + heartbeat.clusterId()
+              + ", not "
+              + getMetadata().clusterId());
+    }
+    NodeMetadata sender = getMetadata().nodes().get(nodeId);
+    boolean accepted =
+        sender != null && sender.state().isMember() && tracker.recordHeartbeat(heartbeat);
+    var release = new CompletableFuture<Empty>();
+    if (accepted && knownVersion >= getMetadata().version()) {
+      heldHeartbeats.put(nodeId, release);
+      node.controlLoop()
+          .schedule(
+              TimeUnit.MILLISECONDS.toNanos(heartbeat.maxWaitMillis()),
+              () -> release.complete(Empty.INSTANCE));
+    } else {
+      release.complete(Empty.INSTANCE);
+    }
+    return release.thenApply(
+        _ -> {
+          checkLeading();
+          return new ControllerRpcs.HeartbeatResponse(
+              accepted, deltas.getDelta(getMetadata(), knownVersion));
+        });
+  }
+
+  CompletableFuture<ControllerRpcs.MetadataUpdate> fetchMetadata(long knownVersion) {
+    return replica
+        .confirmLeadership()
+        .thenApply(
+            _ -> new ControllerRpcs.MetadataUpdate(deltas.getDelta(getMetadata(), knownVersion)));
+  }
+
+  /** Completes with the members that are running now, not just within the liveness timeout. */
+  CompletableFuture<Set<Integer>> probeNodes() {
+    long startNanos = node.controlLoop().getNanoTime();
+    List<Integer> nodeIds =
+        getMetadata().getMembers().stream().map(member -> member.info().id()).toList();
+    releaseHeartbeats();
+    return pollNodes(
+            () ->
+                nodeIds.stream()
+                    .allMatch(
+                        nodeId ->
+                            tracker.hasReportedSince(nodeId, startNanos)
+                                || !tracker.mayBeLive(nodeId)))
+        .thenApply(
+            _ -> {
+              checkLeading();
+              return nodeIds.stream()
+                  .filter(nodeId -> tracker.hasReportedSince(nodeId, startNanos))
+                  .collect(Collectors.toSet());
+            });
+  }
+
+  /** Completes once every member has reported to this leader, or has had the time to. */
+  CompletableFuture<Boolean> waitForFirstReports() {
+    List<NodeMetadata> members = getMetadata().getMembers();
+    return pollNodes(
+        () ->
+            members.stream()
+                .map(member -> member.info().id())
+                .allMatch(nodeId -> tracker.isLive(nodeId) || !tracker.mayBeLive(nodeId)));
+  }
+
+  /** Completes once the live nodes have applied the current metadata, or have had the time to. */
+  CompletableFuture<Boolean> waitForPropagation() {
+    long version = getMetadata().version();
+    return pollNodes(
+        () ->
+            tracker.listLiveReports().stream()
+                .allMatch(report -> report.metadataVersion() >= version));
+  }
+
+  /**
+   * Applies {@code edit} to the newest metadata, after the edits submitted before it, and commits
+   * the result. It runs on another thread, so it may read only its editor and immutable values.
+   */
+  CompletableFuture<Empty> editMetadata(Consumer<MetadataEditor> edit) {
+    return enqueueEdit(
+        () ->
+            commitEdit(
+                editor -> {
+                  edit.accept(editor);
+                  return Empty.INSTANCE;
+                },
+                _ -> null));
+  }
+
+  /** Like {@link #editMetadata}, but a repeated {@code requestId} gets its original result. */
+  CompletableFuture<TableInfo> editTable(UUID requestId, Function<MetadataEditor, TableInfo> edit) {
+    return enqueueEdit(
+        () ->
+            state
+                .findRequestResult(requestId)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(
+                    () ->
+                        commitEdit(
+                            edit,
+                            table -> new ControllerState.CompletedRequest(requestId, table))));
+  }
+
+  private <T> CompletableFuture<T> enqueueEdit(Supplier<CompletableFuture<T>> edit) {
+    if (queuedEditCount >= MAX_QUEUED_EDIT_COUNT) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE,
+          "the controller is at its limit of " + MAX_QUEUED_EDIT_COUNT + " queued changes");
+    }
+    queuedEditCount++;
+    // The confirmation keeps a deposed leader from refusing a request because of outdated state.
+    CompletableFuture<T> result =
+        lastEdit.thenCompose(_ -> replica.confirmLeadership()).thenCompose(_ -> edit.get());
+    lastEdit = result.handleAsync((_, _) -> queuedEditCount--, node.controlLoop());
+    return result;
+  }
+
+  private <T> CompletableFuture<T> commitEdit(
+      Function<MetadataEditor, T> edit,
+      Function<T, ControllerState.@Nullable CompletedRequest> toRequest) {
+    record Edited<V>(V value, byte @Nullable [] delta) {}
+    ClusterMetadata base = getMetadata();
+    return Futures.callBlocking(
+            planningExecutor,
+            node.controlLoop(),
+            () -> {
+              var editor = new MetadataEditor(base);
+              T value = edit.apply(editor);
+              ClusterMetadata edited = editor.build();
+              return new Edited<>(
+                  value,
+                  edited.version() == base.version()
+                      ? null
+                      : MetadataCodec.encode(edited, base.version()));
+            })
+        .thenCompose(
+            edited -> {
+              byte[] delta = edited.delta();
+              return delta == null
+                  ? completedFuture(edited.value())
+                  : commitDelta(delta, toRequest.apply(edited.value()))
+                      .thenApply(_ -> edited.value());
+            });
+  }
+
+  private CompletableFuture<?> commitDelta(
+      byte[] delta, ControllerState.@Nullable CompletedRequest request) {
+    checkLeading();
+    var command = new ControllerState.MetadataCommand(delta, state.getEpoch(), request);
+    return replica
+        .propose(ControllerState.METADATA_OWNER, Json.encode(command))
+        .thenRun(
+            () -> {
+              tracker.updateTimeout(getMetadata());
+              releaseHeartbeats();
+            });
+  }
+
+  private CompletableFuture<Boolean> pollNodes(BooleanSupplier condition) {
+    return Futures.pollUntil(
+        node.controlLoop(),
+        tracker.getLivenessTimeoutNanos(),
+        () -> ended || condition.getAsBoolean());
+  }
+
+  private void releaseHeartbeats() {
+    List<CompletableFuture<Empty>> released = List.copyOf(heldHeartbeats.values());
+    heldHeartbeats.clear();
+    released.forEach(release -> release.complete(Empty.INSTANCE));
+  }
+
+  private void checkLeading() {
+    if (ended) {
+      throw replica.createNotLeaderException();
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.lodestar.server.controller;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.BucketPlacement.Phase;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Builds the next version of the {@link ClusterMetadata}. */
+public final class MetadataEditor {
+  private final ClusterMetadata base;
+  private final long version;
+  private final SortedMap<Integer, NodeMetadata> nodes;
+  private final SortedMap<Integer, TableMetadata> tables;
+  private final Map<Integer, List<BucketPlacement>> editedBuckets = new TreeMap<>();
+  private BucketPlacement controller;
+  private int lastTableId;
+  private boolean changed;
+
+  public MetadataEditor(ClusterMetadata base) {
+    this(base, base.version() + 1);
+  }
+
+  private MetadataEditor(ClusterMetadata base, long version) {
+    this.base = base;
+    this.version = version;
+    nodes = new TreeMap<>(base.nodes());
+    tables = new TreeMap<>(base.tables());
+    controller = base.controller();
+    lastTableId = base.lastTableId();
+  }
+
+  /**
+   * Returns {@code base} with every part marked as changed, after skipping the versions and table
+   * ids that a lost controller majority may have assigned. A node that saw those then receives
+   * everything again.
+   */
+  static ClusterMetadata skipVersions(ClusterMetadata base) {
+    var editor = new MetadataEditor(base, base.version() + (1L << 32));
+    editor.lastTableId += 1000;
+    base.nodes().values().forEach(node -> editor.putNode(node.info(), node.state()));
+    base.forEachBucket((groupId, placement) -> editor.setPhase(groupId, placement.phase()));
+    return editor.build();
+  }
+
+  /** Returns the metadata before the edits. */
+  public ClusterMetadata getBase() {
+    return base;
+  }
+
+  public void putNode(NodeInfo node, NodeState state) {
+    nodes.put(node.id(), new NodeMetadata(node, state, version));
+    changed = true;
+  }
+
+  /** Adds a table whose id follows {@link ClusterMetadata#lastTableId}. */
+  public void addTable(TableInfo table, List<List<Integer>> replicasByBucket) {
+    checkArgument(
+        table.id() == lastTableId + 1, "table id %s does not follow %s", table.id(), lastTableId);
+    lastTableId++;
+    var buckets =
+        replicasByBucket.stream()
+            .map(replicas -> BucketPlacement.createInitial(replicas, version))
+            .toList();
+    tables.put(table.id(), new TableMetadata(table, buckets, version));
+    changed = true;
+  }
+
+  public void updateTable(TableInfo table) {
+    tables.put(table.id(), new TableMetadata(table, getTable(table.id()).buckets(), version));
+    changed = true;
+  }
+
+  public void dropTable(int tableId) {
+    tables.remove(tableId);
+    editedBuckets.remove(tableId);
+    changed = true;
+  }
+
+  /** Starts a move, or only changes the preferred leader if the set of replicas is the same. */
+  public void setReplicas(long groupId, List<Integer> replicas) {
+    BucketPlacement old = getPlacement(groupId);
+    if (Set.copyOf(replicas).equals(Set.copyOf(old.replicas()))) {
+      setPlacement(
+          groupId,
+          new BucketPlacement(replicas, old.leaving(), old.phase(), old.targetVersion(), version));
+      return;
+    }
+    // A new group may have elected a leader unreported, and other voters could elect a second one.
+    checkState(old.phase() != Phase.NEW, "new group %s cannot move", GroupIds.format(groupId));
+    List<Integer> leaving =
+        old.getHosts().stream().filter(nodeId -> !replicas.contains(nodeId)).toList();
+    setPlacement(groupId, new BucketPlacement(replicas, leaving, Phase.MOVING, version, version));
+  }
+
+  /** Records that a group has reached its replicas, which releases the leaving ones. */
+  public void markStable(long groupId) {
+    setPhase(groupId, Phase.STABLE);
+  }
+
+  /** Returns the new metadata, or the base if nothing was edited. */
+  public ClusterMetadata build() {
+    if (!changed) {
+      return base;
+    }
+    editedBuckets.forEach(
+        (tableId, buckets) ->
+            tables.put(tableId, new TableMetadata(getTable(tableId).info(), buckets, version)));
+    return new ClusterMetadata(base.clusterId(), version, lastTableId, controller, nodes, tables);
+  }
+
+  private void setPhase(long groupId, Phase phase) {
+    BucketPlacement old = getPlacement(groupId);
+    List<Integer> leaving = phase == Phase.MOVING ? old.leaving() : List.of();
+    setPlacement(
+        groupId, new BucketPlacement(old.replicas(), leaving, phase, old.targetVersion(), version));
+  }
+
+  private BucketPlacement getPlacement(long groupId) {
+    return groupId == GroupIds.CONTROLLER
+        ? controller
+        : getEditedBuckets(groupId).get(GroupIds.getBucket(groupId));
+  }
+
+  private void setPlacement(long groupId, BucketPlacement placement) {
+    if (groupId == GroupIds.CONTROLLER) {
+      controller = placement;
+    } else {
+      getEditedBuckets(groupId).set(GroupIds.getBucket(groupId), placement);
+    }
+    changed = true;
+  }
+
+  private List<BucketPlacement> getEditedBuckets(long groupId) {
+    return editedBuckets.computeIfAbsent(
+        GroupIds.getTableId(groupId), tableId -> new ArrayList<>(getTable(tableId).buckets()));
+  }
+
+  private TableMetadata getTable(int tableId) {
+    return requireNonNull(tables.get(tableId));
+  }
+}

@@ -1,0 +1,146 @@
+package io.lodestar.server.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds, drains and removes nodes on the controller's leader. */
+final class NodeAdmin {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeAdmin.class);
+
+  private final Leadership leadership;
+
+  NodeAdmin(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  CompletableFuture<ControllerRpcs.MetadataUpdate> joinNode(ControllerRpcs.Join request) {
+    return leadership
+        .editMetadata(editor -> addNode(editor, request))
+        .thenCompose(_ -> leadership.fetchMetadata(0));
+  }
+
+  CompletableFuture<Empty> drainNode(AdminRpcs.DrainNode request) {
+    return leadership
+        .probeNodes()
+        .thenCompose(
+            runningNodes ->
+                leadership.editMetadata(
+                    editor -> {
+                      NodeMetadata node = editor.getBase().getMember(request.nodeId());
+                      if (request.cancel() && node.state() == NodeState.DRAINING) {
+                        editor.putNode(node.info(), NodeState.ACTIVE);
+                      } else if (!request.cancel() && node.state() == NodeState.ACTIVE) {
+                        checkDrain(editor.getBase(), request.nodeId(), runningNodes);
+                        editor.putNode(node.info(), NodeState.DRAINING);
+                        LOG.info("Draining node {}", request.nodeId());
+                      }
+                    }));
+  }
+
+  CompletableFuture<Empty> removeNode(AdminRpcs.RemoveNode request) {
+    int nodeId = request.nodeId();
+    return leadership
+        .editMetadata(
+            editor -> {
+              ClusterMetadata metadata = editor.getBase();
+              if (metadata.hasNodeLeft(nodeId)) {
+                return;
+              }
+              NodeInfo node = metadata.getMember(nodeId).info();
+              int replicaCount = listHostedGroups(metadata, nodeId).size();
+              if (!request.lost() && replicaCount > 0) {
+                throw new RpcException(
+                    RpcError.FAILED_PRECONDITION,
+                    "node "
+                        + nodeId
+                        + " still hosts "
+                        + replicaCount
+                        + " replicas; drain it first");
+              }
+              editor.putNode(node, request.lost() ? NodeState.LOST : NodeState.REMOVED);
+              LOG.info("Removing node {} (lost: {})", nodeId, request.lost());
+            })
+        .thenCompose(_ -> leadership.waitForPropagation())
+        .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  private static void addNode(MetadataEditor editor, ControllerRpcs.Join request) {
+    ClusterMetadata metadata = editor.getBase();
+    NodeInfo node = request.node();
+    if (metadata.findMember(node.address()) != null) {
+      return;
+    }
+    int nodeId = node.id() == NodeInfo.NO_NODE ? metadata.nodes().lastKey() + 1 : node.id();
+    NodeInfo existing = metadata.findNode(nodeId);
+    if (existing != null) {
+      throw new RpcException(
+          RpcError.ALREADY_EXISTS,
+          "node.id=" + nodeId + " was given to the node at " + existing.address());
+    }
+    editor.putNode(
+        new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()), request.state());
+    LOG.info("Adding node {} at {}", nodeId, node.address());
+  }
+
+  /** Refuses a drain that cannot finish, or would leave a group with fewer replicas. */
+  private static void checkDrain(ClusterMetadata metadata, int nodeId, Set<Integer> runningNodes) {
+    long remainingCount =
+        runningNodes.stream()
+            .filter(other -> other != nodeId && metadata.isNodeInState(other, NodeState.ACTIVE))
+            .count();
+    for (long groupId : listHostedGroups(metadata, nodeId)) {
+      List<Integer> replicas = requireNonNull(metadata.findPlacement(groupId)).replicas();
+      long runningCount = replicas.stream().filter(runningNodes::contains).count();
+      String cause = null;
+      if (remainingCount < replicas.size()) {
+        cause =
+            "has %d replicas, and only %d running nodes would remain; add a node first"
+                .formatted(replicas.size(), remainingCount);
+      } else if (runningCount <= replicas.size() / 2) {
+        cause = "lacks a running majority of its replicas " + replicas;
+      }
+      if (cause != null) {
+        throw new RpcException(
+            RpcError.FAILED_PRECONDITION,
+            "cannot drain node " + nodeId + ": " + describeGroup(metadata, groupId) + " " + cause);
+      }
+    }
+  }
+
+  private static List<Long> listHostedGroups(ClusterMetadata metadata, int nodeId) {
+    List<Long> groupIds = new ArrayList<>();
+    metadata.forEachBucket(
+        (groupId, placement) -> {
+          if (placement.isHostedBy(nodeId)) {
+            groupIds.add(groupId);
+          }
+        });
+    if (metadata.controller().isHostedBy(nodeId)) {
+      groupIds.add(GroupIds.CONTROLLER);
+    }
+    return groupIds;
+  }
+
+  private static String describeGroup(ClusterMetadata metadata, long groupId) {
+    TableMetadata table = metadata.findTable(GroupIds.getTableId(groupId));
+    return table == null
+        ? "the controller"
+        : "bucket " + GroupIds.getBucket(groupId) + " of table '" + table.info().name() + "'";
+  }
+}

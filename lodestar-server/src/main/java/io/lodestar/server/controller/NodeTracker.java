@@ -1,0 +1,136 @@
+package io.lodestar.server.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes have reported since this tracker was created. None of it is replicated. */
+public final class NodeTracker {
+  private static final class Session {
+    final LongOpenHashSet ledGroups = new LongOpenHashSet();
+    NodeReport report;
+    long reportId;
+    long arrivalNanos;
+
+    Session(NodeReport report) {
+      this.report = report;
+    }
+  }
+
+  private record ReportedLeader(int nodeId, LeaderReport report) {}
+
+  private final EventLoop loop;
+  private final long creationNanos;
+  private final SortedMap<Integer, Session> sessions = new TreeMap<>();
+  private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
+  private long livenessTimeoutNanos;
+
+  public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
+    this.loop = loop;
+    creationNanos = loop.getNanoTime();
+    updateTimeout(metadata);
+  }
+
+  void updateTimeout(ClusterMetadata metadata) {
+    livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
+  }
+
+  /** Returns false if the heartbeat is a delta to a report that this tracker lacks. */
+  boolean recordHeartbeat(ControllerRpcs.Heartbeat heartbeat) {
+    int nodeId = heartbeat.report().node().id();
+    Session session = sessions.get(nodeId);
+    if (heartbeat.baseReportId() == 0) {
+      recordReport(new ControllerRpcs.FullReport(heartbeat.report(), heartbeat.changedLeaders()));
+    } else if (session != null && session.reportId == heartbeat.baseReportId()) {
+      updateSession(
+          session, heartbeat.report(), heartbeat.changedLeaders(), heartbeat.formerLeaders());
+    } else {
+      return false;
+    }
+    requireNonNull(sessions.get(nodeId)).reportId = heartbeat.reportId();
+    return true;
+  }
+
+  public void recordReport(ControllerRpcs.FullReport full) {
+    Session session =
+        sessions.computeIfAbsent(full.report().node().id(), _ -> new Session(full.report()));
+    updateSession(session, full.report(), full.leaders(), List.copyOf(session.ledGroups));
+  }
+
+  boolean isLive(int nodeId) {
+    return hasReportedSince(nodeId, loop.getNanoTime() - livenessTimeoutNanos);
+  }
+
+  boolean hasReportedSince(int nodeId, long nanoTime) {
+    Session session = sessions.get(nodeId);
+    return session != null && session.arrivalNanos - nanoTime >= 0;
+  }
+
+  /** Returns whether a node is live, or has not had the time to find this leader yet. */
+  boolean mayBeLive(int nodeId) {
+    return getSilenceNanos(nodeId) <= livenessTimeoutNanos;
+  }
+
+  long getSilenceNanos(int nodeId) {
+    Session session = sessions.get(nodeId);
+    return loop.getNanoTime() - (session == null ? creationNanos : session.arrivalNanos);
+  }
+
+  long getLivenessTimeoutNanos() {
+    return livenessTimeoutNanos;
+  }
+
+  @Nullable NodeReport findReport(int nodeId) {
+    Session session = sessions.get(nodeId);
+    return session == null ? null : session.report;
+  }
+
+  List<NodeReport> listLiveReports() {
+    return sessions.values().stream()
+        .map(session -> session.report)
+        .filter(report -> isLive(report.node().id()))
+        .toList();
+  }
+
+  /** Returns the live node that reports leading a bucket, or {@link NodeInfo#NO_NODE}. */
+  int getLeader(long groupId) {
+    ReportedLeader leader = leaders.get(groupId);
+    return leader != null && isLive(leader.nodeId()) ? leader.nodeId() : NodeInfo.NO_NODE;
+  }
+
+  @Nullable LeaderReport findLeaderReport(long groupId) {
+    ReportedLeader leader = leaders.get(groupId);
+    return leader == null ? null : leader.report();
+  }
+
+  private void updateSession(
+      Session session, NodeReport report, List<LeaderReport> changed, List<Long> former) {
+    int nodeId = report.node().id();
+    session.report = report;
+    session.arrivalNanos = loop.getNanoTime();
+    for (long groupId : former) {
+      session.ledGroups.remove(groupId);
+      ReportedLeader known = leaders.get(groupId);
+      if (known != null && known.nodeId() == nodeId) {
+        leaders.remove(groupId);
+      }
+    }
+    for (LeaderReport leader : changed) {
+      session.ledGroups.add(leader.groupId());
+      ReportedLeader known = leaders.get(leader.groupId());
+      if (known == null || known.report().term() <= leader.term()) {
+        leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader));
+      }
+    }
+  }
+}

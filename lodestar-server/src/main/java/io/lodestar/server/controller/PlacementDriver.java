@@ -1,0 +1,202 @@
+package io.lodestar.server.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.BucketPlacement.Phase;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.placement.MovePlanner;
+import io.lodestar.server.placement.PlanningInput;
+import io.lodestar.server.replication.Replica;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Periodically records what the nodes report in the metadata, and starts repairs and balancing. */
+final class PlacementDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementDriver.class);
+
+  /** A node with less free space receives no further replicas. */
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  private record PlannedState(long version, PlanningInput input) {}
+
+  private final NodeContext node;
+  private final Leadership leadership;
+  private final NodeTracker tracker;
+  private final Replica controllerReplica;
+  private final Set<Integer> silentNodes = new HashSet<>();
+  private @Nullable PlannedState plannedState;
+
+  PlacementDriver(NodeContext node, Leadership leadership, Replica controllerReplica) {
+    this.node = node;
+    this.leadership = leadership;
+    this.controllerReplica = controllerReplica;
+    tracker = leadership.getTracker();
+  }
+
+  void runRound() {
+    if (leadership.hasEnded()) {
+      return;
+    }
+    logLivenessChanges();
+    recordReports()
+        .thenCompose(_ -> planMoves())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !RpcException.from(failure).getError().isRetriable()) {
+                LOG.error("A placement round failed", failure);
+              }
+              // Every change reaches every node, so a larger cluster collects more in each.
+              long intervalMillis =
+                  Math.clamp(2L * leadership.getMetadata().nodes().size(), 200, 2000);
+              node.controlLoop()
+                  .schedule(TimeUnit.MILLISECONDS.toNanos(intervalMillis), this::runRound);
+            });
+  }
+
+  private CompletableFuture<Empty> recordReports() {
+    ClusterMetadata metadata = leadership.getMetadata();
+    // Only this class changes placements, and one round at a time, so these stay valid.
+    List<Long> settledGroups = new ArrayList<>();
+    if (hasSettled(metadata.controller(), LeaderReport.create(controllerReplica))) {
+      settledGroups.add(GroupIds.CONTROLLER);
+    }
+    metadata.forEachBucket(
+        (groupId, placement) -> {
+          if (placement.phase() != Phase.STABLE
+              && hasSettled(placement, tracker.findLeaderReport(groupId))) {
+            settledGroups.add(groupId);
+          }
+        });
+    List<NodeReport> reports =
+        tracker.listLiveReports().stream()
+            .filter(
+                report ->
+                    !report.lostNodeIds().isEmpty()
+                        || !report.node().equals(metadata.findNode(report.node().id())))
+            .toList();
+    if (settledGroups.isEmpty() && reports.isEmpty()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return leadership.editMetadata(
+        editor -> {
+          settledGroups.stream()
+              .filter(groupId -> editor.getBase().findPlacement(groupId) != null)
+              .forEach(editor::markStable);
+          reports.forEach(report -> updateNode(editor, report.node()));
+          reports.forEach(
+              report -> report.lostNodeIds().forEach(nodeId -> markLost(editor, nodeId)));
+        });
+  }
+
+  private static boolean hasSettled(BucketPlacement placement, @Nullable LeaderReport report) {
+    if (report == null || placement.phase() == Phase.STABLE) {
+      return false;
+    }
+    return placement.phase() == Phase.NEW
+        || (report.placementVersion() >= placement.targetVersion()
+            && Set.copyOf(report.voters()).equals(Set.copyOf(placement.replicas())));
+  }
+
+  private static void updateNode(MetadataEditor editor, NodeInfo reported) {
+    NodeMetadata known = editor.getBase().nodes().get(reported.id());
+    if (known != null && !known.info().equals(reported)) {
+      editor.putNode(reported, known.state());
+    }
+  }
+
+  private static void markLost(MetadataEditor editor, int nodeId) {
+    NodeMetadata known = editor.getBase().nodes().get(nodeId);
+    if (known != null && known.state().isMember()) {
+      editor.putNode(known.info(), NodeState.LOST);
+    }
+  }
+
+  private CompletableFuture<Empty> planMoves() {
+    var current = new PlannedState(leadership.getMetadata().version(), createInput());
+    if (current.equals(plannedState)) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return leadership
+        .editMetadata(
+            editor -> {
+              SortedMap<Long, List<Integer>> moves =
+                  MovePlanner.planMoves(editor.getBase(), current.input());
+              moves.forEach(editor::setReplicas);
+              if (!moves.isEmpty()) {
+                LOG.info(
+                    "Changing the replicas or the preferred leader of {} groups", moves.size());
+              }
+            })
+        .thenApply(
+            result -> {
+              plannedState = current;
+              return result;
+            });
+  }
+
+  private PlanningInput createInput() {
+    ClusterMetadata metadata = leadership.getMetadata();
+    ServerConfig config = node.config();
+    long repairDelayNanos = config.get(Settings.REPAIR_DELAY).toNanos();
+    Set<Integer> liveNodes = new HashSet<>();
+    Set<Integer> fullNodes = new HashSet<>();
+    for (NodeReport report : tracker.listLiveReports()) {
+      liveNodes.add(report.node().id());
+      if (report.diskFreeBytes() < MIN_FREE_BYTES) {
+        fullNodes.add(report.node().id());
+      }
+    }
+    Set<Integer> failedNodes =
+        silentNodes.stream()
+            .filter(nodeId -> tracker.getSilenceNanos(nodeId) >= repairDelayNanos)
+            .collect(Collectors.toSet());
+    var leaderlessGroups = new LongOpenHashSet();
+    metadata.forEachBucket(
+        (groupId, placement) -> {
+          if (tracker.getLeader(groupId) == NodeInfo.NO_NODE) {
+            leaderlessGroups.add(groupId);
+          }
+        });
+    return new PlanningInput(
+        liveNodes,
+        failedNodes,
+        fullNodes,
+        leaderlessGroups,
+        config.get(Settings.CONTROLLER_REPLICA_COUNT),
+        config.get(Settings.MAX_MOVES_PER_NODE),
+        config.get(Settings.BALANCE_ENABLED));
+  }
+
+  private void logLivenessChanges() {
+    for (NodeMetadata member : leadership.getMetadata().getMembers()) {
+      NodeInfo info = member.info();
+      if (tracker.isLive(info.id()) && silentNodes.remove(info.id())) {
+        LOG.info("Node {} at {} is up", info.id(), info.address());
+      } else if (!tracker.mayBeLive(info.id()) && silentNodes.add(info.id())) {
+        LOG.warn("Node {} at {} sends no heartbeats", info.id(), info.address());
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.lodestar.server.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.BucketHealth;
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.admin.TableStatus;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Summarizes the metadata and the nodes' reports as a {@link ClusterStatus}. */
+public final class StatusBuilder {
+  private final ClusterMetadata metadata;
+  private final NodeTracker tracker;
+  private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
+  private final Set<Integer> awaitedNodes = new TreeSet<>();
+
+  private StatusBuilder(ClusterMetadata metadata, NodeTracker tracker) {
+    this.metadata = metadata;
+    this.tracker = tracker;
+  }
+
+  public static ClusterStatus buildStatus(
+      ClusterMetadata metadata, NodeTracker tracker, int controllerLeaderId) {
+    return new StatusBuilder(metadata, tracker).buildStatus(controllerLeaderId);
+  }
+
+  private ClusterStatus buildStatus(int controllerLeaderId) {
+    List<TableStatus> tables =
+        metadata.tables().values().stream().map(this::buildTableStatus).toList();
+    List<NodeStatus> nodes = metadata.getMembers().stream().map(this::buildNodeStatus).toList();
+    List<String> warnings = new ArrayList<>();
+    if (controllerLeaderId == NodeInfo.NO_NODE) {
+      warnings.add(
+          "The controller has no reachable leader: tables cannot change, and history is not published.");
+      addAwaitedNodes(metadata.controller());
+    }
+    int unavailableCount =
+        tables.stream().mapToInt(table -> table.countBuckets(BucketHealth.UNAVAILABLE)).sum();
+    if (unavailableCount > 0) {
+      warnings.add(unavailableCount + " buckets have no leader.");
+    }
+    for (int nodeId : awaitedNodes) {
+      warnings.add(
+          "Groups without a leader wait for node %d. Start it or, if its disk is gone for good, run 'lodestar node remove %d --lost'."
+              .formatted(nodeId, nodeId));
+    }
+    return new ClusterStatus(
+        metadata.clusterId(), metadata.version(), controllerLeaderId, nodes, tables, warnings);
+  }
+
+  private TableStatus buildTableStatus(TableMetadata table) {
+    List<Integer> leaders = new ArrayList<>();
+    var health = new StringBuilder();
+    for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
+      long groupId = table.info().getGroupId(bucket);
+      BucketPlacement placement = table.buckets().get(bucket);
+      int leader = tracker.getLeader(groupId);
+      placement.getHosts().forEach(nodeId -> replicaCounts.addTo(nodeId, 1));
+      leaderCounts.addTo(leader, 1);
+      leaders.add(leader);
+      if (leader == NodeInfo.NO_NODE) {
+        addAwaitedNodes(placement);
+        health.append(BucketHealth.UNAVAILABLE.getCode());
+      } else {
+        health.append(
+            getHealth(table.info(), placement, requireNonNull(tracker.findLeaderReport(groupId)))
+                .getCode());
+      }
+    }
+    return new TableStatus(
+        table.info().id(),
+        table.info().name(),
+        table.info().replicaCount(),
+        leaders,
+        health.toString());
+  }
+
+  private BucketHealth getHealth(TableInfo table, BucketPlacement placement, LeaderReport report) {
+    if (report.voters().stream().filter(tracker::isLive).count() < table.replicaCount()) {
+      return BucketHealth.UNDER_REPLICATED;
+    }
+    return placement.phase() == BucketPlacement.Phase.MOVING
+        ? BucketHealth.MOVING
+        : BucketHealth.HEALTHY;
+  }
+
+  private void addAwaitedNodes(BucketPlacement placement) {
+    placement.getHosts().stream()
+        .filter(nodeId -> !tracker.isLive(nodeId) && !metadata.hasNodeLeft(nodeId))
+        .forEach(awaitedNodes::add);
+  }
+
+  private NodeStatus buildNodeStatus(NodeMetadata node) {
+    int nodeId = node.info().id();
+    NodeReport report = tracker.isLive(nodeId) ? tracker.findReport(nodeId) : null;
+    return new NodeStatus(
+        node.info(),
+        node.state(),
+        report != null,
+        metadata.controller().isHostedBy(nodeId),
+        replicaCounts.get(nodeId),
+        leaderCounts.get(nodeId),
+        report == null ? 0 : report.recoveringCount(),
+        report == null ? 0 : report.diskFreeBytes());
+  }
+}

@@ -1,0 +1,216 @@
+package io.lodestar.server.controller;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.placement.TablePlanner;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, changes and drops tables on the controller's leader. */
+final class TableAdmin {
+  static final int MAX_TABLE_COUNT = 10_000;
+  static final int MAX_TOTAL_BUCKET_COUNT = 500_000;
+  static final int MAX_REPLICA_COUNT = 7;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TableAdmin.class);
+
+  /** The catalog and SQL derive these names from each table's. */
+  private static final List<String> RESERVED_SUFFIXES = List.of("_changelog", "_snapshot");
+
+  private final Leadership leadership;
+  private final Map<String, Consumer<String>> optionValidators = new TreeMap<>();
+
+  TableAdmin(Leadership leadership, Collection<ControllerModule> modules) {
+    this.leadership = leadership;
+    modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
+  }
+
+  CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request) {
+    checkArgument(request.schema() != null, "the request has no schema");
+    Map<String, String> options = mergeOptions(Map.of(), checkOptions(request.options()));
+    // A new bucket elects its first leader only once all of its replicas run.
+    return leadership
+        .probeNodes()
+        .thenCompose(
+            runningNodes ->
+                editTable(
+                    "Created",
+                    request.requestId(),
+                    editor -> addTable(editor, request, options, runningNodes)));
+  }
+
+  CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request) {
+    return editTable(
+        "Dropped",
+        request.requestId(),
+        editor -> {
+          TableInfo table = getTable(editor, request.table());
+          editor.dropTable(table.id());
+          return table;
+        });
+  }
+
+  CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {
+    checkArgument(request.column() != null, "the request has no column");
+    return updateTable(
+        request.requestId(),
+        request.table(),
+        table -> table.withSchema(table.schema().withColumn(request.column())));
+  }
+
+  CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {
+    Map<String, String> changes = checkOptions(request.options());
+    return updateTable(
+        request.requestId(),
+        request.table(),
+        table -> table.withOptions(mergeOptions(table.options(), changes)));
+  }
+
+  private CompletableFuture<TableInfo> updateTable(
+      UUID requestId, String name, UnaryOperator<TableInfo> update) {
+    return editTable(
+        "Changed",
+        requestId,
+        editor -> {
+          TableInfo table = update.apply(getTable(editor, name));
+          editor.updateTable(table);
+          return table;
+        });
+  }
+
+  private CompletableFuture<TableInfo> editTable(
+      String action, UUID requestId, Function<MetadataEditor, TableInfo> edit) {
+    checkArgument(requestId != null, "the request has no requestId");
+    return leadership
+        .editTable(requestId, edit)
+        .thenCompose(
+            table -> {
+              LOG.info(
+                  "{} table '{}' (id {}): {}", action, table.name(), table.id(), table.schema());
+              return leadership.waitForPropagation().thenApply(_ -> table);
+            });
+  }
+
+  private static TableInfo addTable(
+      MetadataEditor editor,
+      AdminRpcs.CreateTable request,
+      Map<String, String> options,
+      Set<Integer> runningNodes) {
+    ClusterMetadata metadata = editor.getBase();
+    var table =
+        new TableInfo(
+            metadata.lastTableId() + 1,
+            request.requestId(),
+            request.table(),
+            request.schema(),
+            request.bucketCount(),
+            request.replicaCount(),
+            options);
+    checkName(metadata, table);
+    checkLimits(metadata, table);
+    List<NodeInfo> nodes =
+        metadata.getMembers().stream()
+            .filter(
+                node -> node.state() == NodeState.ACTIVE && runningNodes.contains(node.info().id()))
+            .map(NodeMetadata::info)
+            .toList();
+    if (nodes.size() < table.replicaCount()) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "table '%s' needs %d running storage nodes for its replicas, but the cluster has %d"
+              .formatted(table.name(), table.replicaCount(), nodes.size()));
+    }
+    editor.addTable(table, TablePlanner.placeTable(metadata, table, nodes));
+    return table;
+  }
+
+  private static void checkName(ClusterMetadata metadata, TableInfo table) {
+    for (String suffix : RESERVED_SUFFIXES) {
+      checkArgument(
+          !table.name().toLowerCase(Locale.ROOT).endsWith(suffix),
+          "table name '%s' ends with the reserved suffix '%s'",
+          table.name(),
+          suffix);
+    }
+    for (TableMetadata existing : metadata.tables().values()) {
+      // SQL engines ignore letter case.
+      if (existing.info().name().equalsIgnoreCase(table.name())
+          || existing.info().uuid().equals(table.uuid())) {
+        throw new RpcException(
+            RpcError.ALREADY_EXISTS, "table '" + existing.info().name() + "' already exists");
+      }
+    }
+  }
+
+  private static void checkLimits(ClusterMetadata metadata, TableInfo table) {
+    checkArgument(
+        table.replicaCount() <= MAX_REPLICA_COUNT,
+        "replica count %s exceeds the limit of %s",
+        table.replicaCount(),
+        MAX_REPLICA_COUNT);
+    checkArgument(
+        metadata.tables().size() < MAX_TABLE_COUNT,
+        "the cluster is at its limit of %s tables",
+        MAX_TABLE_COUNT);
+    int bucketCount =
+        table.bucketCount()
+            + metadata.tables().values().stream().mapToInt(other -> other.buckets().size()).sum();
+    checkArgument(
+        bucketCount <= MAX_TOTAL_BUCKET_COUNT,
+        "the cluster would have %s buckets; the limit is %s",
+        bucketCount,
+        MAX_TOTAL_BUCKET_COUNT);
+  }
+
+  private Map<String, String> checkOptions(@Nullable Map<String, String> options) {
+    Map<String, String> checked = options == null ? Map.of() : options;
+    checked.forEach(
+        (name, value) -> {
+          Consumer<String> validator = optionValidators.get(name);
+          if (validator == null) {
+            throw new IllegalArgumentException(
+                "unknown table option '"
+                    + name
+                    + "'; the options are "
+                    + optionValidators.keySet());
+          }
+          if (value != null && !value.isEmpty()) {
+            validator.accept(value);
+          }
+        });
+    return checked;
+  }
+
+  private static Map<String, String> mergeOptions(
+      Map<String, String> options, Map<String, String> changes) {
+    Map<String, String> merged = new TreeMap<>(options);
+    merged.putAll(changes);
+    merged.values().removeIf(value -> value == null || value.isEmpty());
+    return merged;
+  }
+
+  private static TableInfo getTable(MetadataEditor editor, String name) {
+    return editor.getBase().getTable(name).info();
+  }
+}

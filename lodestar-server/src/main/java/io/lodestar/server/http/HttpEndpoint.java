@@ -1,0 +1,195 @@
+package io.lodestar.server.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import io.lodestar.core.net.TlsContexts;
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.AuthenticationException;
+import io.lodestar.core.security.Authenticator;
+import io.lodestar.core.security.Caller;
+import io.lodestar.core.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's HTTP server. With credentials it serves HTTPS, and authenticates each request by its
+ * bearer token or client certificate. Thread-safe.
+ */
+public final class HttpEndpoint implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final int BACKLOG = 1024;
+  private static final int MAX_CONNECTION_COUNT = 4096;
+  private static final int REQUEST_TIMEOUT_SECONDS = 60;
+
+  private record Route(HttpHandler handler, boolean anonymous) {}
+
+  private final HttpServer server;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final @Nullable Authenticator authenticator;
+
+  /** Of two prefixes that match a path, the longer comes first. */
+  private final Map<String, Route> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+
+  static {
+    // The JDK's server reads its limits from system properties, once.
+    Properties properties = System.getProperties();
+    properties.putIfAbsent("sun.net.httpserver.nodelay", "true");
+    properties.putIfAbsent("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+    properties.putIfAbsent(
+        "sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTION_COUNT));
+    properties.putIfAbsent(
+        "sun.net.httpserver.maxReqTime", String.valueOf(REQUEST_TIMEOUT_SECONDS));
+  }
+
+  /** Starts to listen on {@code address}. */
+  public HttpEndpoint(Address address, TransportConfig transport) throws IOException {
+    Credentials credentials = transport.credentials();
+    authenticator =
+        credentials == null ? null : new Authenticator(credentials, transport.revokedCallers());
+    server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
+    server.bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
+    server.setExecutor(executor);
+    server.createContext("/", this::serveExchange);
+    server.start();
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  /** Serves the path {@code prefix}, such as {@code /v1/tables}, and those below it. */
+  public void addHandler(String prefix, HttpHandler handler) {
+    addRoute(prefix, new Route(handler, false));
+  }
+
+  /** Like {@link #addHandler}, without authentication: the caller holds no permission. */
+  public void addAnonymousHandler(String prefix, HttpHandler handler) {
+    addRoute(prefix, new Route(handler, true));
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+
+  private void addRoute(String prefix, Route route) {
+    checkArgument(prefix.startsWith("/"), "prefix '%s' does not start with a slash", prefix);
+    checkState(
+        routes.putIfAbsent(prefix, route) == null, "prefix '%s' already has a handler", prefix);
+  }
+
+  private void serveExchange(HttpExchange exchange) throws IOException {
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    try {
+      checkOrigin(exchange);
+      dispatchRequest(exchange);
+    } catch (RuntimeException e) {
+      if (exchange.getResponseCode() != -1) {
+        // The server closes the connection without the final chunk.
+        throw new IOException("the handler failed after the response had started", e);
+      }
+      HttpException failure = HttpException.from(e);
+      if (failure.getStatus() == 500) {
+        LOG.warn("Request for {} failed", exchange.getRequestURI().getRawPath(), e);
+      }
+      new HttpCall(exchange, "", createAnonymousCaller())
+          .sendJson(failure.getStatus(), Map.of("error", String.valueOf(failure.getMessage())));
+    }
+    exchange.close();
+  }
+
+  private void dispatchRequest(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getRawPath();
+    for (var entry : routes.entrySet()) {
+      String prefix = entry.getKey();
+      if (path.equals(prefix) || path.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
+        Route route = entry.getValue();
+        Caller caller = route.anonymous() ? createAnonymousCaller() : authenticateCaller(exchange);
+        route.handler().handle(new HttpCall(exchange, path.substring(prefix.length()), caller));
+        return;
+      }
+    }
+    throw new HttpException(404, "no such path: " + path);
+  }
+
+  /**
+   * Keeps the pages of other sites away from a server that trusts whoever can reach it: directly,
+   * and through a host name that is rebound to the loopback address.
+   */
+  private void checkOrigin(HttpExchange exchange) {
+    String host = exchange.getRequestHeaders().getFirst("Host");
+    String origin = exchange.getRequestHeaders().getFirst("Origin");
+    if (origin != null && !origin.endsWith("://" + host)) {
+      throw new HttpException(403, "cross-origin requests are refused");
+    }
+    if (host != null
+        && authenticator == null
+        && server.getAddress().getAddress().isLoopbackAddress()) {
+      String hostName = HostAndPort.fromString(host).getHost();
+      if (!hostName.equals("localhost") && !InetAddresses.isInetAddress(hostName)) {
+        throw new HttpException(403, "this server answers only to 'localhost' and to IP addresses");
+      }
+    }
+  }
+
+  private Caller authenticateCaller(HttpExchange exchange) {
+    if (authenticator == null) {
+      return Caller.UNRESTRICTED;
+    }
+    String header =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
+    try {
+      return authenticator.authenticate(
+          ((HttpsExchange) exchange).getSSLSession(), token, Instant.now());
+    } catch (AuthenticationException e) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      throw new HttpException(401, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Caller createAnonymousCaller() {
+    return new Caller("anonymous", List.of());
+  }
+
+  private static HttpsServer createTlsServer(Credentials credentials) throws IOException {
+    HttpsServer tlsServer = HttpsServer.create();
+    tlsServer.setHttpsConfigurator(
+        new HttpsConfigurator(TlsContexts.createServerContext(credentials).context()) {
+          @Override
+          public void configure(HttpsParameters connection) {
+            SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
+            parameters.setProtocols(new String[] {"TLSv1.3"});
+            parameters.setWantClientAuth(true);
+            connection.setSSLParameters(parameters);
+          }
+        });
+    return tlsServer;
+  }
+}

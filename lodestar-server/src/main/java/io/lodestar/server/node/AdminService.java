@@ -1,0 +1,146 @@
+package io.lodestar.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.security.Caller;
+import io.lodestar.core.security.Permission;
+import io.lodestar.server.controller.ControllerRpcs;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.controller.NodeTracker;
+import io.lodestar.server.controller.StatusBuilder;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the administration calls that must work without the controller. */
+final class AdminService {
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long STATUS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeContext node;
+  private final MetadataCache cache;
+  private final HeartbeatSender heartbeats;
+  private CompletableFuture<Empty> currentRefresh = completedFuture(Empty.INSTANCE);
+  private @Nullable CompletableFuture<Empty> nextRefresh;
+
+  AdminService(NodeContext node, MetadataCache cache, HeartbeatSender heartbeats) {
+    this.node = node;
+    this.cache = cache;
+    this.heartbeats = heartbeats;
+  }
+
+  void registerRpcs(NodeReporter reporter) {
+    RpcServer server = node.rpcServer();
+    server.register(AdminRpcs.GET_ROUTING, this::getRouting);
+    server.register(
+        AdminRpcs.LIST_TABLES,
+        (_, context) -> refreshMetadata().thenApply(_ -> listTables(context.caller())));
+    server.register(
+        AdminRpcs.GET_CLUSTER_STATUS,
+        (_, context) -> getStatus().thenApply(status -> status.restrictTo(context.caller())));
+    server.register(NodeRpcs.GET_REPORT, (_, _) -> reporter.collectReport());
+  }
+
+  private CompletableFuture<TableRouting> getRouting(
+      AdminRpcs.GetRouting request, RpcContext context) {
+    checkArgument(request.table() != null, "the request names no table");
+    if (!context.caller().canDescribe(request.table())) {
+      context.checkPermission(Permission.READ, request.table());
+    }
+    // This node may not have heard of a new table yet, and NOT_FOUND is final for the client.
+    boolean outdated =
+        cache.getMetadata().findTable(request.table()) == null
+            || cache.getMetadata().version() < request.knownVersion();
+    CompletableFuture<Empty> refresh =
+        request.fresh() || outdated ? refreshMetadata() : completedFuture(Empty.INSTANCE);
+    return refresh.thenApply(
+        _ -> {
+          ClusterMetadata metadata = cache.getMetadata();
+          return TableRouting.create(
+              metadata, metadata.getTable(request.table()), request.knownVersion());
+        });
+  }
+
+  private AdminRpcs.TableList listTables(Caller caller) {
+    return new AdminRpcs.TableList(
+        cache.getMetadata().tables().values().stream()
+            .map(TableMetadata::info)
+            .filter(table -> caller.canDescribe(table.name()))
+            .sorted(Comparator.comparing(TableInfo::name))
+            .toList());
+  }
+
+  /**
+   * Completes once the cache has everything committed before this call, or the controller has
+   * proved unreachable. Concurrent callers share one fetch, which starts after they all arrived.
+   */
+  private CompletableFuture<Empty> refreshMetadata() {
+    if (!heartbeats.isControllerReachable()) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    if (nextRefresh == null) {
+      nextRefresh =
+          currentRefresh.thenComposeAsync(
+              _ -> {
+                nextRefresh = null;
+                currentRefresh = fetchMetadata();
+                return currentRefresh;
+              },
+              node.controlLoop());
+    }
+    return nextRefresh;
+  }
+
+  private CompletableFuture<Empty> fetchMetadata() {
+    var request = new ControllerRpcs.FetchMetadata(cache.getMetadata().version());
+    CompletableFuture<Empty> fetch =
+        node.controller()
+            .callLeader(ControllerRpcs.FETCH_METADATA, request, REFRESH_TIMEOUT_NANOS)
+            .thenCompose(update -> cache.applyDelta(update.delta()));
+    // The timeout also covers a stalled disk.
+    return Futures.withTimeout(node.controlLoop(), 2 * REFRESH_TIMEOUT_NANOS, fetch)
+        .exceptionally(_ -> Empty.INSTANCE);
+  }
+
+  private CompletableFuture<ClusterStatus> getStatus() {
+    long timeoutNanos =
+        heartbeats.isControllerReachable() ? STATUS_TIMEOUT_NANOS : REFRESH_TIMEOUT_NANOS;
+    return node.controller()
+        .callLeader(ControllerRpcs.GET_STATUS, Empty.INSTANCE, timeoutNanos)
+        .exceptionallyCompose(_ -> probeStatus());
+  }
+
+  private CompletableFuture<ClusterStatus> probeStatus() {
+    ClusterMetadata metadata = cache.getMetadata();
+    var calls =
+        metadata.getMembers().stream()
+            .map(
+                member ->
+                    node.rpcClient()
+                        .call(
+                            member.info().address(),
+                            NodeRpcs.GET_REPORT,
+                            Empty.INSTANCE,
+                            NodeRpcs.TIMEOUT_NANOS))
+            .toList();
+    return Futures.collectSuccessful(calls)
+        .thenApply(
+            reports -> {
+              var tracker = new NodeTracker(node.controlLoop(), metadata);
+              reports.forEach(tracker::recordReport);
+              return StatusBuilder.buildStatus(metadata, tracker, NodeInfo.NO_NODE);
+            });
+  }
+}

@@ -1,0 +1,170 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs;
+import io.lodestar.server.controller.ControllerRpcs.FullReport;
+import io.lodestar.server.controller.ControllerRpcs.Heartbeat;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one heartbeat outstanding at the controller's leader: it carries the changes to the node's
+ * leaders there, and new metadata back. Without a leader, the node asks other nodes for metadata.
+ */
+final class HeartbeatSender {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** For a few intervals after a change, heartbeats are this many times as frequent. */
+  private static final int SPEEDUP = 8;
+
+  private static final int FAST_HEARTBEAT_COUNT = 2 * SPEEDUP;
+
+  private final NodeContext node;
+  private final MetadataCache cache;
+  private final NodeReporter reporter;
+  private final Runnable onReady;
+  private Map<Long, LeaderReport> reportedLeaders = Map.of();
+  private long acceptedReportId;
+  private int previousLeaderlessCount;
+  private int remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
+  private boolean controllerReachable = true;
+  private boolean stopped;
+
+  /** {@code onReady} runs after each accepted heartbeat in which every replica knew a leader. */
+  HeartbeatSender(NodeContext node, MetadataCache cache, NodeReporter reporter, Runnable onReady) {
+    this.node = node;
+    this.cache = cache;
+    this.reporter = reporter;
+    this.onReady = onReady;
+  }
+
+  /** Returns false from a failed heartbeat until the next successful one. */
+  boolean isControllerReachable() {
+    return controllerReachable;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void sendHeartbeat() {
+    if (stopped) {
+      return;
+    }
+    reporter
+        .collectReport()
+        .thenCompose(this::sendReport)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                node.controlLoop().execute(this::sendHeartbeat);
+              } else {
+                handleFailure(RpcException.from(failure));
+              }
+            });
+  }
+
+  private CompletableFuture<Empty> sendReport(FullReport full) {
+    Map<Long, LeaderReport> leaders = new LinkedHashMap<>();
+    full.leaders().forEach(leader -> leaders.put(leader.groupId(), leader));
+    List<LeaderReport> changed =
+        full.leaders().stream()
+            .filter(leader -> !leader.equals(reportedLeaders.get(leader.groupId())))
+            .toList();
+    List<Long> former =
+        reportedLeaders.keySet().stream().filter(groupId -> !leaders.containsKey(groupId)).toList();
+    int leaderlessCount = full.report().leaderlessCount();
+    if (!changed.isEmpty() || !former.isEmpty() || leaderlessCount != previousLeaderlessCount) {
+      previousLeaderlessCount = leaderlessCount;
+      remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
+    }
+    long waitMillis = ControllerRpcs.getHeartbeatInterval(cache.getMetadata()).toMillis();
+    if (remainingFastHeartbeats > 0) {
+      remainingFastHeartbeats--;
+      waitMillis /= SPEEDUP;
+    }
+    long reportId = node.controlLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    var heartbeat =
+        new Heartbeat(
+            cache.getMetadata().clusterId(),
+            full.report(),
+            acceptedReportId,
+            reportId,
+            changed,
+            former,
+            waitMillis);
+    // Until this report is known to be accepted, the next one is complete.
+    acceptedReportId = 0;
+    reportedLeaders = Map.of();
+    return node.controller()
+        .callLeader(
+            ControllerRpcs.HEARTBEAT,
+            heartbeat,
+            TimeUnit.MILLISECONDS.toNanos(waitMillis) + RESPONSE_TIMEOUT_NANOS)
+        .thenCompose(
+            response -> {
+              setControllerReachable();
+              if (response.accepted()) {
+                acceptedReportId = reportId;
+                reportedLeaders = leaders;
+              }
+
+              if (response.accepted() && leaderlessCount == 0) {
+                onReady.run();
+              }
+              return cache.applyDelta(response.delta());
+            });
+  }
+
+  private void setControllerReachable() {
+    if (!controllerReachable) {
+      LOG.info("Reached the controller");
+      controllerReachable = true;
+    }
+  }
+
+  private void handleFailure(RpcException failure) {
+    if (controllerReachable && !stopped) {
+      LOG.warn(
+          "Heartbeat failed; continuing with metadata version {}: {}",
+          cache.getMetadata().version(),
+          failure.getMessage());
+    }
+    controllerReachable = false;
+    pullFromPeer();
+    node.controlLoop().schedule(RETRY_DELAY_NANOS, this::sendHeartbeat);
+  }
+
+  /** The controller may have moved to nodes that this node's metadata does not name. */
+  private void pullFromPeer() {
+    ClusterMetadata metadata = cache.getMetadata();
+    List<Address> addresses =
+        Stream.concat(
+                node.config().get(Settings.SEEDS).stream(),
+                metadata.getMembers().stream().map(member -> member.info().address()))
+            .toList();
+    Address peer = addresses.get(node.controlLoop().getRandom().nextInt(addresses.size()));
+    NodeRpcs.describeNode(node.rpcClient(), peer, metadata.version())
+        .thenAccept(
+            description -> {
+              if (metadata.clusterId().equals(description.clusterId())) {
+                cache
+                    .applyDelta(description.delta())
+                    .thenCompose(_ -> cache.addLostNodes(description.lostNodeIds()));
+              }
+            });
+  }
+}

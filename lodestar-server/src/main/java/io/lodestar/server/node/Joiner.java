@@ -1,0 +1,204 @@
+package io.lodestar.server.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.server.config.ConfigException;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.controller.MetadataCodec;
+import io.lodestar.server.node.NodeRpcs.Description;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains the metadata for a node that has none. It joins the cluster that a seed belongs to. The
+ * first seed creates a cluster only after every seed has said that it belongs to none, so a seed
+ * with a new disk never starts a second cluster next to its old one.
+ */
+final class Joiner {
+  private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long JOIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int ATTEMPTS_PER_LOG_LINE = 30;
+
+  private final ServerConfig config;
+  private final EventLoop loop;
+  private final RpcClient client;
+  private final NodeInfo candidate;
+  private final List<Address> seeds;
+  private final NodeStore.@Nullable Identity identity;
+  private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+  private int attemptCount;
+
+  /** {@code identity} is null, unless only the node's copy of the metadata is missing. */
+  Joiner(
+      ServerConfig config, Network network, EventLoop loop, NodeStore.@Nullable Identity identity) {
+    this.config = config;
+    this.loop = loop;
+    this.identity = identity;
+    // These connections open before the cluster id is known, so they are not used afterwards.
+    client = new RpcClient(network, loop);
+    candidate = describeCandidate(config);
+    seeds = config.get(Settings.SEEDS);
+    result.whenComplete((_, _) -> client.close());
+  }
+
+  /** Returns the node as its settings describe it. */
+  static NodeInfo describeCandidate(ServerConfig config) {
+    return new NodeInfo(
+        config.get(Settings.NODE_ID),
+        config.get(Settings.ADDRESS),
+        config.get(Settings.RACK),
+        config.get(Settings.SHARD_COUNT));
+  }
+
+  /** Retries until it has metadata that names this node, or the settings prove to be wrong. */
+  CompletableFuture<ClusterMetadata> joinCluster() {
+    startAttempt();
+    return result;
+  }
+
+  private void startAttempt() {
+    var calls = seeds.stream().map(seed -> NodeRpcs.describeNode(client, seed, 0)).toList();
+    Futures.collectSuccessful(calls)
+        .thenCompose(descriptions -> chooseCluster(descriptions, calls))
+        .whenComplete(
+            (metadata, failure) -> {
+              if (failure == null) {
+                result.complete(metadata);
+              } else if (RpcException.from(failure).getError().isRetriable()) {
+                scheduleRetry(RpcException.from(failure).getMessage());
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void scheduleRetry(String cause) {
+    if (++attemptCount % ATTEMPTS_PER_LOG_LINE == 0) {
+      LOG.warn("Still waiting to join a cluster: {}", cause);
+    }
+    loop.schedule(
+        Math.min(MAX_RETRY_NANOS, MIN_RETRY_NANOS * (1 + attemptCount / 10)), this::startAttempt);
+  }
+
+  private CompletableFuture<ClusterMetadata> chooseCluster(
+      List<Description> descriptions, List<CompletableFuture<Description>> calls) {
+    Set<UUID> clusterIds =
+        Stream.concat(
+                descriptions.stream().map(Description::clusterId),
+                Stream.ofNullable(identity).map(NodeStore.Identity::clusterId))
+            .filter(Objects::nonNull)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (clusterIds.size() > 1) {
+      throw new ConfigException(
+          "the nodes in setting 'seeds' and this node belong to different clusters: " + clusterIds);
+    }
+    Optional<ClusterMetadata> newest =
+        descriptions.stream()
+            .map(Description::delta)
+            .filter(Objects::nonNull)
+            .map(delta -> ClusterMetadata.fromDelta(MetadataCodec.decode(delta)))
+            .max(Comparator.comparingLong(ClusterMetadata::version));
+    if (newest.isPresent()) {
+      return joinExistingCluster(newest.get());
+    }
+    for (CompletableFuture<Description> call : calls) {
+      if (call.isCompletedExceptionally()) {
+        throw new RpcException(RpcError.UNAVAILABLE, call.exceptionNow().toString());
+      }
+    }
+    if (!clusterIds.isEmpty()
+        || !descriptions.getFirst().node().address().equals(candidate.address())) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "none of the seeds " + seeds + " has the cluster's metadata yet");
+    }
+    return completedFuture(createCluster(descriptions));
+  }
+
+  private CompletableFuture<ClusterMetadata> joinExistingCluster(ClusterMetadata metadata) {
+    int requestedId = identity != null ? identity.nodeId() : candidate.id();
+    if (metadata.hasNodeLeft(requestedId)) {
+      throw new NodeRemovedException(requestedId);
+    }
+    NodeInfo member = metadata.findMember(candidate.address());
+    if (member != null) {
+      if (requestedId != NodeInfo.NO_NODE && requestedId != member.id()) {
+        throw new ConfigException(
+            "node.id="
+                + requestedId
+                + ", but address "
+                + member.address()
+                + " belongs to node "
+                + member.id());
+      }
+      return completedFuture(metadata);
+    }
+    if (identity != null) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "the seeds do not know node " + requestedId + " yet");
+    }
+    NodeState state = config.get(Settings.WORKER) ? NodeState.WORKER : NodeState.ACTIVE;
+    return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)
+        .callLeader(
+            ControllerRpcs.JOIN, new ControllerRpcs.Join(candidate, state), JOIN_TIMEOUT_NANOS)
+        .thenApply(
+            update ->
+                ClusterMetadata.fromDelta(MetadataCodec.decode(requireNonNull(update.delta()))))
+        .thenCompose(this::joinExistingCluster);
+  }
+
+  private ClusterMetadata createCluster(List<Description> descriptions) {
+    List<NodeInfo> founders = new ArrayList<>();
+    for (Description description : descriptions) {
+      NodeInfo node = description.node();
+      if (!description.seeds().equals(seeds)) {
+        throw new ConfigException(
+            "setting 'seeds' is "
+                + seeds
+                + " here, but "
+                + description.seeds()
+                + " at "
+                + node.address());
+      }
+      int nodeId = node.id() != NodeInfo.NO_NODE ? node.id() : founders.size() + 1;
+      if (founders.stream()
+          .anyMatch(other -> other.id() == nodeId || other.address().equals(node.address()))) {
+        throw new ConfigException(
+            "two seeds have node.id=" + nodeId + " or address=" + node.address());
+      }
+      founders.add(new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()));
+    }
+    var clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    LOG.info("Creating cluster {} with the seeds {}", clusterId, seeds);
+    return ClusterMetadata.createInitial(clusterId, founders);
+  }
+}

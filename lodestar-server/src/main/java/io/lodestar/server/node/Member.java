@@ -1,0 +1,176 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Controller;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The parts of a node that exist once it belongs to a cluster. Used on the control loop. */
+final class Member {
+  /** Lets clients with requests in flight read the redirects before the connections close. */
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final NodeContext node;
+  private final MetadataCache cache;
+  private final StorageOpener.ReplicatedLog controllerLog;
+  private final Controller controller;
+  private final Services services;
+  private final List<Shard> shards;
+  private final HeartbeatSender heartbeats;
+  private Set<Integer> lostNodes = Set.of();
+  private boolean closed;
+
+  private Member(
+      NodeContext node,
+      MetadataCache cache,
+      StorageOpener.ReplicatedLog controllerLog,
+      Controller controller,
+      Services services,
+      List<ShardAgent> agents,
+      Runnable onReady) {
+    this.node = node;
+    this.cache = cache;
+    this.controllerLog = controllerLog;
+    this.controller = controller;
+    this.services = services;
+    shards = agents.stream().map(ShardAgent::getShard).toList();
+    var reporter = new NodeReporter(node, cache, agents);
+    heartbeats = new HeartbeatSender(node, cache, reporter, onReady);
+    new AdminService(node, cache, heartbeats).registerRpcs(reporter);
+    new NodeRemover(node, cache).registerRpcs();
+  }
+
+  /** Opens the storage and creates the services. No replica opens before {@link #start}. */
+  static CompletableFuture<Member> open(
+      NodeContext node,
+      NodeResources resources,
+      LeaderClient leaderClient,
+      MetadataCache cache,
+      Runnable onReady) {
+    var opener = new StorageOpener(node, resources);
+    return opener
+        .openControllerLog()
+        .thenCompose(
+            controllerLog -> {
+              var controller = new Controller(node, leaderClient, controllerLog.host());
+              var services = new Services(node, resources, controller);
+              var agents =
+                  IntStream.range(0, node.self().shardCount())
+                      .mapToObj(shardIndex -> openShard(node, opener, services, shardIndex))
+                      .toList();
+              return Futures.collectAll(agents)
+                  .thenApplyAsync(
+                      opened ->
+                          new Member(
+                              node, cache, controllerLog, controller, services, opened, onReady),
+                      node.controlLoop());
+            });
+  }
+
+  void start() {
+    publishMetadata();
+    heartbeats.sendHeartbeat();
+  }
+
+  NodeContext getContext() {
+    return node;
+  }
+
+  Services getServices() {
+    return services;
+  }
+
+  Controller getController() {
+    return controller;
+  }
+
+  /** May be called on any thread. */
+  List<Shard> getShards() {
+    return shards;
+  }
+
+  ConnectionListener acceptControllerPeer(Connection connection) {
+    return controllerLog.host().acceptPeer(connection);
+  }
+
+  /** Gives the cache's current view to the controller's replica and to the shards. */
+  void publishMetadata() {
+    if (closed) {
+      return;
+    }
+    ClusterMetadata metadata = cache.getMetadata();
+    Set<Integer> currentLostNodes = cache.getLostNodes();
+    if (!currentLostNodes.equals(lostNodes)) {
+      lostNodes = currentLostNodes;
+      controllerLog.host().setLostNodes(currentLostNodes);
+      shards.forEach(
+          shard ->
+              shard.getLoop().execute(() -> shard.getReplicaHost().setLostNodes(currentLostNodes)));
+    }
+    controller.updateMetadata(metadata);
+    shards.forEach(shard -> shard.getLoop().execute(() -> shard.updateMetadata(metadata)));
+  }
+
+  /** Completes once other nodes lead this node's groups, or after {@code shutdown.timeout}. */
+  CompletableFuture<?> handOverLeadership() {
+    List<CompletableFuture<Empty>> handovers = new ArrayList<>();
+    handovers.add(runWithCallback(node.controlLoop(), controllerLog.host()::handOverLeadership));
+    shards.forEach(
+        shard ->
+            handovers.add(
+                runWithCallback(shard.getLoop(), shard.getReplicaHost()::handOverLeadership)));
+    var done = new CompletableFuture<Empty>();
+    Futures.withTimeout(
+            node.controlLoop(),
+            node.config().get(Settings.SHUTDOWN_TIMEOUT).toNanos(),
+            Futures.collectAll(handovers))
+        .whenCompleteAsync(
+            (_, _) ->
+                node.controlLoop().schedule(LINGER_NANOS, () -> done.complete(Empty.INSTANCE)),
+            node.controlLoop());
+    return done;
+  }
+
+  /** Flushes and closes the storage. */
+  CompletableFuture<?> close() {
+    closed = true;
+    heartbeats.stop();
+    services.close();
+    controller.close();
+    controllerLog.host().close();
+    List<CompletableFuture<Empty>> closings = new ArrayList<>();
+    closings.add(runWithCallback(node.controlLoop(), controllerLog.wal()::close));
+    shards.forEach(shard -> closings.add(runWithCallback(shard.getLoop(), shard::close)));
+    return Futures.collectAll(closings);
+  }
+
+  private static CompletableFuture<ShardAgent> openShard(
+      NodeContext node, StorageOpener opener, Services services, int shardIndex) {
+    return opener
+        .openShard(shardIndex)
+        .thenCompose(
+            storage ->
+                CompletableFuture.supplyAsync(
+                    () -> new ShardAgent(node, services.createShard(storage)), storage.loop()));
+  }
+
+  private static CompletableFuture<Empty> runWithCallback(
+      EventLoop loop, Consumer<Runnable> operation) {
+    var done = new CompletableFuture<Empty>();
+    loop.execute(() -> operation.accept(() -> done.complete(Empty.INSTANCE)));
+    return done;
+  }
+}

@@ -1,0 +1,129 @@
+package io.lodestar.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.controller.DeltaCache;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.controller.MetadataCodec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's view of the cluster. It only advances, and is durable before anything sees it, so a
+ * restarted node finds every replica that it has stored, and needs no controller to open it.
+ */
+final class MetadataCache {
+  private final EventLoop loop;
+  private final Executor storeExecutor;
+  private final NodeStore store;
+  private final Runnable onChange;
+  private final DeltaCache deltas = new DeltaCache();
+  private volatile ClusterMetadata metadata;
+  private Set<Integer> declaredLostNodes;
+
+  // Used on storeExecutor only.
+  private ClusterMetadata storedMetadata;
+  private Set<Integer> storedLostNodes;
+
+  /** {@code storeExecutor} has one thread. {@code onChange} runs on {@code loop}. */
+  MetadataCache(
+      EventLoop loop,
+      Executor storeExecutor,
+      NodeStore store,
+      ClusterMetadata metadata,
+      List<Integer> lostNodes,
+      Runnable onChange) {
+    this.loop = loop;
+    this.storeExecutor = storeExecutor;
+    this.store = store;
+    this.onChange = onChange;
+    this.metadata = metadata;
+    storedMetadata = metadata;
+    declaredLostNodes = new TreeSet<>(lostNodes);
+    storedLostNodes = declaredLostNodes;
+  }
+
+  /** May be called on any thread. */
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  byte @Nullable [] getDelta(long knownVersion) {
+    return deltas.getDelta(metadata, knownVersion);
+  }
+
+  /** Returns the nodes that the metadata marks as lost, and those of {@link #addLostNodes}. */
+  Set<Integer> getLostNodes() {
+    Set<Integer> lostNodes = new TreeSet<>(declaredLostNodes);
+    metadata.nodes().keySet().stream()
+        .filter(nodeId -> metadata.isNodeInState(nodeId, NodeState.LOST))
+        .forEach(lostNodes::add);
+    return lostNodes;
+  }
+
+  /** Returns the lost nodes that the controller has yet to record. */
+  List<Integer> listUnrecordedLostNodes() {
+    return declaredLostNodes.stream().filter(nodeId -> !metadata.hasNodeLeft(nodeId)).toList();
+  }
+
+  /** Completes once the view includes {@code encodedDelta}, which may be null or outdated. */
+  CompletableFuture<Empty> applyDelta(byte @Nullable [] encodedDelta) {
+    if (encodedDelta == null) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return Futures.callBlocking(storeExecutor, loop, () -> storeDelta(encodedDelta))
+        .thenApply(
+            stored -> {
+              if (stored.version() > metadata.version()) {
+                metadata = stored;
+                onChange.run();
+              }
+              return Empty.INSTANCE;
+            });
+  }
+
+  /** Records nodes as lost without the controller. */
+  CompletableFuture<Empty> addLostNodes(List<Integer> nodeIds) {
+    if (declaredLostNodes.containsAll(nodeIds)) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    return Futures.callBlocking(storeExecutor, loop, () -> storeLostNodes(nodeIds))
+        .thenApply(
+            stored -> {
+              declaredLostNodes = stored;
+              onChange.run();
+              return Empty.INSTANCE;
+            });
+  }
+
+  /** Returns the free space on the volume of the data directory. */
+  CompletableFuture<Long> measureFreeBytes() {
+    return Futures.callBlocking(storeExecutor, loop, store::getFreeBytes);
+  }
+
+  private ClusterMetadata storeDelta(byte[] encodedDelta) throws IOException {
+    ClusterMetadata updated = storedMetadata.applyDelta(MetadataCodec.decode(encodedDelta));
+    if (updated.version() > storedMetadata.version()) {
+      store.appendMetadata(updated, encodedDelta);
+      storedMetadata = updated;
+    }
+    return updated;
+  }
+
+  private Set<Integer> storeLostNodes(List<Integer> nodeIds) throws IOException {
+    Set<Integer> merged = new TreeSet<>(storedLostNodes);
+    merged.addAll(nodeIds);
+    store.writeLostNodes(merged);
+    storedLostNodes = merged;
+    return merged;
+  }
+}

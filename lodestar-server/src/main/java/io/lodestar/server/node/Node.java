@@ -1,0 +1,329 @@
+package io.lodestar.server.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.config.ConfigException;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Controller;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.server.shard.Shard;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server node. It reads or obtains its identity, opens its replicas from its own copy of the
+ * metadata, and serves them whether or not it reaches the controller. Its public methods may be
+ * called on any thread.
+ */
+public final class Node {
+  /** The first subdirectory that a node creates in its data directory. */
+  static final String CONTROLLER_DIRECTORY = "controller";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private record StoredState(
+      NodeStore.@Nullable Identity identity,
+      @Nullable ClusterMetadata metadata,
+      List<Integer> lostNodes) {}
+
+  private final ServerConfig config;
+  private final NodeResources resources;
+  private final NodeListener listener;
+  private final EventLoop loop;
+  private final Executor storeExecutor;
+  private final NodeStore store;
+  private final RpcServer rpcServer;
+  private final RpcClient rpcClient;
+  private final NodeAcceptor acceptor;
+  private NodeInfo self;
+  private @Nullable UUID clusterId;
+  private @Nullable Closeable socket;
+  private @Nullable MetadataCache cache;
+  private volatile @Nullable Member member;
+  private @Nullable CompletableFuture<?> stopping;
+  private boolean ready;
+
+  public Node(ServerConfig config, NodeResources resources, NodeListener listener) {
+    this.config = config;
+    this.resources = resources;
+    this.listener = listener;
+    Environment environment = resources.environment();
+    loop = environment.newEventLoop("control");
+    storeExecutor = environment.newBlockingExecutor("metadata", 1);
+    store = new NodeStore(resources.disk(), config.get(Settings.DATA_DIRECTORY));
+    rpcServer = new RpcServer(loop);
+    rpcClient = new RpcClient(environment.getNetwork(), loop);
+    acceptor = new NodeAcceptor(loop, rpcServer);
+    self = Joiner.describeCandidate(config);
+    rpcServer.setStarting(true);
+    rpcServer.registerImmediate(
+        NodeRpcs.DESCRIBE, (request, _) -> describeSelf(request.knownVersion()));
+  }
+
+  /** Starts the node, and returns at once. The listener learns of its progress. */
+  public void start() {
+    loop.execute(
+        () ->
+            Futures.callBlocking(storeExecutor, loop, this::readStoredState)
+                .thenCompose(
+                    stored ->
+                        listenAndJoin(stored)
+                            .thenCompose(metadata -> openMember(metadata, stored.lostNodes())))
+                .thenAccept(this::startMember)
+                .whenCompleteAsync(
+                    (_, failure) -> {
+                      if (failure != null) {
+                        listener.onFailure(
+                            failure instanceof CompletionException
+                                ? requireNonNull(failure.getCause())
+                                : failure);
+                      }
+                    },
+                    loop));
+  }
+
+  /**
+   * Hands over leadership, then flushes and closes the storage. The caller closes the environment.
+   */
+  public CompletableFuture<?> stop() {
+    return completedFuture(Empty.INSTANCE).thenComposeAsync(_ -> stopOnce(), loop);
+  }
+
+  /** Returns the node's services, once it has started. */
+  public Optional<NodeContext> findContext() {
+    return Optional.ofNullable(member).map(Member::getContext);
+  }
+
+  /** Returns the shards, each of which may be used only on its loop; none before the start. */
+  public List<Shard> getShards() {
+    return Optional.ofNullable(member).map(Member::getShards).orElse(List.of());
+  }
+
+  /** Returns the node's part of the controller, which may be used only on the control loop. */
+  public Optional<Controller> findController() {
+    return Optional.ofNullable(member).map(Member::getController);
+  }
+
+  /** Adds the HTTP handlers of a node that has started. */
+  void addHttpHandlers(HttpEndpoint http) {
+    Member started = requireNonNull(member);
+    HttpServices.addHandlers(http, started.getContext(), started.getServices());
+  }
+
+  private StoredState readStoredState() throws IOException {
+    NodeStore.Identity identity = store.readIdentity();
+    return identity == null
+        ? new StoredState(null, null, List.of())
+        : new StoredState(identity, store.readMetadata(), store.readLostNodes());
+  }
+
+  private CompletableFuture<ClusterMetadata> listenAndJoin(StoredState stored) {
+    NodeStore.Identity identity = stored.identity();
+    if (identity != null) {
+      adoptIdentity(identity);
+    }
+    Address address = config.get(Settings.LISTEN_ADDRESS);
+    try {
+      socket = resources.environment().getNetwork().listen(address, acceptor);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+    LOG.info("Listening on {} with the settings {}", address, config);
+    listener.onPhaseReached(StartupPhase.LISTENING);
+    if (stored.metadata() != null) {
+      return completedFuture(stored.metadata());
+    }
+    return new Joiner(config, resources.environment().getNetwork(), loop, identity)
+        .joinCluster()
+        .thenCompose(this::storeMembership);
+  }
+
+  private CompletableFuture<ClusterMetadata> storeMembership(ClusterMetadata metadata) {
+    // A node that returns with a new disk keeps its shard count, by which its peers address it.
+    NodeInfo joined = requireNonNull(metadata.findMember(self.address()));
+    var identity =
+        new NodeStore.Identity(
+            metadata.clusterId(), joined.id(), joined.address(), joined.shardCount());
+    return Futures.callBlocking(
+            storeExecutor,
+            loop,
+            () -> {
+              store.writeMetadata(metadata);
+              store.writeIdentity(identity);
+              return metadata;
+            })
+        .thenApply(
+            stored -> {
+              adoptIdentity(identity);
+              return stored;
+            });
+  }
+
+  private void adoptIdentity(NodeStore.Identity identity) {
+    if (!identity.address().equals(self.address())
+        || (self.id() != NodeInfo.NO_NODE && self.id() != identity.nodeId())) {
+      throw new ConfigException(
+          "%s belongs to node %d at %s, which the settings 'address' and 'node.id' contradict"
+              .formatted(
+                  config.get(Settings.DATA_DIRECTORY), identity.nodeId(), identity.address()));
+    }
+    if (config.isExplicit(Settings.SHARD_COUNT) && self.shardCount() != identity.shardCount()) {
+      throw new ConfigException(
+          "shards=%d, but node %d joined with %d shards"
+              .formatted(self.shardCount(), identity.nodeId(), identity.shardCount()));
+    }
+    self = new NodeInfo(identity.nodeId(), self.address(), self.rack(), identity.shardCount());
+    clusterId = identity.clusterId();
+    listener.onClusterJoined(identity.clusterId());
+  }
+
+  private CompletableFuture<Member> openMember(ClusterMetadata metadata, List<Integer> lostNodes) {
+    if (metadata.hasNodeLeft(self.id()) || lostNodes.contains(self.id())) {
+      throw new NodeRemovedException(self.id());
+    }
+    var newCache =
+        new MetadataCache(loop, storeExecutor, store, metadata, lostNodes, this::onMetadataChanged);
+    cache = newCache;
+    checkSeeds(metadata.clusterId());
+    var leaderClient =
+        new LeaderClient(self.id(), loop, rpcServer, rpcClient, newCache::getMetadata);
+    var context =
+        new NodeContext(
+            self,
+            config,
+            resources.environment(),
+            loop,
+            newCache::getMetadata,
+            rpcServer,
+            rpcClient,
+            leaderClient);
+    return Member.open(context, resources, leaderClient, newCache, this::markReady);
+  }
+
+  private void startMember(Member opened) {
+    if (stopping != null) {
+      return;
+    }
+    opened.start();
+    member = opened;
+    acceptor.setMember(opened);
+    rpcServer.setStarting(false);
+    LOG.info(
+        "Started node {} of cluster {} with {} shards", self.id(), clusterId, self.shardCount());
+    listener.onStarted();
+  }
+
+  /** Fails if most seeds belong to another cluster, whose nodes would refuse this one forever. */
+  private void checkSeeds(UUID ownClusterId) {
+    List<Address> seeds = config.get(Settings.SEEDS);
+    var checks =
+        seeds.stream()
+            .map(
+                seed ->
+                    NodeRpcs.describeNode(rpcClient, seed, Long.MAX_VALUE)
+                        .handle(
+                            (description, failure) ->
+                                failure != null
+                                    ? RpcException.from(failure).getError()
+                                        == RpcError.UNAUTHENTICATED
+                                    : description.clusterId() != null
+                                        && !description.clusterId().equals(ownClusterId)))
+            .toList();
+    Futures.collectAll(checks)
+        .thenAccept(
+            refusals -> {
+              if (Collections.frequency(refusals, true) > seeds.size() / 2) {
+                listener.onFailure(
+                    new ConfigException(
+                        "%s belongs to cluster %s, but the seeds %s belong to another cluster or refuse this node's credentials"
+                            .formatted(config.get(Settings.DATA_DIRECTORY), ownClusterId, seeds)));
+              }
+            });
+  }
+
+  private void onMetadataChanged() {
+    MetadataCache current = requireNonNull(cache);
+    Member started = member;
+    if (current.getMetadata().hasNodeLeft(self.id())
+        || current.getLostNodes().contains(self.id())) {
+      listener.onFailure(new NodeRemovedException(self.id()));
+    } else if (started != null) {
+      try {
+        started.publishMetadata();
+      } catch (RuntimeException e) {
+        // The future in which this runs would hide the failure.
+        resources
+            .environment()
+            .halt("cannot apply metadata version " + current.getMetadata().version(), e);
+      }
+    }
+  }
+
+  private void markReady() {
+    if (!ready) {
+      ready = true;
+      LOG.info("Node {} is ready", self.id());
+      listener.onPhaseReached(StartupPhase.READY);
+    }
+  }
+
+  private NodeRpcs.Description describeSelf(long knownVersion) {
+    return new NodeRpcs.Description(
+        self,
+        config.get(Settings.SEEDS),
+        clusterId,
+        cache == null ? null : cache.getDelta(knownVersion),
+        cache == null ? List.of() : cache.listUnrecordedLostNodes());
+  }
+
+  private CompletableFuture<?> stopOnce() {
+    if (stopping == null) {
+      LOG.info("Stopping node {}", self.id());
+      Member started = member;
+      stopping =
+          started == null
+              ? completedFuture(Empty.INSTANCE).thenRun(this::closeSocket)
+              : started
+                  .handOverLeadership()
+                  .thenRun(this::closeSocket)
+                  .thenCompose(_ -> started.close());
+    }
+    return stopping;
+  }
+
+  private void closeSocket() {
+    rpcClient.close();
+    try {
+      if (socket != null) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot close the listening socket", e);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.storage.disk.LocalDisk;
+import io.lodestar.storage.wal.Witness;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Node} with real threads, sockets and files, its HTTP server and its shutdown hook. */
+final class NodeProcess implements NodeListener {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ServerConfig config;
+  private final Consumer<StartupPhase> phaseConsumer;
+  private final NettyEnvironment environment;
+  private final @Nullable HttpEndpoint http;
+  private final Node node;
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  NodeProcess(ServerConfig config, Consumer<StartupPhase> phaseConsumer) throws IOException {
+    this.config = config;
+    this.phaseConsumer = phaseConsumer;
+    TransportConfig transport = TransportConfig.DEFAULT;
+    http = openHttp(config, transport);
+    environment = NettyEnvironment.forServer(transport);
+    node =
+        new Node(
+            config, new NodeResources(environment, new LocalDisk(), Witness::openDefault), this);
+  }
+
+  /** Starts the node, and returns the reason why it cannot go on. */
+  Throwable runUntilFailure() {
+    var shutdownHook = new Thread(this::stopNode, "shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    node.start();
+    Throwable cause = failure.join();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    if (http != null) {
+      http.close();
+    }
+    environment.close();
+    return cause;
+  }
+
+  @Override
+  public void onClusterJoined(UUID clusterId) {
+    environment.setClusterId(clusterId);
+  }
+
+  @Override
+  public void onStarted() {
+    if (http != null) {
+      node.addHttpHandlers(http);
+    }
+  }
+
+  @Override
+  public void onPhaseReached(StartupPhase phase) {
+    phaseConsumer.accept(phase);
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    failure.complete(cause);
+  }
+
+  private void stopNode() {
+    try {
+      node.stop()
+          .get(
+              config.get(Settings.SHUTDOWN_TIMEOUT).plus(FLUSH_TIMEOUT).toMillis(),
+              TimeUnit.MILLISECONDS);
+      LOG.info("Stopped");
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      LOG.error("The node did not stop cleanly; it will recover from its WAL", e);
+    }
+  }
+
+  private static @Nullable HttpEndpoint openHttp(ServerConfig config, TransportConfig transport)
+      throws IOException {
+    var address =
+        new Address(config.get(Settings.LISTEN_ADDRESS).host(), config.get(Settings.HTTP_PORT));
+    try {
+      return address.port() == 0 ? null : new HttpEndpoint(address, transport);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on " + address + " (setting 'http.port'): " + e.getMessage(), e);
+    }
+  }
+}

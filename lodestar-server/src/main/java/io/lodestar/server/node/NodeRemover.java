@@ -1,0 +1,117 @@
+package io.lodestar.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.controller.ControllerRpcs;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.node.NodeRpcs.Description;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves {@link AdminRpcs#REMOVE_NODE}. A lost node may be the reason why the controller has no
+ * majority, so this node tells the others itself; their heartbeats later tell the controller.
+ */
+final class NodeRemover {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRemover.class);
+  private static final long CONTROLLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeContext node;
+  private final MetadataCache cache;
+
+  NodeRemover(NodeContext node, MetadataCache cache) {
+    this.node = node;
+    this.cache = cache;
+  }
+
+  void registerRpcs() {
+    node.rpcServer().register(AdminRpcs.REMOVE_NODE, this::removeNode);
+    node.rpcServer()
+        .register(
+            NodeRpcs.MARK_LOST,
+            (request, _) ->
+                cache
+                    .applyDelta(request.delta())
+                    .thenCompose(_ -> cache.addLostNodes(List.of(request.nodeId()))));
+  }
+
+  private CompletableFuture<Empty> removeNode(AdminRpcs.RemoveNode request, RpcContext context) {
+    if (!request.lost()) {
+      return node.controller()
+          .callLeader(ControllerRpcs.REMOVE_NODE, request, context.timeoutNanos() / 10 * 9);
+    }
+    if (cache.getMetadata().hasNodeLeft(request.nodeId())) {
+      return completedFuture(Empty.INSTANCE);
+    }
+    NodeInfo lostNode = cache.getMetadata().getMember(request.nodeId()).info();
+    return describeMembers()
+        .thenCompose(
+            running -> {
+              if (running.stream()
+                  .anyMatch(description -> description.node().id() == lostNode.id())) {
+                throw new RpcException(
+                    RpcError.FAILED_PRECONDITION,
+                    "node "
+                        + lostNode.id()
+                        + " is running at "
+                        + lostNode.address()
+                        + "; drain it instead");
+              }
+              return Futures.collectAll(
+                      running.stream()
+                          .map(description -> cache.applyDelta(description.delta()))
+                          .toList())
+                  .thenCompose(_ -> announceLoss(lostNode.id(), running));
+            })
+        // The controller stays without a leader if further nodes have yet to be declared lost.
+        .thenCompose(
+            _ ->
+                node.controller()
+                    .callLeader(ControllerRpcs.REMOVE_NODE, request, CONTROLLER_TIMEOUT_NANOS)
+                    .exceptionally(_ -> Empty.INSTANCE));
+  }
+
+  private CompletableFuture<List<Description>> describeMembers() {
+    ClusterMetadata metadata = cache.getMetadata();
+    var calls =
+        metadata.getMembers().stream()
+            .map(
+                member ->
+                    NodeRpcs.describeNode(
+                        node.rpcClient(), member.info().address(), metadata.version()))
+            .toList();
+    return Futures.collectSuccessful(calls)
+        .thenApply(
+            descriptions ->
+                descriptions.stream()
+                    .filter(description -> metadata.clusterId().equals(description.clusterId()))
+                    .toList());
+  }
+
+  /** The metadata goes first, since a surviving controller replica may lack the newest. */
+  private CompletableFuture<List<Empty>> announceLoss(int nodeId, List<Description> running) {
+    LOG.warn("Declaring node {} lost", nodeId);
+    var request = new NodeRpcs.MarkLost(nodeId, cache.getDelta(0));
+    return Futures.collectAll(
+        running.stream()
+            .map(
+                description ->
+                    node.rpcClient()
+                        .call(
+                            description.node().address(),
+                            NodeRpcs.MARK_LOST,
+                            request,
+                            CONTROLLER_TIMEOUT_NANOS))
+            .toList());
+  }
+}

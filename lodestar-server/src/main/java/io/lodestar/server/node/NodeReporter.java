@@ -1,0 +1,66 @@
+package io.lodestar.server.node;
+
+import io.lodestar.server.controller.ControllerRpcs.FullReport;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.controller.Futures;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Collects the state of the shards into one report. Runs on the control loop. */
+final class NodeReporter {
+  private final NodeContext node;
+  private final MetadataCache cache;
+  private final List<ShardAgent> agents;
+
+  private long freeBytes = Long.MAX_VALUE;
+  private boolean measuringFreeBytes;
+
+  NodeReporter(NodeContext node, MetadataCache cache, List<ShardAgent> agents) {
+    this.node = node;
+    this.cache = cache;
+    this.agents = agents;
+
+    measureFreeBytes();
+  }
+
+  /** Waits for every shard, so a node with a stuck shard sends no heartbeats. */
+  CompletableFuture<FullReport> collectReport() {
+    measureFreeBytes();
+    // The shards were sent this version before they are sent the tasks below.
+    long metadataVersion = cache.getMetadata().version();
+    var shardReports =
+        agents.stream()
+            .map(
+                agent ->
+                    CompletableFuture.supplyAsync(agent::createReport, agent.getShard().getLoop()))
+            .toList();
+    return Futures.collectAll(shardReports)
+        .thenApplyAsync(reports -> mergeReports(reports, metadataVersion), node.controlLoop());
+  }
+
+  private FullReport mergeReports(List<ShardAgent.Report> reports, long metadataVersion) {
+    return new FullReport(
+        new NodeReport(
+            node.self(),
+            metadataVersion,
+            reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum(),
+            reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
+            freeBytes,
+            cache.listUnrecordedLostNodes()),
+        reports.stream().flatMap(report -> report.leaders().stream()).toList());
+  }
+
+  /** Reports use the previous measurement, so that they never wait for the disk. */
+  private void measureFreeBytes() {
+    if (!measuringFreeBytes) {
+      measuringFreeBytes = true;
+      cache
+          .measureFreeBytes()
+          .whenComplete(
+              (measuredBytes, failure) -> {
+                measuringFreeBytes = false;
+                freeBytes = failure == null ? measuredBytes : 0;
+              });
+    }
+  }
+}

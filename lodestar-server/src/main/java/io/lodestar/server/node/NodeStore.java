@@ -1,0 +1,164 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MetadataDelta;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.server.controller.MetadataCodec;
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that a node keeps beside its shards: its identity, the newest metadata that it has
+ * seen, and the nodes that were declared lost. Blocking, and used by one thread at a time.
+ */
+final class NodeStore {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
+  private static final int FORMAT_VERSION = 1;
+  private static final int MIN_REWRITE_BYTES = 64 << 10;
+
+  /** Which member of which cluster the data directory belongs to. */
+  record Identity(UUID clusterId, int nodeId, Address address, int shardCount) {}
+
+  private record LostNodes(List<Integer> nodeIds) {}
+
+  private final Disk disk;
+  private final Path directory;
+  private final Path identityFile;
+  private final Path metadataFile;
+  private final Path lostNodesFile;
+
+  /** How many more bytes may be appended to the metadata file before it is rewritten. */
+  private long appendBudgetBytes;
+
+  NodeStore(Disk disk, Path directory) {
+    this.disk = disk;
+    this.directory = directory;
+    identityFile = directory.resolve("identity");
+    metadataFile = directory.resolve("metadata");
+    lostNodesFile = directory.resolve("lost-nodes");
+  }
+
+  /** Returns null for a new data directory. */
+  @Nullable Identity readIdentity() throws IOException {
+    disk.createDirectories(directory);
+    List<byte[]> records = readRecords(identityFile);
+    if (!records.isEmpty()) {
+      return Json.decode(records.getFirst(), Identity.class);
+    }
+    // Replicas of an unknown node must never be taken for this one's.
+    if (disk.exists(directory.resolve(Node.CONTROLLER_DIRECTORY))) {
+      throw new IOException(
+          identityFile
+              + " is missing or damaged; delete "
+              + directory
+              + " to rebuild the node from its peers");
+    }
+    return null;
+  }
+
+  void writeIdentity(Identity identity) throws IOException {
+    disk.writeFileAtomically(identityFile, encodeRecord(Json.encode(identity)));
+  }
+
+  /** Returns null if the file is absent or damaged; the metadata is then fetched again. */
+  @Nullable ClusterMetadata readMetadata() throws IOException {
+    ClusterMetadata metadata = null;
+    for (byte[] record : readRecords(metadataFile)) {
+      MetadataDelta delta = MetadataCodec.decode(record);
+      metadata = metadata == null ? ClusterMetadata.fromDelta(delta) : metadata.applyDelta(delta);
+    }
+    return metadata;
+  }
+
+  void writeMetadata(ClusterMetadata metadata) throws IOException {
+    byte[] record = encodeRecord(MetadataCodec.encode(metadata, 0));
+    disk.writeFileAtomically(metadataFile, record);
+    appendBudgetBytes = Math.max(MIN_REWRITE_BYTES, record.length);
+  }
+
+  /** Stores {@code metadata}, which is the stored metadata after {@code encodedDelta}. */
+  void appendMetadata(ClusterMetadata metadata, byte[] encodedDelta) throws IOException {
+    byte[] record = encodeRecord(encodedDelta);
+    long remainingBytes = appendBudgetBytes - record.length;
+    // After a failure, and after a restart, the tail may be torn: the next call rewrites the file.
+    appendBudgetBytes = 0;
+    if (remainingBytes < 0) {
+      writeMetadata(metadata);
+      return;
+    }
+    try (DiskFile file = disk.openFile(metadataFile)) {
+      file.write(file.getSize(), record, 0, record.length);
+      file.sync();
+    }
+    appendBudgetBytes = remainingBytes;
+  }
+
+  List<Integer> readLostNodes() throws IOException {
+    List<byte[]> records = readRecords(lostNodesFile);
+    return records.isEmpty()
+        ? List.of()
+        : Json.decode(records.getFirst(), LostNodes.class).nodeIds();
+  }
+
+  void writeLostNodes(Collection<Integer> nodeIds) throws IOException {
+    disk.writeFileAtomically(
+        lostNodesFile, encodeRecord(Json.encode(new LostNodes(List.copyOf(nodeIds)))));
+  }
+
+  long getFreeBytes() throws IOException {
+    return disk.getFreeBytes(directory);
+  }
+
+  private static byte[] encodeRecord(byte[] payload) {
+    var output = new ByteWriter();
+    output.writeInt(FORMAT_VERSION);
+    output.writeSizedBytes(payload);
+    output.writeInt(computeChecksum(output.getArray(), 0, output.getLength()));
+    return output.toByteArray();
+  }
+
+  /** Returns the payloads up to the first torn or damaged record. */
+  private List<byte[]> readRecords(Path file) throws IOException {
+    List<byte[]> payloads = new ArrayList<>();
+    var input = new ByteReader(disk.exists(file) ? disk.readFile(file) : new byte[0]);
+    try {
+      while (input.hasRemaining()) {
+        int start = input.getPosition();
+        int formatVersion = input.readInt();
+        byte[] payload = input.readSizedBytes();
+        if (computeChecksum(input.getArray(), start, input.getPosition() - start)
+            != input.readInt()) {
+          throw new MalformedDataException("checksum mismatch");
+        }
+        if (formatVersion != FORMAT_VERSION) {
+          throw new IOException(
+              file + " has format version " + formatVersion + "; expected " + FORMAT_VERSION);
+        }
+        payloads.add(payload);
+      }
+    } catch (MalformedDataException e) {
+      LOG.warn("Ignoring {} from record {} on: {}", file, payloads.size(), e.getMessage());
+    }
+    return payloads;
+  }
+
+  private static int computeChecksum(byte[] array, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(array, offset, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,94 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.server.shard.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports the replicas of one shard, and returns leadership to preferred leaders. Runs on the
+ * shard's loop.
+ */
+final class ShardAgent {
+  /** Bounds the requests that transfers delay at one moment. */
+  private static final int MAX_TRANSFERS_PER_ROUND = 32;
+
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  record Report(List<LeaderReport> leaders, int recoveringCount, int leaderlessCount) {}
+
+  /** A term in which this node leads in place of the preferred leader. */
+  private record Substitution(long term, long nextTransferNanos) {}
+
+  private final NodeContext node;
+  private final Shard shard;
+  private Map<Long, Substitution> substitutions = Map.of();
+
+  ShardAgent(NodeContext node, Shard shard) {
+    this.node = node;
+    this.shard = shard;
+    if (node.config().get(Settings.BALANCE_ENABLED)) {
+      shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
+    }
+  }
+
+  Shard getShard() {
+    return shard;
+  }
+
+  Report createReport() {
+    List<LeaderReport> leaders = new ArrayList<>();
+    int recoveringCount = 0;
+    int leaderlessCount = 0;
+    for (Bucket bucket : shard.getBuckets()) {
+      Replica replica = bucket.getReplica();
+      recoveringCount += replica.isRecovering() ? 1 : 0;
+      leaderlessCount += replica.getLeaderId() == NodeInfo.NO_NODE ? 1 : 0;
+      if (replica.isLeader()) {
+        leaders.add(LeaderReport.create(replica));
+      }
+    }
+    return new Report(leaders, recoveringCount, leaderlessCount);
+  }
+
+  /** The delay keeps a preferred leader with a failing disk from regaining its buckets at once. */
+  private void returnLeadership() {
+    if (shard.isClosed()) {
+      return;
+    }
+    ClusterMetadata metadata = node.metadata().get();
+    long nowNanos = shard.getLoop().getNanoTime();
+    long delayNanos = node.config().get(Settings.LEADER_RETURN_DELAY).toNanos();
+    Map<Long, Substitution> current = new HashMap<>();
+    int transferCount = 0;
+    for (Bucket bucket : shard.getBuckets()) {
+      Replica replica = bucket.getReplica();
+      BucketPlacement placement =
+          replica.isLeader() ? metadata.findPlacement(replica.getGroupId()) : null;
+      if (placement == null || placement.replicas().getFirst() == node.self().id()) {
+        continue;
+      }
+      Substitution substitution = substitutions.get(replica.getGroupId());
+      if (substitution == null || substitution.term() != replica.getTerm()) {
+        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos);
+      } else if (nowNanos - substitution.nextTransferNanos() >= 0
+          && transferCount < MAX_TRANSFERS_PER_ROUND
+          && replica.transferLeadership(placement.replicas().getFirst())) {
+        transferCount++;
+        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos);
+      }
+      current.put(replica.getGroupId(), substitution);
+    }
+    substitutions = current;
+    shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
+  }
+}

@@ -1,0 +1,118 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.replication.RaftReplicaHost;
+import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.replication.ReplicationOptions;
+import io.lodestar.server.replication.ShardIdentity;
+import io.lodestar.server.shard.ShardOptions;
+import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.wal.SharedWal;
+import io.lodestar.storage.wal.Wal;
+import io.lodestar.storage.wal.WalConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Opens the WALs, indexes and replica hosts of a node, in parallel. */
+final class StorageOpener {
+  private static final int CONTROLLER_SEGMENT_BYTES = 1 << 20;
+  private static final long CONTROLLER_WAL_MAX_BYTES = 1L << 40;
+  private static final long CONTROLLER_CACHE_BYTES = 8 << 20;
+  private static final long MAX_WAL_CACHE_BYTES = 64 << 20;
+  private static final long MIN_SHARD_WAL_BYTES = 64 << 10;
+  private static final long MAX_SEGMENT_BYTES = 1 << 30;
+
+  /** A WAL and the replicas in it. */
+  record ReplicatedLog(Wal wal, ReplicaHost host) {}
+
+  /** What a shard is made of. It may be used only on {@code loop}. */
+  record ShardStorage(
+      EventLoop loop, int shardIndex, ReplicatedLog log, ShardIndex index, ShardOptions options) {}
+
+  private final NodeContext node;
+  private final NodeResources resources;
+  private final ServerConfig config;
+  private final Executor executor;
+
+  StorageOpener(NodeContext node, NodeResources resources) {
+    this.node = node;
+    this.resources = resources;
+    config = node.config();
+    executor = resources.environment().newBlockingExecutor("startup", node.self().shardCount());
+  }
+
+  /** Completes on the control loop. */
+  CompletableFuture<ReplicatedLog> openControllerLog() {
+    Path directory = config.get(Settings.DATA_DIRECTORY).resolve(Node.CONTROLLER_DIRECTORY);
+    var walConfig =
+        new WalConfig(
+            directory, CONTROLLER_SEGMENT_BYTES, CONTROLLER_WAL_MAX_BYTES, CONTROLLER_CACHE_BYTES);
+    return openLog(node.controlLoop(), Network.CONTROL_ENDPOINT, walConfig);
+  }
+
+  /** Starts the loop of a shard, and completes on it. */
+  CompletableFuture<ShardStorage> openShard(int shardIndex) {
+    int shardCount = node.self().shardCount();
+    EventLoop loop = resources.environment().newEventLoop("shard-" + shardIndex);
+    Path directory = config.get(Settings.DATA_DIRECTORY).resolve("shard-" + shardIndex);
+    var options =
+        new ShardOptions(
+            config.get(Settings.WAL_RETAINED_SIZE) / shardCount,
+            Math.max(MIN_SHARD_WAL_BYTES, config.get(Settings.WAL_MAX_SIZE) / shardCount),
+            config.get(Settings.SESSION_TIMEOUT));
+    var walConfig =
+        new WalConfig(
+            directory.resolve("wal"),
+            (int) Math.min(MAX_SEGMENT_BYTES, config.get(Settings.WAL_SEGMENT_SIZE)),
+            options.maxWalBytes(),
+            Math.min(MAX_WAL_CACHE_BYTES, config.getMachine().heapBytes() / 16 / shardCount));
+
+    return Futures.callBlocking(executor, loop, () -> openIndex(loop, directory.resolve("index")))
+        .thenComposeAsync(
+            index ->
+                openLog(loop, shardIndex, walConfig)
+                    .thenApply(log -> new ShardStorage(loop, shardIndex, log, index, options)),
+            loop);
+  }
+
+  /** Called on {@code loop}. */
+  private CompletableFuture<ReplicatedLog> openLog(
+      EventLoop loop, int endpoint, WalConfig walConfig) {
+    Environment environment = resources.environment();
+    long startId = loop.getRandom().nextLong();
+    var identity = new ShardIdentity(node.metadata().get().clusterId(), node.self(), endpoint);
+    return Futures.callBlocking(
+            executor,
+            loop,
+            () ->
+                SharedWal.open(
+                    walConfig,
+                    resources.disk(),
+                    resources.witnesses().apply(walConfig.directory()),
+                    environment,
+                    loop,
+                    startId))
+        .thenApply(
+            wal ->
+                new ReplicatedLog(
+                    wal,
+                    new RaftReplicaHost(
+                        environment,
+                        loop,
+                        wal,
+                        identity,
+                        nodeId -> node.metadata().get().findNode(nodeId),
+                        ReplicationOptions.DEFAULT)));
+  }
+
+  private ShardIndex openIndex(EventLoop loop, Path directory) throws IOException {
+    throw new IOException("no index engine is connected for " + directory + " on " + loop);
+  }
+}

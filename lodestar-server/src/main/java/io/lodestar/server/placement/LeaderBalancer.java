@@ -1,0 +1,57 @@
+package io.lodestar.server.placement;
+
+import io.lodestar.core.admin.TableMetadata;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/** Changes preferred leaders to even out each table per shard, then per node, then the total. */
+final class LeaderBalancer {
+  private final MovePlan plan;
+  private final LoadCounts allLeaders;
+
+  LeaderBalancer(MovePlan plan) {
+    this.plan = plan;
+    allLeaders = new LoadCounts(plan.getMetadata());
+    plan.getMetadata()
+        .forEachBucket((groupId, placement) -> allLeaders.add(getLeader(groupId), groupId, 1));
+  }
+
+  void balanceLeaders() {
+    for (TableMetadata table : plan.getMetadata().tables().values()) {
+      long[] groupIds =
+          IntStream.range(0, table.buckets().size()).mapToLong(table.info()::getGroupId).toArray();
+      var tableLeaders = new LoadCounts(plan.getMetadata());
+      for (long groupId : groupIds) {
+        tableLeaders.add(getLeader(groupId), groupId, 1);
+      }
+      for (long groupId : groupIds) {
+        if (plan.isSettled(groupId)) {
+          chooseLeader(groupId, tableLeaders);
+        }
+      }
+    }
+  }
+
+  private void chooseLeader(long groupId, LoadCounts tableLeaders) {
+    int currentLeader = getLeader(groupId);
+    tableLeaders.add(currentLeader, groupId, -1);
+    allLeaders.add(currentLeader, groupId, -1);
+    // The current leader is first, so it wins a tie.
+    int leader =
+        Collections.min(
+            plan.getReplicas(groupId),
+            Comparator.<Integer>comparingInt(nodeId -> tableLeaders.getShardCount(nodeId, groupId))
+                .thenComparingInt(tableLeaders::getNodeCount)
+                .thenComparingInt(allLeaders::getNodeCount));
+    tableLeaders.add(leader, groupId, 1);
+    allLeaders.add(leader, groupId, 1);
+    if (leader != currentLeader) {
+      plan.setPreferredLeader(groupId, leader);
+    }
+  }
+
+  private int getLeader(long groupId) {
+    return plan.getReplicas(groupId).getFirst();
+  }
+}

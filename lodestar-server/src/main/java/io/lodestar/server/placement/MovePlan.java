@@ -1,0 +1,134 @@
+package io.lodestar.server.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The replica lists that one planning round changes, and the load with those changes applied. */
+final class MovePlan {
+  private final ClusterMetadata metadata;
+  private final PlanningInput input;
+  private final List<NodeInfo> targetNodes;
+  private final SortedMap<Long, List<Integer>> changes = new TreeMap<>();
+  private final LoadCounts allReplicas;
+  private final Map<Integer, LoadCounts> replicasByTable = new HashMap<>();
+  private final Int2IntOpenHashMap moveCounts = new Int2IntOpenHashMap();
+  private final LongOpenHashSet peerPairs = new LongOpenHashSet();
+
+  MovePlan(ClusterMetadata metadata, PlanningInput input) {
+    this.metadata = metadata;
+    this.input = input;
+    targetNodes =
+        metadata.getMembers().stream()
+            .map(NodeMetadata::info)
+            .filter(node -> isHealthy(node.id()) && !input.fullNodes().contains(node.id()))
+            .toList();
+    allReplicas = new LoadCounts(metadata);
+    metadata.forEachBucket(
+        (groupId, placement) -> {
+          countReplicas(groupId, placement.replicas(), 1);
+          if (placement.phase() == BucketPlacement.Phase.MOVING && hasLeader(groupId)) {
+            placement.replicas().forEach(nodeId -> moveCounts.addTo(nodeId, 1));
+          }
+        });
+  }
+
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the nodes that may receive replicas. */
+  List<NodeInfo> getTargetNodes() {
+    return targetNodes;
+  }
+
+  SortedMap<Long, List<Integer>> getChanges() {
+    return changes;
+  }
+
+  LoadCounts getAllReplicas() {
+    return allReplicas;
+  }
+
+  LoadCounts getTableReplicas(int tableId) {
+    return replicasByTable.computeIfAbsent(tableId, _ -> new LoadCounts(metadata));
+  }
+
+  List<Integer> getReplicas(long groupId) {
+    return changes.getOrDefault(
+        groupId, requireNonNull(metadata.findPlacement(groupId)).replicas());
+  }
+
+  boolean isHealthy(int nodeId) {
+    return input.liveNodes().contains(nodeId) && metadata.isNodeInState(nodeId, NodeState.ACTIVE);
+  }
+
+  boolean hasLeader(long groupId) {
+    return !input.leaderlessGroups().contains(groupId);
+  }
+
+  /** Returns whether a group is healthy and unchanged, so that balancing may change it. */
+  boolean isSettled(long groupId) {
+    BucketPlacement placement = requireNonNull(metadata.findPlacement(groupId));
+    return placement.phase() == BucketPlacement.Phase.STABLE
+        && hasLeader(groupId)
+        && !changes.containsKey(groupId)
+        && placement.replicas().stream().allMatch(this::isHealthy);
+  }
+
+  /** Returns whether each of {@code nodeIds} can take part in one more move. */
+  boolean hasMoveCapacity(List<Integer> nodeIds) {
+    return nodeIds.stream()
+        .allMatch(nodeId -> moveCounts.get((int) nodeId) < input.maxMovesPerNode());
+  }
+
+  /** Returns how many of {@code nodeIds} share no bucket with {@code nodeId} yet. */
+  int countNewPeers(int nodeId, List<Integer> nodeIds) {
+    return (int)
+        nodeIds.stream().filter(other -> !peerPairs.contains(getPairKey(nodeId, other))).count();
+  }
+
+  /** Changes the members of a group. */
+  void moveGroup(long groupId, List<Integer> replicas) {
+    if (groupId != GroupIds.CONTROLLER) {
+      countReplicas(groupId, getReplicas(groupId), -1);
+      countReplicas(groupId, replicas, 1);
+      replicas.forEach(nodeId -> moveCounts.addTo(nodeId, 1));
+    }
+    changes.put(groupId, replicas);
+  }
+
+  void setPreferredLeader(long groupId, int nodeId) {
+    List<Integer> replicas = new ArrayList<>(getReplicas(groupId));
+    Collections.swap(replicas, 0, replicas.indexOf(nodeId));
+    changes.put(groupId, replicas);
+  }
+
+  private void countReplicas(long groupId, List<Integer> replicas, int amount) {
+    allReplicas.addAll(replicas, groupId, amount);
+    getTableReplicas(GroupIds.getTableId(groupId)).addAll(replicas, groupId, amount);
+    for (int first : replicas) {
+      for (int second : replicas) {
+        peerPairs.add(getPairKey(first, second));
+      }
+    }
+  }
+
+  private static long getPairKey(int firstNodeId, int secondNodeId) {
+    return (long) firstNodeId << 32 | secondNodeId;
+  }
+}

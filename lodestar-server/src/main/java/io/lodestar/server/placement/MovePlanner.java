@@ -1,0 +1,131 @@
+package io.lodestar.server.placement;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+
+/** Plans one round of repair and, with the remaining move capacity, of balancing. */
+public final class MovePlanner {
+  private final ClusterMetadata metadata;
+  private final PlanningInput input;
+  private final MovePlan plan;
+
+  private MovePlanner(ClusterMetadata metadata, PlanningInput input) {
+    this.metadata = metadata;
+    this.input = input;
+    plan = new MovePlan(metadata, input);
+  }
+
+  /** Returns the new replica lists by group id. It is empty when nothing is left to improve. */
+  public static SortedMap<Long, List<Integer>> planMoves(
+      ClusterMetadata metadata, PlanningInput input) {
+    var planner = new MovePlanner(metadata, input);
+    planner.repairGroups();
+    if (input.balancing() && !planner.plan.getTargetNodes().isEmpty()) {
+      new ReplicaBalancer(planner.plan).balanceReplicas();
+      new LeaderBalancer(planner.plan).balanceLeaders();
+    }
+    return planner.plan.getChanges();
+  }
+
+  private void repairGroups() {
+    repairGroup(
+        GroupIds.CONTROLLER, metadata.controller(), chooseControllerSize(), Integer.MAX_VALUE);
+    for (TableMetadata table : metadata.tables().values()) {
+      TableInfo info = table.info();
+      int meanCount =
+          Math.ceilDiv(
+              info.bucketCount() * info.replicaCount(), Math.max(1, plan.getTargetNodes().size()));
+      for (int bucket = 0; bucket < info.bucketCount(); bucket++) {
+        repairGroup(
+            info.getGroupId(bucket), table.buckets().get(bucket), info.replicaCount(), meanCount);
+      }
+    }
+  }
+
+  /** Grows to an even size only on request, because it tolerates no more failures than one less. */
+  private int chooseControllerSize() {
+    int currentSize = metadata.controller().replicas().size();
+    int requestedSize = input.controllerReplicaCount();
+    int nodeCount = plan.getTargetNodes().size();
+    if (requestedSize <= Math.max(currentSize, nodeCount)) {
+      return requestedSize;
+    }
+    return Math.max(currentSize, nodeCount % 2 == 0 ? nodeCount - 1 : nodeCount);
+  }
+
+  /**
+   * Replaces the replicas on failed, draining and lost nodes, and restores {@code replicaCount}.
+   */
+  private void repairGroup(
+      long groupId, BucketPlacement placement, int replicaCount, int meanCount) {
+    if (placement.phase() == BucketPlacement.Phase.NEW || !plan.hasLeader(groupId)) {
+      return;
+    }
+    List<Integer> replicas =
+        placement.replicas().stream()
+            .filter(nodeId -> !needsReplacement(nodeId))
+            .sorted(Comparator.comparing(nodeId -> !plan.isHealthy(nodeId)))
+            .limit(replicaCount)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (replicas.size() == replicaCount && placement.replicas().size() == replicaCount) {
+      return;
+    }
+    // A move whose new node has failed already counts against the limit.
+    boolean throttled =
+        groupId != GroupIds.CONTROLLER && placement.phase() == BucketPlacement.Phase.STABLE;
+    if (throttled && !plan.hasMoveCapacity(replicas)) {
+      return;
+    }
+    while (replicas.size() < replicaCount) {
+      Optional<NodeInfo> node = chooseNode(groupId, placement, replicas, meanCount);
+      if (node.isEmpty()) {
+        break;
+      }
+      replicas.add(node.get().id());
+    }
+    if (throttled && !plan.hasMoveCapacity(replicas)) {
+      return;
+    }
+    // Without a spare node, a replica that may return is better than none.
+    placement.replicas().stream()
+        .filter(
+            nodeId -> needsReplacement(nodeId) && !metadata.isNodeInState(nodeId, NodeState.LOST))
+        .limit(replicaCount - replicas.size())
+        .forEach(replicas::add);
+    if (!replicas.isEmpty() && !Set.copyOf(replicas).equals(Set.copyOf(placement.replicas()))) {
+      plan.moveGroup(groupId, replicas);
+    }
+  }
+
+  private boolean needsReplacement(int nodeId) {
+    return input.failedNodes().contains(nodeId)
+        || !metadata.isNodeInState(nodeId, NodeState.ACTIVE);
+  }
+
+  private Optional<NodeInfo> chooseNode(
+      long groupId, BucketPlacement placement, List<Integer> replicas, int meanCount) {
+    LoadCounts tableReplicas = plan.getTableReplicas(GroupIds.getTableId(groupId));
+    return plan.getTargetNodes().stream()
+        .filter(node -> !replicas.contains(node.id()))
+        .min(
+            Comparator.<NodeInfo>comparingInt(
+                    node -> Racks.countConflicts(metadata, node, replicas))
+                .thenComparing(node -> !placement.leaving().contains(node.id()))
+                .thenComparing(node -> tableReplicas.getNodeCount(node.id()) >= meanCount)
+                .thenComparingInt(node -> plan.countNewPeers(node.id(), replicas))
+                .thenComparingInt(node -> tableReplicas.getNodeCount(node.id()))
+                .thenComparingInt(node -> plan.getAllReplicas().getNodeCount(node.id())));
+  }
+}
