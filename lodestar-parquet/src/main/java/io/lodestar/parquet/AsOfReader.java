@@ -40,6 +40,7 @@ public final class AsOfReader implements RowCursor {
   private final List<FileSlice> changeSlices = new ArrayList<>();
   private final List<OffsetRange> hotRanges = new ArrayList<>();
   private final Int2ObjectOpenHashMap<SupersededVersions> buckets = new Int2ObjectOpenHashMap<>();
+  private final ColdRowCursor coldRows;
   private RowCursor rows;
   private boolean hasCollectedVersions;
   private boolean hasOpenedHotLog;
@@ -75,7 +76,9 @@ public final class AsOfReader implements RowCursor {
       }
     }
     checkArgument(hotLog != null || hotRanges.isEmpty(), "no file holds %s", hotRanges);
-    rows = new ColdRowCursor(footers, SliceOrder.groupByFile(rowSlices), selection, buckets::get);
+    coldRows =
+        new ColdRowCursor(footers, SliceOrder.groupByFile(rowSlices), selection, buckets::get);
+    rows = coldRows;
   }
 
   @Override
@@ -99,6 +102,14 @@ public final class AsOfReader implements RowCursor {
             buckets::get);
     hasOpenedHotLog = true;
     return rows.next();
+  }
+
+  /**
+   * Returns a version below which every row of {@code bucket} has been returned or rejected, also
+   * after an exception.
+   */
+  public long getExaminedEndOffset(int bucket) {
+    return coldRows.getExaminedEndOffset(bucket);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private final PageScanner scanner;
   private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
   private final ByteWriter encodedRow = new ByteWriter();
+  private final Int2LongOpenHashMap examinedEndOffsets = new Int2LongOpenHashMap();
   private List<ColumnFilter> filters = List.of();
   private boolean isBase;
   private @Nullable RowAssembler assembler;
@@ -82,6 +84,10 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
     keyLength = encodedRow.getLength();
     rows.writeValue(row, encodedRow);
     return true;
+  }
+
+  long getExaminedEndOffset(int examinedBucket) {
+    return examinedEndOffsets.get(examinedBucket);
   }
 
   @Override
@@ -156,6 +162,9 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
       timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
       requireNonNull(assembler).loadRows(scanner);
     }
+    // Every row before this run has been returned or rejected.
+    examinedEndOffsets.put(
+        bucket, Math.min(offsets.getLong(scanner.getStartRow()), slice.endOffset()));
     selectedCount = count;
     nextIndex = 0;
   }

@@ -21,7 +21,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,12 +128,7 @@ final class ColdReadWorker {
                       if (cause == null) {
                         acceptPlan(plan);
                       } else {
-                        failure =
-                            HistoryErrors.convertFailure(
-                                table.getInfo(),
-                                cause instanceof CompletionException
-                                    ? requireNonNull(cause.getCause())
-                                    : cause);
+                        failure = HistoryErrors.convertFailure(table.getInfo(), cause);
                       }
                     }),
             client.getLoop());

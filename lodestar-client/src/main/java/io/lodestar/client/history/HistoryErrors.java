@@ -7,6 +7,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.parquet.CorruptFileException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,23 +40,27 @@ final class HistoryErrors {
    * replaced a file.
    */
   static boolean isRetriable(Throwable failure) {
-    return failure instanceof IOException
-        && !(failure instanceof CorruptFileException)
-        && !Thread.currentThread().isInterrupted();
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof IOException && !(cause instanceof CorruptFileException);
   }
 
   static LodestarException convertFailure(TableInfo table, Throwable failure) {
-    if (failure instanceof LodestarException known) {
+    Throwable cause = unwrapFailure(failure);
+    if (cause instanceof LodestarException known) {
       return known;
     }
     return new LodestarException(
-        failure instanceof IOException && !(failure instanceof CorruptFileException)
-            ? ErrorCode.UNAVAILABLE
-            : ErrorCode.INTERNAL,
+        isRetriable(cause) ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
         "cannot read the history of table '"
             + table.name()
             + "': "
-            + (failure instanceof IOException ? failure.getMessage() : failure),
-        failure);
+            + (cause instanceof IOException ? cause.getMessage() : cause),
+        cause);
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 }

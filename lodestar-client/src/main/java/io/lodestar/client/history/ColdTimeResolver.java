@@ -1,0 +1,106 @@
+package io.lodestar.client.history;
+
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.PlanSlices;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds offsets by time in cold history. */
+public final class ColdTimeResolver {
+  private final TableContext table;
+  private final ClientContext client;
+  private final long timestampMicros;
+  private final List<Integer> remaining;
+  private final Map<Integer, Long> offsets = new TreeMap<>();
+  private final CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
+  private final RetryBackoff backoff;
+
+  private ColdTimeResolver(TableContext table, List<Integer> buckets, long timestampMicros) {
+    this.table = table;
+    this.timestampMicros = timestampMicros;
+    client = table.getClient();
+    remaining = new ArrayList<>(buckets);
+    backoff = new RetryBackoff(client);
+  }
+
+  /**
+   * Returns, for each bucket, the offset of the first tiered change with a timestamp of at least
+   * {@code timestampMicros}, or the tiered offset if there is none. The future completes on the
+   * event loop. It fails with {@link LodestarException}, also if retention has removed that change.
+   */
+  public static CompletableFuture<Map<Integer, Long>> findOffsets(
+      TableContext table, List<Integer> buckets, long timestampMicros) {
+    ColdTimeResolver resolver = new ColdTimeResolver(table, buckets, timestampMicros);
+    resolver.client.getLoop().execute(resolver::requestPlan);
+    return resolver.result;
+  }
+
+  private void requestPlan() {
+    if (remaining.isEmpty()) {
+      result.complete(offsets);
+      return;
+    }
+    client
+        .call(
+            HistoryRpcs.PLAN_TIME,
+            new HistoryRpcs.TimeRequest(
+                HistoryRpcs.TableReference.of(table.getInfo()),
+                List.copyOf(remaining),
+                timestampMicros))
+        .thenCompose(this::searchFiles)
+        .whenCompleteAsync(
+            (found, failure) -> {
+              if (failure == null) {
+                offsets.putAll(found);
+                remaining.removeIf(found::containsKey);
+                backoff.recordProgress();
+                requestPlan();
+              } else if (HistoryErrors.isRetriable(failure) && backoff.recordFailure()) {
+                client.getLoop().schedule(backoff.getDelayNanos(), this::requestPlan);
+              } else {
+                result.completeExceptionally(
+                    HistoryErrors.convertFailure(table.getInfo(), failure));
+              }
+            },
+            client.getLoop());
+  }
+
+  private CompletableFuture<Map<Integer, Long>> searchFiles(HistoryPlan plan) {
+    Map<Integer, CompletableFuture<Long>> searches = new TreeMap<>();
+    for (HistoryPlan.BucketPlan bucket : plan.buckets()) {
+      if (bucket.expired()) {
+        throw HistoryErrors.newExpiredException(
+            table.getInfo(), bucket, "at " + Timestamps.toInstant(timestampMicros));
+      }
+      List<FileSlice> slices = PlanSlices.getChanges(plan, bucket);
+      searches.put(
+          bucket.bucket(),
+          slices.isEmpty()
+              ? CompletableFuture.completedFuture(bucket.startOffset())
+              : CompletableFuture.supplyAsync(
+                  () -> searchFile(slices.get(0)), client.getBlockingExecutor()));
+    }
+    return CompletableFuture.allOf(searches.values().toArray(new CompletableFuture<?>[0]))
+        .thenApply(
+            unused ->
+                com.google.common.collect.Maps.transformValues(searches, CompletableFuture::join));
+  }
+
+  private long searchFile(FileSlice slice) {
+    try {
+      return ChangelogReader.findOffset(client.getFileOpener(), slice, timestampMicros);
+    } catch (IOException e) {
+      throw new java.util.concurrent.CompletionException(e);
+    }
+  }
+}
