@@ -9,9 +9,7 @@ public final class FrameType {
 
   // 16 to 31: writes and lookups.
 
-  /**
-   * Asks a shard for a {@link #PONG} with the same bytes, to tell a silent shard from a busy one.
-   */
+  /** Asks a shard for a {@link #PONG}, to tell a silent shard from a busy one. */
   public static final int PING = 16;
 
   public static final int PONG = 17;

@@ -1,0 +1,252 @@
+package io.lodestar.testkit.simulation;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.Network;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a simulated connection, and the packets that it has sent but that have not arrived.
+ */
+final class SimulatedConnection implements Connection {
+  private static final int HIGH_WATER_MARK_BYTES = 2 << 20;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A frame, or the end of the stream if {@code frame} is null. */
+  private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
+
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final SimulatedProcess process;
+  private final ArrayDeque<Packet> packets = new ArrayDeque<>();
+  private @Nullable ConnectionListener listener;
+
+  /** Null until the connection is accepted. */
+  private @Nullable SimulatedConnection peer;
+
+  private long queuedBytes;
+  private boolean writable = true;
+  private boolean reading = true;
+  private boolean deliveryPending;
+  private boolean closed;
+
+  private SimulatedConnection(Simulation simulation, SimulatedProcess process) {
+    this.simulation = simulation;
+    this.process = process;
+    network = simulation.getNetwork();
+    network.onOpened(this);
+  }
+
+  static Connection connect(
+      Simulation simulation,
+      SimulatedProcess process,
+      Address address,
+      int endpoint,
+      ConnectionListener listener) {
+    var connection = new SimulatedConnection(simulation, process);
+    connection.listener = listener;
+    simulation.addEvent(
+        connection.network.drawArrivalNanos(), null, () -> connection.reachHost(address, endpoint));
+    simulation.schedule(
+        CONNECT_TIMEOUT,
+        () -> {
+          if (connection.peer == null) {
+            connection.finish(new ConnectException("timed out connecting to " + address));
+          }
+        });
+    return connection;
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public void send(byte[] frame, int offset, int length) {
+    checkArgument(
+        length > 0 && length <= Network.MAX_FRAME_BYTES,
+        "frame length %s is outside 1..%s",
+        length,
+        Network.MAX_FRAME_BYTES);
+    if (!closed && process.isRunning()) {
+      queuedBytes += length;
+      writable &= queuedBytes <= HIGH_WATER_MARK_BYTES;
+      addPacket(Arrays.copyOfRange(frame, offset, offset + length));
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable && !closed;
+  }
+
+  @Override
+  public void setReading(boolean newReading) {
+    reading = newReading;
+    if (reading && peer != null) {
+      peer.startDelivery();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      addPacket(null);
+      finish(null);
+    }
+  }
+
+  /** Fails this end at once, and the other end one packet later. */
+  void reset() {
+    if (peer != null) {
+      peer.dropPackets(0);
+    }
+    dropPackets(0);
+    addPacket(null);
+    finish(new IOException("connection reset"));
+  }
+
+  /** Ends this side after its process has died, which may not have written its last frames. */
+  void abandon(RandomGenerator random) {
+    dropPackets(random.nextInt(packets.size() + 1));
+    if (process.getHost().powered) {
+      addPacket(null);
+    }
+    finish(null);
+  }
+
+  void scheduleDelivery(long timeNanos) {
+    deliveryPending = true;
+    simulation.addEvent(Math.max(timeNanos, simulation.getNanoTime()), null, this::reachPeerHost);
+  }
+
+  private void reachHost(Address address, int endpoint) {
+    if (closed) {
+      return;
+    }
+    SimulatedHost source = process.getHost();
+    SimulatedHost target = network.getHost(address.host());
+    SimulatedNetwork.Listener socket = network.findListener(address);
+    if (!target.powered || !source.canReach(target) || !target.canReach(source)) {
+      simulation.schedule(Duration.ofSeconds(1), () -> reachHost(address, endpoint));
+    } else if (socket == null) {
+      finish(new ConnectException("connection refused: " + address));
+    } else {
+      simulation.addEvent(
+          network.drawArrivalNanos(), socket.process(), () -> accept(socket, endpoint));
+    }
+  }
+
+  private void accept(SimulatedNetwork.Listener socket, int endpoint) {
+    if (closed) {
+      return;
+    }
+    if (socket.acceptor().getEventLoop(endpoint) == null) {
+      finish(new IOException("endpoint " + endpoint + " was refused"));
+      return;
+    }
+    var accepted = new SimulatedConnection(simulation, socket.process());
+    accepted.peer = this;
+    peer = accepted;
+    accepted.listener = socket.acceptor().accept(endpoint, accepted);
+    startDelivery();
+  }
+
+  private void addPacket(byte @Nullable [] frame) {
+    packets.add(new Packet(network.drawArrivalNanos(), frame));
+    startDelivery();
+  }
+
+  private void dropPackets(int keptCount) {
+    while (packets.size() > keptCount) {
+      byte[] frame = packets.removeLast().frame;
+      queuedBytes -= frame == null ? 0 : frame.length;
+    }
+  }
+
+  private void startDelivery() {
+    if (!deliveryPending && peer != null && !packets.isEmpty()) {
+      scheduleDelivery(packets.getFirst().arrivalNanos);
+    }
+  }
+
+  private void reachPeerHost() {
+    SimulatedConnection target = requireNonNull(peer);
+    if (!process.getHost().canReach(target.process.getHost())) {
+      network.onBlocked(this);
+    } else if (!target.closed) {
+      simulation.addEvent(simulation.getNanoTime(), target.process, this::deliverPackets);
+    } else if (!target.process.getHost().powered && !closed) {
+      scheduleDelivery(simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(1));
+    } else {
+      // A host answers packets for a socket that it no longer has with a reset.
+      deliveryPending = false;
+      dropPackets(0);
+      if (!closed && target.packets.isEmpty()) {
+        target.addPacket(null);
+      }
+    }
+  }
+
+  private void deliverPackets() {
+    SimulatedConnection target = requireNonNull(peer);
+    while (target.reading
+        && !target.closed
+        && !packets.isEmpty()
+        && packets.getFirst().arrivalNanos <= simulation.getNanoTime()) {
+      byte[] frame = packets.remove().frame;
+      if (frame == null) {
+        target.finish(null);
+      } else {
+        queuedBytes -= frame.length;
+        target.receive(frame);
+      }
+    }
+    deliveryPending = false;
+    if (target.reading) {
+      startDelivery();
+    }
+    if (!writable && queuedBytes <= HIGH_WATER_MARK_BYTES / 2) {
+      writable = true;
+      runInProcess(
+          () -> {
+            if (isWritable()) {
+              requireNonNull(listener).onWritable(this);
+            }
+          });
+    }
+  }
+
+  private void receive(byte[] frame) {
+    try {
+      requireNonNull(listener).onFrame(this, frame);
+    } catch (MalformedDataException e) {
+      addPacket(null);
+      finish(e);
+    }
+  }
+
+  private void finish(@Nullable Throwable cause) {
+    if (!closed) {
+      closed = true;
+      network.onClosed(this);
+      runInProcess(() -> requireNonNull(listener).onClose(this, cause));
+    }
+  }
+
+  private void runInProcess(Runnable action) {
+    simulation.addEvent(simulation.getNanoTime(), process, action);
+  }
+}

@@ -1,0 +1,48 @@
+package io.lodestar.testkit.simulation;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** A machine: what outlives the processes on it. */
+public final class SimulatedHost {
+  private static final long MIN_IO_NANOS = 20_000;
+  private static final Duration DEFAULT_IO_LATENCY = Duration.ofMillis(1);
+
+  final String name;
+
+  /** The hosts that packets from this one do not reach. */
+  final Set<String> blockedTargets = new HashSet<>();
+
+  boolean powered;
+  long clockOffsetMicros;
+  private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
+
+  SimulatedHost(String name) {
+    this.name = name;
+  }
+
+  /** Sets the wall clock's distance from the true time. */
+  public void setClockOffset(Duration offset) {
+    clockOffsetMicros = TimeUnit.MICROSECONDS.convert(offset);
+  }
+
+  /** Makes each blocking task take between a quarter of {@code latency} and all of it. */
+  public void setIoLatency(Duration latency) {
+    maxIoNanos = Math.max(MIN_IO_NANOS, latency.toNanos());
+  }
+
+  public void resetIoLatency() {
+    setIoLatency(DEFAULT_IO_LATENCY);
+  }
+
+  long drawIoNanos(RandomGenerator random) {
+    return random.nextLong(maxIoNanos / 4, maxIoNanos);
+  }
+
+  boolean canReach(SimulatedHost target) {
+    return blockedTargets.isEmpty() || !blockedTargets.contains(target.name);
+  }
+}

@@ -1,0 +1,161 @@
+package io.lodestar.testkit.simulation;
+
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections between simulated hosts that behave like TCP: a lost packet or a partition delays the
+ * frames behind it, and only a reset loses frames. Different connections overtake each other.
+ */
+public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_NANOS = 200_000_000;
+
+  /** A listening socket. */
+  record Listener(SimulatedProcess process, Network.Acceptor acceptor) {}
+
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
+  private final Map<Address, Listener> listeners = new LinkedHashMap<>();
+  private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+
+  /** The connections whose next packet waits for a partition to heal. */
+  private final List<SimulatedConnection> blockedConnections = new ArrayList<>();
+
+  private long maxLatencyNanos = 200_000;
+  private double lossProbability;
+  private long frameCount;
+
+  SimulatedNetwork(Simulation simulation, SplittableRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  public SimulatedHost getHost(String name) {
+    return hosts.computeIfAbsent(name, SimulatedHost::new);
+  }
+
+  /** Makes each frame take between a quarter of {@code latency} and all of it. */
+  public void setLatency(Duration latency) {
+    maxLatencyNanos = Math.max(4, latency.toNanos());
+  }
+
+  /** Sets the share of frames that arrive only after a retransmission timeout. */
+  public void setLossProbability(double probability) {
+    lossProbability = probability;
+  }
+
+  /** Holds back what {@code sourceHost} sends to {@code targetHost}, until {@link #heal}. */
+  public void block(String sourceHost, String targetHost) {
+    getHost(sourceHost).blockedTargets.add(targetHost);
+  }
+
+  /** Blocks both directions between {@code host} and each of {@code otherHosts}. */
+  public void partition(String host, Collection<String> otherHosts) {
+    for (String otherHost : otherHosts) {
+      if (!otherHost.equals(host)) {
+        block(host, otherHost);
+        block(otherHost, host);
+      }
+    }
+  }
+
+  /** Partitions {@code host} from every other host that exists now. */
+  public void isolate(String host) {
+    partition(host, List.copyOf(hosts.keySet()));
+  }
+
+  public void heal() {
+    hosts.values().forEach(host -> host.blockedTargets.clear());
+    for (SimulatedConnection connection : blockedConnections) {
+      connection.scheduleDelivery(simulation.getNanoTime() + random.nextLong(RETRANSMISSION_NANOS));
+    }
+    blockedConnections.clear();
+  }
+
+  /**
+   * Resets each connection of {@code host} with {@code probability}, losing its frames in flight.
+   */
+  public void resetConnections(String host, double probability) {
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (connection.getProcess().getHost().name.equals(host)
+          && random.nextDouble() < probability) {
+        connection.reset();
+      }
+    }
+  }
+
+  /** Returns the number of frames sent so far. */
+  public long getFrameCount() {
+    return frameCount;
+  }
+
+  Network attach(SimulatedProcess process) {
+    return new Network() {
+      @Override
+      public Connection connect(
+          EventLoop loop, Address address, int endpoint, ConnectionListener listener) {
+        return SimulatedConnection.connect(simulation, process, address, endpoint, listener);
+      }
+
+      @Override
+      public Closeable listen(Address address, Acceptor acceptor) throws IOException {
+        var listener = new Listener(process, acceptor);
+        if (!address.host().equals(process.getHost().name)
+            || listeners.putIfAbsent(address, listener) != null) {
+          throw new BindException(process + " cannot listen on " + address);
+        }
+        return () -> listeners.remove(address, listener);
+      }
+    };
+  }
+
+  void detach(SimulatedProcess process) {
+    listeners.values().removeIf(listener -> listener.process.equals(process));
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (connection.getProcess().equals(process)) {
+        connection.abandon(random);
+      }
+    }
+  }
+
+  @Nullable Listener findListener(Address address) {
+    return listeners.get(address);
+  }
+
+  void onOpened(SimulatedConnection connection) {
+    openConnections.add(connection);
+  }
+
+  void onClosed(SimulatedConnection connection) {
+    openConnections.remove(connection);
+  }
+
+  void onBlocked(SimulatedConnection connection) {
+    blockedConnections.add(connection);
+  }
+
+  long drawArrivalNanos() {
+    frameCount++;
+    boolean lost = lossProbability > 0 && random.nextDouble() < lossProbability;
+    return simulation.getNanoTime()
+        + random.nextLong(maxLatencyNanos / 4, maxLatencyNanos)
+        + (lost ? RETRANSMISSION_NANOS : 0);
+  }
+}

@@ -1,0 +1,172 @@
+package io.lodestar.testkit.simulation;
+
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/** The {@link Environment} of one simulated process, and the faults that a process can suffer. */
+public final class SimulatedProcess implements Environment {
+  /** 2027-01-01T00:00:00Z. */
+  static final long START_TIME_MICROS = 1_798_761_600_000_000L;
+
+  private static final int MAX_TASK_DELAY_NANOS = 4_000;
+
+  private final Simulation simulation;
+  private final SimulatedHost host;
+  private final SplittableRandom random;
+  private final List<Simulation.Event> pausedEvents = new ArrayList<>();
+  private final Network network;
+
+  /** The monotonic clocks of different processes have nothing in common. */
+  private final long nanoTimeOffset;
+
+  private BiConsumer<String, Throwable> haltHandler;
+  private boolean running = true;
+  private boolean paused;
+
+  SimulatedProcess(Simulation simulation, SimulatedHost host, SplittableRandom random) {
+    this.simulation = simulation;
+    this.host = host;
+    this.random = random;
+    host.powered = true;
+    nanoTimeOffset = random.nextLong(-1L << 50, 1L << 50);
+    network = simulation.getNetwork().attach(this);
+    haltHandler = (reason, cause) -> simulation.fail(this + " halted: " + reason, cause);
+  }
+
+  public boolean isRunning() {
+    return running;
+  }
+
+  /** Replaces the default, which fails the simulation. The process is dead when it is called. */
+  public void setHaltHandler(BiConsumer<String, Throwable> handler) {
+    haltHandler = handler;
+  }
+
+  /** Ends the process like SIGKILL: its peers see their connections close. */
+  public void kill() {
+    if (running) {
+      running = false;
+      pausedEvents.clear();
+      simulation.getNetwork().detach(this);
+    }
+  }
+
+  /** Ends the process and silences its host until another process starts there. */
+  public void cutPower() {
+    host.powered = false;
+    kill();
+  }
+
+  /** Freezes the process like SIGSTOP. Its host still accepts connections. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    simulation.requeueEvents(pausedEvents);
+    pausedEvents.clear();
+  }
+
+  @Override
+  public EventLoop newEventLoop(String name) {
+    return new Loop(random.split());
+  }
+
+  @Override
+  public Executor newBlockingExecutor(String name, int threadCount) {
+    long[] busyUntilNanos = new long[threadCount];
+    return task -> {
+      int thread = 0;
+      for (int i = 1; i < threadCount; i++) {
+        thread = busyUntilNanos[i] < busyUntilNanos[thread] ? i : thread;
+      }
+      busyUntilNanos[thread] =
+          Math.max(busyUntilNanos[thread], simulation.getNanoTime()) + host.drawIoNanos(random);
+      simulation.addEvent(busyUntilNanos[thread], this, task);
+    };
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    if (running) {
+      kill();
+      haltHandler.accept(reason, cause);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return host.name;
+  }
+
+  SimulatedHost getHost() {
+    return host;
+  }
+
+  void runEvent(Simulation.Event event) {
+    if (!running) {
+      return;
+    }
+    if (paused) {
+      pausedEvents.add(event);
+      return;
+    }
+    try {
+      event.run();
+    } catch (RuntimeException | Error e) {
+      // A process that was killed in the middle of a task unwinds with an exception.
+      halt("uncaught " + e, e);
+    }
+  }
+
+  private final class Loop implements EventLoop {
+    private final SplittableRandom loopRandom;
+    private long lastTaskNanos;
+
+    Loop(SplittableRandom loopRandom) {
+      this.loopRandom = loopRandom;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      // The delay interleaves loops, and lets time pass while a task keeps resubmitting itself.
+      lastTaskNanos =
+          Math.max(lastTaskNanos, simulation.getNanoTime() + random.nextInt(MAX_TASK_DELAY_NANOS));
+      simulation.addEvent(lastTaskNanos, SimulatedProcess.this, task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      long timeNanos = simulation.getNanoTime() + Math.clamp(delayNanos, 1, Long.MAX_VALUE / 2);
+      return simulation.addEvent(timeNanos, SimulatedProcess.this, task);
+    }
+
+    @Override
+    public long getNanoTime() {
+      return simulation.getNanoTime() + nanoTimeOffset;
+    }
+
+    @Override
+    public long getCurrentTimeMicros() {
+      return START_TIME_MICROS + simulation.getNanoTime() / 1000 + host.clockOffsetMicros;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return loopRandom;
+    }
+  }
+}
