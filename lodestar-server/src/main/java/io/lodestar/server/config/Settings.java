@@ -193,6 +193,79 @@ public final class Settings {
           "30s",
           "The longest time for which committed changes wait to be written to the blob store.");
 
+  public static final Setting<Long> TIERING_SIZE =
+      define(
+          "tiering.size",
+          ofSize("4KiB"),
+          "256MiB",
+          "The uncompressed size of a table's changes at which a node writes them before"
+              + " `tiering.interval` has passed. At most a 16th of `wal.max-size` is used.");
+
+  public static final Setting<Integer> TIERING_THREADS =
+      defineComputed(
+          "tiering.threads",
+          ofInteger(1, 64),
+          "half the cores, from 2 to 8",
+          config -> Math.clamp(config.getMachine().coreCount() / 2, 2, 8),
+          "The number of files that a node can write at once.");
+
+  public static final Setting<Duration> HISTORY_PLAN_LIFETIME =
+      define(
+          "history.plan-lifetime",
+          ofDuration("1s"),
+          "1h",
+          "How long superseded files stay readable. A query through the Iceberg catalog must end"
+              + " within this time. S3 limits it to 7 days.");
+
+  public static final Setting<Duration> HISTORY_COMPACTION_INTERVAL =
+      define(
+          "history.compaction-interval",
+          ofDuration("10ms"),
+          "1h",
+          "The longest time for which tiered files stay uncompacted.");
+
+  public static final Setting<Long> HISTORY_FILE_SIZE =
+      define(
+          "history.file-size",
+          ofSize("1KiB"),
+          "512MiB",
+          "The target size of compacted files and base files.");
+
+  public static final Setting<Duration> HISTORY_BASE_INTERVAL =
+      define(
+          "history.base-interval",
+          ofDuration("10ms"),
+          "1h",
+          "The age at which the base of a changed bucket is replaced, for each million of its rows.");
+
+  public static final Setting<Integer> HISTORY_BASE_MIN_CHANGES =
+      define(
+          "history.base-min-changes",
+          ofInteger(1, Integer.MAX_VALUE),
+          "1000000",
+          "A bucket gets a new base early, once it has more changes since the last one than both"
+              + " this number and its row count.");
+
+  public static final Setting<String> S3_ENDPOINT =
+      define(
+          "blob.s3.endpoint",
+          SettingType.STRING,
+          "",
+          "The URL of an S3-compatible service other than Amazon's. Clients read from it too.");
+
+  public static final Setting<String> S3_REGION =
+      define(
+          "blob.s3.region",
+          SettingType.STRING,
+          "",
+          "The bucket's region. If none: `us-east-1` with an endpoint, else the AWS SDK's default.");
+
+  public static final Setting<String> S3_ACCESS_KEY =
+      defineSecret("blob.s3.access-key", "If none, the AWS SDK's default credentials are used.");
+
+  public static final Setting<String> S3_SECRET_KEY =
+      defineSecret("blob.s3.secret-key", "The secret of `blob.s3.access-key`.");
+
   private Settings() {}
 
   /** Returns all settings by name. */
@@ -214,6 +287,11 @@ public final class Settings {
       Function<ServerConfig, T> defaultValue,
       String description) {
     return register(new Setting<>(name, type, defaultText, defaultValue, description, false));
+  }
+
+  private static Setting<String> defineSecret(String name, String description) {
+    return register(
+        new Setting<>(name, SettingType.STRING, "none", config -> "", description, true));
   }
 
   private static <T> Setting<T> register(Setting<T> setting) {

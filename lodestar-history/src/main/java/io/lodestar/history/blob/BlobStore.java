@@ -1,0 +1,147 @@
+package io.lodestar.history.blob;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.iceberg.io.DelegateFileIO;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.RangeReadable;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/**
+ * The objects under one location, addressed by relative name. An object appears whole or not at
+ * all, and is durable once its write returns. Methods are thread-safe, block, and throw unchecked
+ * exceptions.
+ */
+public final class BlobStore implements AutoCloseable {
+  /** Turns an object's location into one that a client without credentials can read. */
+  public interface Signer extends AutoCloseable {
+    Signer NONE = (location, lifetime) -> location;
+
+    String signLocation(String location, Duration lifetime);
+
+    @Override
+    default void close() {}
+  }
+
+  private final DelegateFileIO io;
+  private final String root;
+  private final Signer signer;
+
+  /** Takes ownership of {@code io}, whose input streams must be {@link RangeReadable}. */
+  public BlobStore(DelegateFileIO io, String root, Signer signer) {
+    this.io = io;
+    this.root = root.replaceAll("/+$", "");
+    this.signer = signer;
+  }
+
+  /** Opens {@code s3://BUCKET/PREFIX}, or a directory, which is created if it is missing. */
+  public static BlobStore open(String location, S3Options s3Options) {
+    if (location.startsWith("s3://")) {
+      return S3BlobStores.open(location, s3Options);
+    }
+    checkArgument(
+        !location.isEmpty() && !location.contains("://"),
+        "invalid blob location '%s'; expected s3://BUCKET/PREFIX or a directory",
+        location);
+    return openDirectory(Path.of(location));
+  }
+
+  public static BlobStore openDirectory(Path directory) {
+    Path root = directory.toAbsolutePath().normalize();
+    return new BlobStore(new LocalFileIO(root), root.toString(), Signer.NONE);
+  }
+
+  public FileIO getFileIO() {
+    return io;
+  }
+
+  /** Returns the absolute location of {@code name}, as Iceberg metadata records it. */
+  public String getLocation(String name) {
+    return root + "/" + name;
+  }
+
+  /** Returns a path or URL at which a client can read {@code name} for {@code lifetime}. */
+  public String signLocation(String name, Duration lifetime) {
+    return signer.signLocation(getLocation(name), lifetime);
+  }
+
+  /** Starts an object, which appears when the stream is closed. */
+  public PositionOutputStream create(String name) {
+    return io.newOutputFile(getLocation(name)).createOrOverwrite();
+  }
+
+  public void write(String name, byte[] content) {
+    try {
+      // Not closed after a failure, because closing an S3 stream would upload the partial content.
+      OutputStream output = create(name);
+      output.write(content);
+      output.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + getLocation(name), e);
+    }
+  }
+
+  public byte[] read(String name) {
+    try (InputStream input = openStream(name)) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + getLocation(name), e);
+    }
+  }
+
+  public void readRange(String name, long position, byte[] array, int offset, int length) {
+    try (SeekableInputStream input = openStream(name)) {
+      ((RangeReadable) input).readFully(position, array, offset, length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot read " + length + " bytes at " + position + " of " + getLocation(name), e);
+    }
+  }
+
+  public boolean exists(String name) {
+    return io.newInputFile(getLocation(name)).exists();
+  }
+
+  /** Returns the names below {@code directory}, at any depth. Recent objects may be missing. */
+  public Iterable<String> list(String directory) {
+    return Iterables.transform(
+        io.listPrefix(getLocation(directory) + "/"),
+        file -> file.location().substring(root.length() + 1));
+  }
+
+  /** Deletes those of {@code names} that exist. */
+  public void delete(List<String> names) {
+    if (!names.isEmpty()) {
+      io.deleteFiles(Lists.transform(names, this::getLocation));
+    }
+  }
+
+  public void deleteDirectory(String directory) {
+    io.deletePrefix(getLocation(directory) + "/");
+  }
+
+  @Override
+  public void close() {
+    signer.close();
+    io.close();
+  }
+
+  @Override
+  public String toString() {
+    return root;
+  }
+
+  private SeekableInputStream openStream(String name) {
+    return io.newInputFile(getLocation(name)).newStream();
+  }
+}

@@ -1,0 +1,113 @@
+package io.lodestar.history.blob;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.aws.s3.S3FileIO;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
+
+/** Connects a {@link BlobStore} to an S3-compatible service. */
+final class S3BlobStores {
+  private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/]+)/?(.*)");
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+  private record PresigningSigner(S3Presigner presigner) implements BlobStore.Signer {
+    @Override
+    public String signLocation(String location, Duration lifetime) {
+      Matcher parts = parseLocation(location);
+      return presigner
+          .presignGetObject(
+              request ->
+                  request
+                      .signatureDuration(lifetime)
+                      .getObjectRequest(
+                          object -> object.bucket(parts.group(1)).key(parts.group(2))))
+          .url()
+          .toString();
+    }
+
+    @Override
+    public void close() {
+      presigner.close();
+    }
+  }
+
+  private S3BlobStores() {}
+
+  static BlobStore open(String location, S3Options options) {
+    parseLocation(location);
+    AwsCredentialsProvider credentials =
+        options.accessKey().isEmpty()
+            ? DefaultCredentialsProvider.builder().build()
+            : StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(options.accessKey(), options.secretKey()));
+    Region region = resolveRegion(options);
+    boolean customEndpoint = !options.endpoint().isEmpty();
+    S3Configuration configuration =
+        S3Configuration.builder()
+            .pathStyleAccessEnabled(customEndpoint)
+            .chunkedEncodingEnabled(false)
+            .build();
+    // Many S3-compatible services know only Content-MD5, not the SDK's newer checksums.
+    S3ClientBuilder clientBuilder =
+        S3Client.builder()
+            .credentialsProvider(credentials)
+            .region(region)
+            .serviceConfiguration(configuration)
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .addPlugin(LegacyMd5Plugin.create())
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT));
+    S3Presigner.Builder presignerBuilder =
+        S3Presigner.builder()
+            .credentialsProvider(credentials)
+            .region(region)
+            .serviceConfiguration(configuration);
+    if (customEndpoint) {
+      clientBuilder.endpointOverride(URI.create(options.endpoint()));
+      presignerBuilder.endpointOverride(URI.create(options.endpoint()));
+    }
+    var io = new S3FileIO(clientBuilder::build);
+    io.initialize(Map.of("s3.checksum-enabled", "true"));
+    return new BlobStore(io, location, new PresigningSigner(presignerBuilder.build()));
+  }
+
+  private static Region resolveRegion(S3Options options) {
+    if (!options.region().isEmpty()) {
+      return Region.of(options.region());
+    }
+    return options.endpoint().isEmpty()
+        ? new DefaultAwsRegionProviderChain().getRegion()
+        : Region.US_EAST_1;
+  }
+
+  @CanIgnoreReturnValue
+  private static Matcher parseLocation(String location) {
+    Matcher parts = LOCATION_SYNTAX.matcher(location);
+    checkArgument(
+        parts.matches(), "invalid blob location '%s'; expected s3://BUCKET/PREFIX", location);
+    return parts;
+  }
+}

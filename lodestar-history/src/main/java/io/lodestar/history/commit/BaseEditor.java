@@ -1,0 +1,170 @@
+package io.lodestar.history.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.history.Retention;
+import io.lodestar.history.iceberg.IcebergWriter;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.BaseSummary;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Manifest;
+import io.lodestar.history.metadata.ObjectNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Derives the bases and earliest offsets of a commit from its parent's. */
+final class BaseEditor {
+  private static final int MAX_BASES_PER_BUCKET = 32;
+
+  /** A base is redundant if a scan without it reads at most this many changes per row. */
+  private static final int MAX_CHANGES_PER_ROW = 4;
+
+  private final Head parent;
+  private final Commit.Context context;
+  private final ObjectNames names;
+  private final IcebergWriter iceberg;
+  private final long[] earliestOffsets;
+  private final SortedMap<Integer, BasePage.Reference> pages;
+  private final List<BaseSummary> summaries;
+
+  BaseEditor(Head parent, Commit.Context context, ObjectNames names, IcebergWriter iceberg) {
+    this.parent = parent;
+    this.context = context;
+    this.names = names;
+    this.iceberg = iceberg;
+    earliestOffsets = parent.earliestOffsets().clone();
+    pages = new TreeMap<>(parent.basePages());
+    summaries = new ArrayList<>(parent.baseSummaries());
+  }
+
+  long[] getEarliestOffsets() {
+    return earliestOffsets;
+  }
+
+  SortedMap<Integer, BasePage.Reference> getPages() {
+    return pages;
+  }
+
+  List<BaseSummary> getSummaries() {
+    return summaries;
+  }
+
+  List<Manifest> getManifests() {
+    return pages.values().stream()
+        .map(BasePage.Reference::manifest)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Adds those of {@code newBases} that are newer than their bucket's newest base. */
+  void addBases(List<Base> newBases) {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    for (Base base : newBases) {
+      int bucket = base.bucket();
+      if (base.endOffset() > parent.tiered().offsets()[bucket]) {
+        throw new CommitConflictException(
+            "the base of bucket " + bucket + " at offset " + base.endOffset() + " is not tiered");
+      }
+      if (base.endOffset() > summaries.get(bucket).endOffset()) {
+        List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
+        bases.add(base.withSequence(parent.sequence() + 1));
+        thinBases(bases, earliestOffsets[bucket]);
+        summaries.set(bucket, summarizeBases(bases, context.nowMicros()));
+      }
+    }
+    writePages(edits, true);
+  }
+
+  void expireBases(long cutoff) {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    for (int bucket = 0; bucket < summaries.size(); bucket++) {
+      BaseSummary summary = summaries.get(bucket);
+      if (summary.nextExpiryTimestamp() < cutoff) {
+        List<Base> bases = readBases(bucket);
+        while (bases.size() > 1 && bases.get(1).timestamp() < cutoff) {
+          bases.removeFirst();
+        }
+        earliestOffsets[bucket] = bases.getFirst().endOffset();
+        summaries.set(bucket, summarizeBases(bases, summary.createdMicros()));
+        edits.put(bucket, bases);
+      }
+    }
+    writePages(edits, false);
+  }
+
+  /** Removes redundant bases, but never the newest nor the one at {@code earliestOffset}. */
+  private void thinBases(List<Base> bases, long earliestOffset) {
+    Retention retention = Retention.of(context.table());
+    while (true) {
+      int cheapest = -1;
+      long cheapestGap = Long.MAX_VALUE;
+      for (int index = earliestOffset > 0 ? 1 : 0; index < bases.size() - 1; index++) {
+        Base next = bases.get(index + 1);
+        long gap = next.endOffset() - (index == 0 ? 0 : bases.get(index - 1).endOffset());
+        long weight = Math.max(next.countRows(), context.options().baseMinChanges());
+        boolean neededForExpiry =
+            !retention.equals(Retention.FOREVER)
+                && (index == 0
+                    || next.timestamp() - bases.get(index - 1).timestamp()
+                        > retention.getGranularityMicros());
+        boolean removable =
+            !neededForExpiry
+                && (gap / MAX_CHANGES_PER_ROW <= weight || bases.size() > MAX_BASES_PER_BUCKET);
+        if (removable && gap < cheapestGap) {
+          cheapest = index;
+          cheapestGap = gap;
+        }
+      }
+      if (cheapest < 0) {
+        return;
+      }
+      bases.remove(cheapest);
+    }
+  }
+
+  private BaseSummary summarizeBases(List<Base> bases, long createdMicros) {
+    Base newest = bases.getLast();
+    long nextExpiryTimestamp =
+        bases.stream()
+            .filter(base -> base.endOffset() > earliestOffsets[base.bucket()])
+            .mapToLong(Base::timestamp)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return new BaseSummary(
+        newest.endOffset(),
+        newest.timestamp(),
+        newest.countRows(),
+        createdMicros,
+        nextExpiryTimestamp);
+  }
+
+  private List<Base> readBases(int bucket) {
+    return new ArrayList<>(
+        context.store().readBasePage(parent, BasePage.getPageNumber(bucket)).getBases(bucket));
+  }
+
+  private void writePages(SortedMap<Integer, List<Base>> edits, boolean newestBasesChanged) {
+    for (int number : edits.keySet().stream().map(BasePage::getPageNumber).distinct().toList()) {
+      List<Base> allBases = new ArrayList<>();
+      List<Base> newestBases = new ArrayList<>();
+      for (int slot = 0; slot < BasePage.BUCKET_COUNT; slot++) {
+        int bucket = number * BasePage.BUCKET_COUNT + slot;
+        List<Base> bases = edits.containsKey(bucket) ? edits.get(bucket) : readBases(bucket);
+        if (!bases.isEmpty()) {
+          allBases.addAll(bases);
+          newestBases.add(bases.getLast());
+        }
+      }
+      Manifest manifest =
+          newestBasesChanged
+              ? iceberg.writeBaseManifest(newestBases)
+              : requireNonNull(pages.get(number)).manifest();
+      String name = context.store().writeBasePage(new BasePage(allBases), names);
+      pages.put(number, new BasePage.Reference(name, manifest));
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.lodestar.history.commit;
+
+import com.google.common.collect.Lists;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.Segment;
+import java.util.List;
+
+/** What one commit changes. */
+public sealed interface HistoryUpdate {
+  /** Returns the lowest stamp of the new data files, or {@link Long#MAX_VALUE}. */
+  default long getMinStamp() {
+    List<String> fileNames =
+        switch (this) {
+          case AppendFiles append -> Lists.transform(append.files(), ChangelogFile::name);
+          case ReplaceSegments replace -> Lists.transform(replace.files(), ChangelogFile::name);
+          case AddBases add ->
+              add.bases().stream()
+                  .flatMap(base -> base.files().stream().map(Base.BaseFile::name))
+                  .toList();
+          case ExpireHistory _ -> List.of();
+        };
+    return fileNames.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Publishes {@code files}, in the order of their acceptance. With no files, the commit only
+   * records the table's definition. Only a restore appends {@code compacted} files.
+   */
+  record AppendFiles(List<ChangelogFile> files, boolean compacted) implements HistoryUpdate {
+    public AppendFiles(List<ChangelogFile> files) {
+      this(files, false);
+    }
+  }
+
+  /** Replaces adjacent {@code segments} by compacted {@code files} with the same changes. */
+  record ReplaceSegments(List<Segment> segments, List<ChangelogFile> files)
+      implements HistoryUpdate {}
+
+  /** Adds {@code bases} and thins the older ones of their buckets. */
+  record AddBases(List<Base> bases) implements HistoryUpdate {}
+
+  /** Removes what lies below each bucket's newest base that is older than {@code cutoff}. */
+  record ExpireHistory(long cutoff) implements HistoryUpdate {}
+}

@@ -1,0 +1,111 @@
+package io.lodestar.history.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.IcebergState;
+import io.lodestar.history.metadata.TableStore;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+
+/**
+ * Builds Iceberg table metadata from a head. Iceberg's own builder reads the system clock and
+ * rejects snapshots that are ahead of it.
+ */
+public final class IcebergTables {
+  /** The property of the current snapshot that lists each bucket's exclusive end offset. */
+  public static final String END_OFFSETS_PROPERTY = "lodestar.end-offsets";
+
+  private IcebergTables() {}
+
+  /**
+   * Returns the table metadata of {@code kind}, with the current snapshot and those that were
+   * superseded after {@code supersededAfterMillis}. Snapshots name no schema, so that all of them
+   * are read with {@code schema}.
+   */
+  public static ObjectNode createMetadata(
+      TableStore store, Head head, TableKind kind, Schema schema, long supersededAfterMillis) {
+    PartitionSpec spec = kind.createSpec(schema);
+    List<IcebergState.Snapshot> snapshots = kind.getState(head).snapshots();
+    ObjectNode metadata = JsonNodeFactory.instance.objectNode();
+    metadata.put("format-version", IcebergWriter.FORMAT_VERSION);
+    metadata.put("table-uuid", deriveUuid(head.table(), kind.getSuffix()));
+    metadata.put("location", store.getBlobStore().getLocation(store.getDirectory()));
+    metadata.put("last-sequence-number", head.sequence());
+    metadata.put(
+        "last-updated-ms", snapshots.isEmpty() ? 0 : snapshots.getLast().timestampMillis());
+    metadata.put("last-column-id", spec.schema().highestFieldId());
+    metadata.put("current-schema-id", spec.schema().schemaId());
+    metadata.putArray("schemas").add(parseJson(SchemaParser.toJson(spec.schema())));
+    metadata.put("default-spec-id", spec.specId());
+    metadata.putArray("partition-specs").add(parseJson(PartitionSpecParser.toJson(spec)));
+    metadata.put("last-partition-id", spec.fields().getLast().fieldId());
+    metadata.put("default-sort-order-id", 0);
+    metadata.putArray("sort-orders").add(parseJson(SortOrderParser.toJson(SortOrder.unsorted())));
+    // Makes Iceberg's own cleanup procedures refuse to run: they do not know the range index.
+    metadata.putObject("properties").put("gc.enabled", "false");
+
+    ArrayNode snapshotNodes = metadata.putArray("snapshots");
+    ArrayNode log = metadata.putArray("snapshot-log");
+    for (int index = 0; index < snapshots.size(); index++) {
+      boolean current = index == snapshots.size() - 1;
+      if (!current && snapshots.get(index + 1).timestampMillis() <= supersededAfterMillis) {
+        continue;
+      }
+      IcebergState.Snapshot snapshot = snapshots.get(index);
+      ObjectNode node = createSnapshot(store, snapshot);
+      if (index > 0) {
+        node.put("parent-snapshot-id", snapshots.get(index - 1).sequence());
+      }
+      snapshotNodes.add(node);
+      log.addObject()
+          .put("timestamp-ms", snapshot.timestampMillis())
+          .put("snapshot-id", snapshot.sequence());
+      if (current) {
+        node.withObjectProperty("summary")
+            .put(END_OFFSETS_PROPERTY, Longs.join(",", kind.getEndOffsets(head)));
+        metadata.put("current-snapshot-id", snapshot.sequence());
+        metadata
+            .putObject("refs")
+            .putObject("main")
+            .put("snapshot-id", snapshot.sequence())
+            .put("type", "branch");
+      }
+    }
+    return metadata;
+  }
+
+  static String deriveUuid(TableInfo table, String suffix) {
+    return UUID.nameUUIDFromBytes((table.uuid() + suffix).getBytes(StandardCharsets.UTF_8))
+        .toString();
+  }
+
+  static JsonNode parseJson(String json) {
+    return Json.decode(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+  }
+
+  private static ObjectNode createSnapshot(TableStore store, IcebergState.Snapshot snapshot) {
+    ObjectNode node = JsonNodeFactory.instance.objectNode();
+    node.put("snapshot-id", snapshot.sequence());
+    node.put("sequence-number", snapshot.sequence());
+    node.put("timestamp-ms", snapshot.timestampMillis());
+    node.put("manifest-list", store.getLocation(snapshot.manifestList()));
+    node.putObject("summary")
+        .put("operation", snapshot.operation())
+        .put("total-data-files", String.valueOf(snapshot.fileCount()))
+        .put("total-records", String.valueOf(snapshot.rowCount()));
+    return node;
+  }
+}

@@ -1,0 +1,287 @@
+package io.lodestar.history.iceberg;
+
+import com.google.common.collect.Lists;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.IcebergState;
+import io.lodestar.history.metadata.Manifest;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.parquet.FileLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.avro.Avro;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.avro.DataWriter;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the Iceberg (format version 2) objects of one commit. They are derived from the range
+ * index and the base pages, and are never read back.
+ */
+public final class IcebergWriter {
+  static final int FORMAT_VERSION = 2;
+
+  /** Lets a reader that pinned a snapshot still find it some minutes of commits later. */
+  private static final int MAX_SNAPSHOT_COUNT = 64;
+
+  private static final org.apache.iceberg.Schema MANIFEST_LIST_SCHEMA =
+      new org.apache.iceberg.Schema(
+          ManifestFile.PATH,
+          ManifestFile.LENGTH,
+          ManifestFile.SPEC_ID,
+          ManifestFile.MANIFEST_CONTENT.asRequired(),
+          ManifestFile.SEQUENCE_NUMBER.asRequired(),
+          ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
+          ManifestFile.SNAPSHOT_ID,
+          ManifestFile.ADDED_FILES_COUNT.asRequired(),
+          ManifestFile.EXISTING_FILES_COUNT.asRequired(),
+          ManifestFile.DELETED_FILES_COUNT.asRequired(),
+          ManifestFile.ADDED_ROWS_COUNT.asRequired(),
+          ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
+          ManifestFile.DELETED_ROWS_COUNT.asRequired(),
+          ManifestFile.PARTITION_SUMMARIES);
+
+  /** The inclusive bounds of a file's bucket, offset and timestamp columns on one side. */
+  private record Bound(int bucket, long offset, long timestamp) {
+    Map<Integer, ByteBuffer> encode() {
+      var values = new TreeMap<Integer, ByteBuffer>();
+      values.put(FileLayout.BUCKET.id(), encodeInt(bucket));
+      values.put(FileLayout.OFFSET.id(), Conversions.toByteBuffer(Types.LongType.get(), offset));
+      values.put(
+          FileLayout.TIMESTAMP.id(),
+          Conversions.toByteBuffer(Types.TimestampType.withZone(), timestamp));
+      return values;
+    }
+  }
+
+  private record Entry(
+      String name,
+      long length,
+      long rowCount,
+      long sequence,
+      int partition,
+      Bound lower,
+      Bound upper) {}
+
+  private final TableStore store;
+  private final Schema schema;
+  private final long sequence;
+  private final ObjectNames names;
+
+  public IcebergWriter(TableStore store, Schema schema, long sequence, ObjectNames names) {
+    this.store = store;
+    this.schema = schema;
+    this.sequence = sequence;
+    this.names = names;
+  }
+
+  public Manifest writeChangelogManifest(List<ChangelogFile> files) {
+    return writeManifest(TableKind.CHANGELOG, Lists.transform(files, IcebergWriter::createEntry));
+  }
+
+  /** Returns null if {@code bases} have no files. */
+  public @Nullable Manifest writeBaseManifest(List<Base> bases) {
+    List<Entry> entries = new ArrayList<>();
+    for (Base base : bases) {
+      for (Base.BaseFile file : base.files()) {
+        entries.add(
+            new Entry(
+                file.name(),
+                file.length(),
+                file.rowCount(),
+                base.sequence(),
+                base.bucket(),
+                new Bound(base.bucket(), file.startOffset(), 0),
+                new Bound(base.bucket(), file.endOffset() - 1, base.timestamp())));
+      }
+    }
+    return entries.isEmpty() ? null : writeManifest(TableKind.SNAPSHOT, entries);
+  }
+
+  /** Returns {@code previous} with one more snapshot, which consists of {@code manifests}. */
+  public IcebergState addSnapshot(
+      IcebergState previous, String operation, List<Manifest> manifests, long nowMicros) {
+    List<IcebergState.Snapshot> snapshots = new ArrayList<>(previous.snapshots());
+    // Readers reject a snapshot log that goes back in time.
+    long timestampMillis =
+        Math.max(
+            nowMicros / 1000, snapshots.isEmpty() ? 0 : snapshots.getLast().timestampMillis() + 1);
+    snapshots.add(
+        new IcebergState.Snapshot(
+            sequence,
+            timestampMillis,
+            operation,
+            writeManifestList(manifests),
+            manifests.stream().mapToLong(Manifest::countFiles).sum(),
+            manifests.stream().mapToLong(Manifest::countRows).sum()));
+    if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
+      snapshots.removeFirst();
+    }
+    return new IcebergState(null, snapshots);
+  }
+
+  /**
+   * Writes the {@code metadata.json} of a table of {@code head}, unless its state names one. The
+   * file lists only the current snapshot, because older ones can be collected while it is current.
+   */
+  public IcebergState writeMetadataIfAbsent(Head head, TableKind kind) {
+    IcebergState state = kind.getState(head);
+    if (state.metadataFile() != null) {
+      return state;
+    }
+    String name = names.newMetadataName("metadata.json");
+    store
+        .getBlobStore()
+        .write(
+            store.getBlobName(name),
+            Json.encode(IcebergTables.createMetadata(store, head, kind, schema, Long.MAX_VALUE)));
+    return new IcebergState(name, state.snapshots());
+  }
+
+  private static Entry createEntry(ChangelogFile file) {
+    long minOffset = Long.MAX_VALUE;
+    long maxOffset = 0;
+    long minTimestamp = Long.MAX_VALUE;
+    long maxTimestamp = Long.MIN_VALUE;
+    for (FileRange range : file.ranges()) {
+      minOffset = Math.min(minOffset, range.startOffset());
+      maxOffset = Math.max(maxOffset, range.endOffset() - 1);
+      minTimestamp = Math.min(minTimestamp, range.minTimestamp());
+      maxTimestamp = Math.max(maxTimestamp, range.maxTimestamp());
+    }
+    return new Entry(
+        file.name(),
+        file.length(),
+        file.countChanges(),
+        file.sequence(),
+        ChangelogFile.getDay(minTimestamp),
+        new Bound(file.ranges().getFirst().bucket(), minOffset, minTimestamp),
+        new Bound(file.ranges().getLast().bucket(), maxOffset, maxTimestamp));
+  }
+
+  private Manifest writeManifest(TableKind kind, List<Entry> entries) {
+    String name = names.newMetadataName("manifest.avro");
+    PartitionSpec spec = kind.createSpec(schema);
+    var partition = new PartitionData(spec.partitionType());
+    var partitions = new IntSummaryStatistics();
+    DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
+    ManifestWriter<DataFile> writer =
+        ManifestFiles.write(FORMAT_VERSION, spec, newOutputFile(name), sequence);
+    try (writer) {
+      for (Entry entry : entries) {
+        partition.set(0, entry.partition());
+        partitions.accept(entry.partition());
+        var metrics =
+            new Metrics(
+                entry.rowCount(),
+                null,
+                null,
+                null,
+                null,
+                entry.lower().encode(),
+                entry.upper().encode());
+        DataFile file =
+            builder
+                .withPath(store.getLocation(entry.name()))
+                .withFileSizeInBytes(entry.length())
+                .withPartition(partition)
+                .withMetrics(metrics)
+                .build();
+        if (entry.sequence() == sequence) {
+          writer.add(file, sequence);
+        } else {
+          writer.existing(file, entry.sequence(), entry.sequence(), entry.sequence());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + store.getLocation(name), e);
+    }
+    ManifestFile manifest = writer.toManifestFile();
+    return new Manifest(
+        name,
+        manifest.length(),
+        sequence,
+        manifest.minSequenceNumber(),
+        manifest.addedFilesCount(),
+        manifest.addedRowsCount(),
+        manifest.existingFilesCount(),
+        manifest.existingRowsCount(),
+        partitions.getMin(),
+        partitions.getMax());
+  }
+
+  private String writeManifestList(List<Manifest> manifests) {
+    String name = names.newMetadataName("snapshot.avro");
+    try (FileAppender<GenericRecord> appender =
+        Avro.write(newOutputFile(name))
+            .schema(MANIFEST_LIST_SCHEMA)
+            .named("manifest_file")
+            .createWriterFunc(DataWriter::create)
+            .meta("format-version", String.valueOf(FORMAT_VERSION))
+            .meta("snapshot-id", String.valueOf(sequence))
+            .meta("sequence-number", String.valueOf(sequence))
+            .overwrite()
+            .build()) {
+      manifests.forEach(manifest -> appender.add(createListEntry(manifest)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + store.getLocation(name), e);
+    }
+    return name;
+  }
+
+  private GenericRecord createListEntry(Manifest manifest) {
+    GenericRecord summary = GenericRecord.create(ManifestFile.PARTITION_SUMMARY_TYPE);
+    summary.setField("contains_null", false);
+    summary.setField("contains_nan", false);
+    summary.setField("lower_bound", encodeInt(manifest.minPartition()));
+    summary.setField("upper_bound", encodeInt(manifest.maxPartition()));
+    GenericRecord entry = GenericRecord.create(MANIFEST_LIST_SCHEMA);
+    entry.setField("manifest_path", store.getLocation(manifest.name()));
+    entry.setField("manifest_length", manifest.length());
+    entry.setField("partition_spec_id", 0);
+    entry.setField("content", 0);
+    entry.setField("sequence_number", manifest.sequence());
+    entry.setField("min_sequence_number", manifest.minSequence());
+    entry.setField("added_snapshot_id", manifest.sequence());
+    entry.setField("added_files_count", manifest.addedFileCount());
+    entry.setField("existing_files_count", manifest.existingFileCount());
+    entry.setField("deleted_files_count", 0);
+    entry.setField("added_rows_count", manifest.addedRowCount());
+    entry.setField("existing_rows_count", manifest.existingRowCount());
+    entry.setField("deleted_rows_count", 0L);
+    entry.setField("partitions", List.of(summary));
+    return entry;
+  }
+
+  private OutputFile newOutputFile(String name) {
+    return store.getBlobStore().getFileIO().newOutputFile(store.getLocation(name));
+  }
+
+  private static ByteBuffer encodeInt(int value) {
+    return Conversions.toByteBuffer(Types.IntegerType.get(), value);
+  }
+}

@@ -1,0 +1,75 @@
+package io.lodestar.history.maintenance;
+
+import io.lodestar.history.HistoryOptions;
+import io.lodestar.history.Retention;
+import io.lodestar.history.metadata.BaseSummary;
+import io.lodestar.history.metadata.Head;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Chooses the buckets that get a new base. */
+public final class BasePolicy {
+  /** The cost budget: a bucket's refreshes by age rewrite this many rows per base interval. */
+  private static final long ROWS_PER_INTERVAL = 1_000_000;
+
+  /** Small buckets share a task, and so a commit, up to this many rows and changes. */
+  private static final long ROWS_PER_TASK = 10_000_000;
+
+  private static final int MAX_BUCKETS_PER_TASK = 256;
+
+  private BasePolicy() {}
+
+  /**
+   * Returns the buckets of at most {@code maxTaskCount} tasks, oldest base first. Does no I/O.
+   *
+   * @param isBusy tells the buckets whose base is being written
+   */
+  public static List<List<Integer>> selectBuckets(
+      Head head, HistoryOptions options, long nowMicros, IntPredicate isBusy, int maxTaskCount) {
+    Retention retention = Retention.of(head.table());
+    List<BaseSummary> bases = head.baseSummaries();
+    List<Integer> dueBuckets =
+        IntStream.range(0, bases.size())
+            .filter(bucket -> isDue(head, bucket, options, retention, nowMicros))
+            .filter(isBusy.negate())
+            .boxed()
+            .sorted(Comparator.comparingLong(bucket -> bases.get(bucket).createdMicros()))
+            .toList();
+    List<List<Integer>> tasks = new ArrayList<>();
+    long rowCount = 0;
+    for (int bucket : dueBuckets) {
+      if (tasks.isEmpty()
+          || rowCount >= ROWS_PER_TASK
+          || tasks.getLast().size() == MAX_BUCKETS_PER_TASK) {
+        if (tasks.size() >= maxTaskCount) {
+          break;
+        }
+        tasks.add(new ArrayList<>());
+        rowCount = 0;
+      }
+      tasks.getLast().add(bucket);
+      rowCount += bases.get(bucket).rowCount() + countNewChanges(head, bucket);
+    }
+    return tasks;
+  }
+
+  private static boolean isDue(
+      Head head, int bucket, HistoryOptions options, Retention retention, long nowMicros) {
+    BaseSummary base = head.baseSummaries().get(bucket);
+    long changeCount = countNewChanges(head, bucket);
+    long ageMicros = nowMicros - base.createdMicros();
+    long intervalCount = Math.max(1, base.rowCount() / ROWS_PER_INTERVAL);
+    return changeCount >= Math.max(base.rowCount(), options.baseMinChanges())
+        || (changeCount > 0
+            && (ageMicros / intervalCount >= TimeUnit.MICROSECONDS.convert(options.baseInterval())
+                || ageMicros >= retention.getGranularityMicros()));
+  }
+
+  private static long countNewChanges(Head head, int bucket) {
+    return head.tiered().offsets()[bucket] - head.baseSummaries().get(bucket).endOffset();
+  }
+}

@@ -1,0 +1,44 @@
+package io.lodestar.history.maintenance;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+
+/**
+ * Deletes the objects that are stamped below {@code fence} and not reachable from {@code head}.
+ *
+ * <p>The controller issues it only when no such object can be committed any more, and {@code head}
+ * has had a marker for longer than a plan lives. Both stay true, so a task that is delayed for any
+ * time is still safe. If any metadata cannot be read, nothing is deleted.
+ */
+public record CollectionTask(UUID tableUuid, String head, long fence) implements MaintenanceTask {
+  private static final int DELETE_BATCH_SIZE = 1000;
+
+  @Override
+  public Result run(HistoryReader reader, long seed) {
+    TableStore store = reader.getStore().getTable(tableUuid);
+    // Hashes keep ten million names in 128 MiB. A collision only keeps an object.
+    var reachable = new LongOpenHashSet();
+    store.forEachReachable(head, name -> reachable.add(hashName(name)));
+    Iterable<String> garbage =
+        Iterables.filter(
+            store.listAll(),
+            name -> {
+              long stamp = ObjectNames.parseStamp(name);
+              return stamp != ObjectNames.NO_STAMP
+                  && stamp < fence
+                  && !reachable.contains(hashName(name));
+            });
+    Iterables.partition(garbage, DELETE_BATCH_SIZE).forEach(store::delete);
+    return Result.EMPTY;
+  }
+
+  private static long hashName(String name) {
+    return Hashing.farmHashFingerprint64().hashString(name, StandardCharsets.UTF_8).asLong();
+  }
+}

@@ -1,0 +1,115 @@
+package io.lodestar.history.maintenance;
+
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.history.HistoryOptions;
+import io.lodestar.history.Retention;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Manifest;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.metadata.TableStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses what to compact. Tiered files are rewritten once, a window of commits at a time, into
+ * files of contiguous buckets. Only the small files of slow tables are rewritten again.
+ */
+public final class CompactionPolicy {
+  /** A window that gives each bucket this much is read efficiently one bucket at a time. */
+  private static final long WINDOW_BYTES_PER_BUCKET = 32L << 20;
+
+  private static final int MAX_WINDOW_FILE_COUNT = 10_000;
+  private static final int MAX_WINDOW_RANGE_COUNT = 500_000;
+
+  /** Compacted files are rewritten if that reduces their number by at least this factor. */
+  private static final int MIN_FILE_REDUCTION = 4;
+
+  private record SizedRange(int day, FileRange range, long byteCount) {}
+
+  private CompactionPolicy() {}
+
+  /** Returns the adjacent segments to compact next, or none. Does no I/O. */
+  public static List<Segment> selectSegments(Head head, HistoryOptions options, long nowMicros) {
+    long windowBytes =
+        Math.max(options.targetFileBytes(), head.table().bucketCount() * WINDOW_BYTES_PER_BUCKET);
+    List<Segment> window = new ArrayList<>();
+    long byteCount = 0;
+    int fileCount = 0;
+    int rangeCount = 0;
+    for (Segment segment : head.segments()) {
+      if (!segment.compacted()) {
+        window.add(segment);
+        byteCount += segment.byteCount();
+        fileCount += segment.manifest().countFiles();
+        rangeCount += segment.rangeCount();
+        if (byteCount >= windowBytes
+            || fileCount >= MAX_WINDOW_FILE_COUNT
+            || rangeCount >= MAX_WINDOW_RANGE_COUNT) {
+          return window;
+        }
+      }
+    }
+    long maxAgeMicros =
+        Math.min(
+            TimeUnit.MICROSECONDS.convert(options.compactionInterval()),
+            Retention.of(head.table()).getGranularityMicros());
+    if (!window.isEmpty() && nowMicros - window.getFirst().createdMicros() >= maxAgeMicros) {
+      return window;
+    }
+    return head.segments().stream()
+        .filter(segment -> isFragmented(segment, options))
+        .limit(1)
+        .toList();
+  }
+
+  /** Divides the changes of {@code segments} into output files. Blocks. */
+  public static List<List<OffsetRange>> planFiles(
+      TableStore store, List<Segment> segments, long targetFileBytes) {
+    List<SizedRange> ranges = new ArrayList<>();
+    for (Segment segment : segments) {
+      for (ChangelogFile file : store.readIndex(segment).getFiles()) {
+        double bytesPerChange = (double) file.length() / file.countChanges();
+        for (FileRange range : file.ranges()) {
+          ranges.add(
+              new SizedRange(
+                  ChangelogFile.getDay(range.minTimestamp()),
+                  range,
+                  (long) (range.countChanges() * bytesPerChange)));
+        }
+      }
+    }
+    ranges.sort(
+        Comparator.comparingInt(SizedRange::day)
+            .thenComparingInt(sized -> sized.range().bucket())
+            .thenComparingLong(sized -> sized.range().startOffset()));
+
+    List<List<OffsetRange>> files = new ArrayList<>();
+    long byteCount = 0;
+    int day = 0;
+    for (SizedRange sized : ranges) {
+      if (files.isEmpty() || sized.day() != day || byteCount >= targetFileBytes) {
+        files.add(new ArrayList<>());
+        byteCount = 0;
+        day = sized.day();
+      }
+      List<OffsetRange> file = files.getLast();
+      FileRange range = sized.range();
+      boolean continuesBucket = !file.isEmpty() && file.getLast().bucket() == range.bucket();
+      long startOffset = continuesBucket ? file.removeLast().startOffset() : range.startOffset();
+      file.add(new OffsetRange(range.bucket(), startOffset, range.endOffset()));
+      byteCount += sized.byteCount();
+    }
+    return files;
+  }
+
+  private static boolean isFragmented(Segment segment, HistoryOptions options) {
+    Manifest manifest = segment.manifest();
+    long dayCount = manifest.maxPartition() - manifest.minPartition() + 1L;
+    long neededFileCount = dayCount + segment.byteCount() / options.targetFileBytes();
+    return segment.compacted() && manifest.countFiles() >= MIN_FILE_REDUCTION * neededFileCount;
+  }
+}

@@ -1,0 +1,31 @@
+package io.lodestar.history.maintenance;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.ChangelogFile;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Work that any node can do with the blob store alone. A task changes no metadata and writes only
+ * under new names, so it can be repeated, or run twice at once.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = CompactionTask.class, name = "compact"),
+  @JsonSubTypes.Type(value = BaseTask.class, name = "writeBases"),
+  @JsonSubTypes.Type(value = CollectionTask.class, name = "collect"),
+  @JsonSubTypes.Type(value = PurgeTask.class, name = "purge")
+})
+public sealed interface MaintenanceTask
+    permits CompactionTask, BaseTask, CollectionTask, PurgeTask {
+  /** The files that a task wrote, for the controller to commit. */
+  record Result(List<ChangelogFile> files, List<Base> bases) {
+    public static final Result EMPTY = new Result(List.of(), List.of());
+  }
+
+  /** Runs the task, blocking. {@code seed} is a random number, for object names. */
+  Result run(HistoryReader reader, long seed) throws IOException;
+}

@@ -1,0 +1,20 @@
+package io.lodestar.history.metadata;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+
+/**
+ * What scheduling and the current-rows view need to know of a bucket's bases, without reading a
+ * page. All fields but the last describe the newest base.
+ *
+ * @param createdMicros when it was committed
+ * @param nextExpiryTimestamp the timestamp of the oldest base above the earliest offset, or {@link
+ *     Long#MAX_VALUE}
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record BaseSummary(
+    long endOffset, long timestamp, long rowCount, long createdMicros, long nextExpiryTimestamp) {
+  /** Returns the summary of a bucket without bases, whose state at offset 0 is known. */
+  public static BaseSummary createEmpty(long createdMicros) {
+    return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE);
+  }
+}

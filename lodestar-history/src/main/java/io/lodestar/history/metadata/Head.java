@@ -1,0 +1,62 @@
+package io.lodestar.history.metadata;
+
+import io.lodestar.core.metadata.TableInfo;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The root of a table's history after one commit. Everything that it references is immutable.
+ *
+ * @param sequence counts the table's commits, from 1. The head with sequence 0 is never stored.
+ * @param earliestOffsets for each bucket, 0 or the end offset of its oldest base
+ * @param tiered the end of the published changes
+ * @param segments oldest first; in every bucket each continues the one before
+ * @param basePages by page number, for the pages that have bases
+ * @param baseSummaries by bucket
+ */
+public record Head(
+    long sequence,
+    TableInfo table,
+    long[] earliestOffsets,
+    Frontier tiered,
+    List<Segment> segments,
+    SortedMap<Integer, BasePage.Reference> basePages,
+    List<BaseSummary> baseSummaries,
+    IcebergState changelogTable,
+    IcebergState snapshotTable) {
+  /** Returns the history of a table before its first commit. */
+  public static Head createEmpty(TableInfo table, long nowMicros) {
+    return createEmpty(
+        table, new long[table.bucketCount()], Frontier.createEmpty(table.bucketCount()), nowMicros);
+  }
+
+  /** Returns a history without files that continues at {@code tiered}, for a restore. */
+  public static Head createEmpty(
+      TableInfo table, long[] earliestOffsets, Frontier tiered, long nowMicros) {
+    return new Head(
+        0,
+        table,
+        earliestOffsets,
+        tiered,
+        List.of(),
+        new TreeMap<>(),
+        Collections.nCopies(table.bucketCount(), BaseSummary.createEmpty(nowMicros)),
+        IcebergState.EMPTY,
+        IcebergState.EMPTY);
+  }
+
+  public Head withIcebergTables(IcebergState newChangelogTable, IcebergState newSnapshotTable) {
+    return new Head(
+        sequence,
+        table,
+        earliestOffsets,
+        tiered,
+        segments,
+        basePages,
+        baseSummaries,
+        newChangelogTable,
+        newSnapshotTable);
+  }
+}

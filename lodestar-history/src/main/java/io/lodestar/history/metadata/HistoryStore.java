@@ -1,0 +1,68 @@
+package io.lodestar.history.metadata;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.lodestar.core.schema.Column;
+import io.lodestar.history.blob.BlobStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** The histories of all tables in a blob store, with one bounded metadata cache. Thread-safe. */
+public final class HistoryStore {
+  public static final long DEFAULT_CACHE_BYTES = 64L << 20;
+
+  private static final String NAME_DIRECTORY = "names";
+
+  private final BlobStore blobs;
+  private final Cache<String, TableStore.CachedObject> cache;
+
+  public HistoryStore(BlobStore blobs, long cacheBytes) {
+    this.blobs = blobs;
+    cache =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(cacheBytes)
+            .<String, TableStore.CachedObject>weigher((key, object) -> object.memoryBytes())
+            .build();
+  }
+
+  public BlobStore getBlobStore() {
+    return blobs;
+  }
+
+  public TableStore getTable(UUID tableUuid) {
+    return new TableStore(blobs, cache, tableUuid);
+  }
+
+  /** Lets {@link #findTables} find a table, without a listing of all its objects. */
+  public void registerName(String tableName, UUID tableUuid) {
+    blobs.write(getNameObject(tableName, tableUuid), new byte[0]);
+  }
+
+  /** Returns the tables that are registered as {@code tableName}, by any cluster. */
+  public List<UUID> findTables(String tableName) {
+    Column.checkName("table", tableName);
+    String directory = NAME_DIRECTORY + "/" + tableName;
+    List<UUID> tableUuids = new ArrayList<>();
+    for (String name : blobs.list(directory)) {
+      String suffix = name.substring(directory.length() + 1);
+      if (suffix.matches("[-0-9a-f]{36}")) {
+        tableUuids.add(UUID.fromString(suffix));
+      }
+    }
+    return tableUuids;
+  }
+
+  /** Deletes a dropped table. Its markers go first, so that a remainder cannot be restored. */
+  public void deleteTable(String tableName, UUID tableUuid) {
+    TableStore table = getTable(tableUuid);
+    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
+    blobs.deleteDirectory(table.getBlobName(ObjectNames.MARKER_DIRECTORY));
+    blobs.deleteDirectory(table.getDirectory());
+  }
+
+  private static String getNameObject(String tableName, UUID tableUuid) {
+    return NAME_DIRECTORY + "/" + tableName + "/" + tableUuid;
+  }
+}

@@ -1,0 +1,66 @@
+package io.lodestar.history.metadata;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.lodestar.core.metadata.TableInfo;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the newest commit of each table in the blob store alone, normally with one request.
+ * Thread-safe and blocking.
+ */
+public final class MarkerTracker {
+  private static final int MAX_TABLE_COUNT = 4096;
+
+  private record Observation(@Nullable Marker marker, long listedAtNanos) {}
+
+  private final HistoryStore store;
+  private final LongSupplier nanoClock;
+  private final long listingIntervalNanos;
+  private final Cache<UUID, Observation> observations =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_TABLE_COUNT).build();
+
+  /**
+   * Creates a tracker. A superseded marker exists for at least {@code planLifetime}, so within half
+   * that time after a listing, probing forward cannot stop at a collected one.
+   */
+  public MarkerTracker(HistoryStore store, LongSupplier nanoClock, Duration planLifetime) {
+    this.store = store;
+    this.nanoClock = nanoClock;
+    listingIntervalNanos = planLifetime.toNanos() / 2;
+  }
+
+  /** Returns the newest marker, or null before the table's first commit. */
+  public @Nullable Marker findMarker(UUID tableUuid) {
+    TableStore table = store.getTable(tableUuid);
+    long now = nanoClock.getAsLong();
+    Observation previous = observations.getIfPresent(tableUuid);
+    Marker marker = previous == null ? null : previous.marker();
+    long knownSequence = marker == null ? 0 : marker.sequence();
+    long listedAtNanos;
+    long sequence;
+    if (previous == null || now - previous.listedAtNanos() >= listingIntervalNanos) {
+      listedAtNanos = now;
+      sequence = table.findLatestSequence();
+    } else {
+      listedAtNanos = previous.listedAtNanos();
+      sequence = table.probeLatestSequence(knownSequence);
+    }
+    if (sequence > knownSequence) {
+      marker = table.readMarker(sequence);
+    }
+    observations.put(tableUuid, new Observation(marker, listedAtNanos));
+    return marker;
+  }
+
+  /** Returns the newest head that has a marker, or an empty one. */
+  public Head findHead(TableInfo table) {
+    Marker marker = findMarker(table.uuid());
+    return marker == null
+        ? Head.createEmpty(table, 0)
+        : store.getTable(table.uuid()).readHead(marker.head());
+  }
+}

@@ -1,0 +1,60 @@
+package io.lodestar.history.metadata;
+
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Generates and parses the names of a table's objects, relative to the table's directory.
+ *
+ * <p>A name starts with a <em>stamp</em>: a commit sequence that its writer had seen. The
+ * controller refuses objects stamped below its fence, so the collector can tell from a name alone
+ * that an unreferenced object will never be committed.
+ */
+public final class ObjectNames {
+  public static final String MARKER_DIRECTORY = "commits";
+
+  /** The result of {@link #parseStamp} for a name that this class did not generate. */
+  public static final long NO_STAMP = -1;
+
+  private static final Pattern NAME_SYNTAX =
+      Pattern.compile("(?:changelog|bases|metadata|commits)/(\\d{12})(?:[-.][-.\\w]+)?");
+
+  private final long stamp;
+  private final RandomGenerator random;
+
+  /** Starts a sequence of names, which are unique if {@code seed} is random. */
+  public ObjectNames(long stamp, long seed) {
+    this.stamp = stamp;
+    random = new SplittableRandom(seed);
+  }
+
+  public String newChangelogName() {
+    return newName("changelog", "parquet");
+  }
+
+  public String newBaseName() {
+    return newName("bases", "parquet");
+  }
+
+  public String newMetadataName(String extension) {
+    return newName("metadata", extension);
+  }
+
+  /** Returns the name of a commit marker, whose stamp is its {@code sequence}. */
+  public static String getMarkerName(long sequence) {
+    return String.format(Locale.ROOT, "%s/%012d", MARKER_DIRECTORY, sequence);
+  }
+
+  public static long parseStamp(String name) {
+    Matcher matcher = NAME_SYNTAX.matcher(name);
+    return matcher.matches() ? Long.parseLong(matcher.group(1)) : NO_STAMP;
+  }
+
+  private String newName(String directory, String extension) {
+    return String.format(
+        Locale.ROOT, "%s/%012d-%016x.%s", directory, stamp, random.nextLong(), extension);
+  }
+}

@@ -1,0 +1,40 @@
+package io.lodestar.history.metadata;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+
+/**
+ * The changelog files between two frontiers: one range index and one Iceberg manifest.
+ *
+ * @param index the name of its {@link SegmentIndex}
+ * @param frontierLength the length of the index's prefix that holds the end frontier
+ * @param compacted false for files as the buckets' leaders wrote them
+ * @param level how many rounds of merging produced it
+ * @param createdMicros when its oldest part was committed
+ * @param byteCount the total length of its files
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record Segment(
+    String index,
+    int frontierLength,
+    Manifest manifest,
+    boolean compacted,
+    int level,
+    long createdMicros,
+    long byteCount,
+    int rangeCount,
+    long minTimestamp,
+    long maxTimestamp) {
+  public Segment withLevel(int newLevel) {
+    return new Segment(
+        index,
+        frontierLength,
+        manifest,
+        compacted,
+        newLevel,
+        createdMicros,
+        byteCount,
+        rangeCount,
+        minTimestamp,
+        maxTimestamp);
+  }
+}

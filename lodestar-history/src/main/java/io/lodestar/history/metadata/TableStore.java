@@ -1,0 +1,250 @@
+package io.lodestar.history.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.history.blob.BlobStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Reads and writes the objects in one table's directory, by relative name. Thread-safe and
+ * blocking. Objects are immutable, so cached ones never go stale.
+ */
+public final class TableStore {
+  /** A decoded object and its approximate size in memory. */
+  record CachedObject(Object value, int memoryBytes) {}
+
+  private static final int FORMAT_VERSION = 1;
+
+  private final BlobStore blobs;
+  private final Cache<String, CachedObject> cache;
+  private final String directory;
+
+  TableStore(BlobStore blobs, Cache<String, CachedObject> cache, UUID tableUuid) {
+    this.blobs = blobs;
+    this.cache = cache;
+    directory = "tables/" + tableUuid;
+  }
+
+  public BlobStore getBlobStore() {
+    return blobs;
+  }
+
+  /** Returns the table's directory, relative to the blob store. */
+  public String getDirectory() {
+    return directory;
+  }
+
+  /** Returns the name of an object of this table, relative to the blob store. */
+  public String getBlobName(String name) {
+    return directory + "/" + name;
+  }
+
+  public String getLocation(String name) {
+    return blobs.getLocation(getBlobName(name));
+  }
+
+  public Head readHead(String name) {
+    return getCached(
+        name,
+        Head.class,
+        () -> readDocument(name, Head.class),
+        head -> 8192 + 100 * head.table().bucketCount() + 400 * head.segments().size());
+  }
+
+  /** Stores {@code head} under a new name, which it returns. */
+  public String writeHead(Head head, ObjectNames names) {
+    String name = names.newMetadataName("head");
+    writeDocument(name, head);
+    return name;
+  }
+
+  public BasePage readBasePage(Head head, int pageNumber) {
+    BasePage.Reference reference = head.basePages().get(pageNumber);
+    if (reference == null) {
+      return BasePage.EMPTY;
+    }
+    return getCached(
+        reference.name(),
+        BasePage.class,
+        () -> readDocument(reference.name(), BasePage.class),
+        page -> page.bases().stream().mapToInt(base -> 100 + 150 * base.files().size()).sum());
+  }
+
+  /** Stores {@code page} under a new name, which it returns. */
+  public String writeBasePage(BasePage page, ObjectNames names) {
+    String name = names.newMetadataName("bases");
+    writeDocument(name, page);
+    return name;
+  }
+
+  /** Reads only the end frontier of {@code segment}, which is enough for a binary search. */
+  public Frontier readFrontier(Segment segment) {
+    return getCached(
+        segment.index(),
+        Frontier.class,
+        () -> {
+          byte[] prefix = new byte[segment.frontierLength()];
+          blobs.readRange(getBlobName(segment.index()), 0, prefix, 0, prefix.length);
+          return SegmentIndex.decodeFrontier(prefix, prefix.length);
+        },
+        frontier -> 2 * Long.BYTES * frontier.offsets().length);
+  }
+
+  public SegmentIndex readIndex(Segment segment) {
+    return getCached(
+        segment.index(),
+        SegmentIndex.class,
+        () -> loadIndex(segment),
+        SegmentIndex::estimateMemoryBytes);
+  }
+
+  public Marker readMarker(long sequence) {
+    return readDocument(ObjectNames.getMarkerName(sequence), Marker.class);
+  }
+
+  /** Stores {@code marker}. All writers of one sequence write the same content. */
+  public void writeMarker(Marker marker) {
+    writeDocument(ObjectNames.getMarkerName(marker.sequence()), marker);
+  }
+
+  /** Returns the sequence of the newest marker, or 0. */
+  public long findLatestSequence() {
+    long listedSequence = 0;
+    for (String name : list(ObjectNames.MARKER_DIRECTORY)) {
+      long stamp = ObjectNames.parseStamp(name);
+      if (stamp > listedSequence && name.equals(ObjectNames.getMarkerName(stamp))) {
+        listedSequence = stamp;
+      }
+    }
+    // The listing may lack recent markers.
+    return probeLatestSequence(listedSequence);
+  }
+
+  /** Returns the last sequence of the consecutive markers that follow {@code knownSequence}. */
+  public long probeLatestSequence(long knownSequence) {
+    long sequence = knownSequence;
+    for (long step = 1; ; ) {
+      if (blobs.exists(getBlobName(ObjectNames.getMarkerName(sequence + step)))) {
+        sequence += step;
+        step *= 2;
+      } else if (step > 1) {
+        step = 1;
+      } else {
+        return sequence;
+      }
+    }
+  }
+
+  /** Visits the name of every object that the head {@code headName} needs, except its marker. */
+  public void forEachReachable(String headName, Consumer<String> visitor) {
+    Head head = readHead(headName);
+    visitor.accept(headName);
+    for (IcebergState table : List.of(head.changelogTable(), head.snapshotTable())) {
+      if (table.metadataFile() != null) {
+        visitor.accept(table.metadataFile());
+      }
+      if (!table.snapshots().isEmpty()) {
+        visitor.accept(table.snapshots().getLast().manifestList());
+      }
+    }
+    for (Segment segment : head.segments()) {
+      visitor.accept(segment.index());
+      visitor.accept(segment.manifest().name());
+      // Bypasses the cache, whose entries serve plans.
+      loadIndex(segment).getFileNames().forEach(visitor);
+    }
+    head.basePages()
+        .forEach(
+            (number, page) -> {
+              visitor.accept(page.name());
+              if (page.manifest() != null) {
+                visitor.accept(page.manifest().name());
+              }
+              for (Base base : readDocument(page.name(), BasePage.class).bases()) {
+                base.files().forEach(file -> visitor.accept(file.name()));
+              }
+            });
+  }
+
+  /** Returns the names of all objects of the table. */
+  public Iterable<String> listAll() {
+    return toRelativeNames(blobs.list(directory));
+  }
+
+  public void delete(List<String> names) {
+    blobs.delete(Lists.transform(names, this::getBlobName));
+  }
+
+  private SegmentIndex loadIndex(Segment segment) {
+    return SegmentIndex.decode(blobs.read(getBlobName(segment.index())), segment.frontierLength());
+  }
+
+  private Iterable<String> list(String subdirectory) {
+    return toRelativeNames(blobs.list(getBlobName(subdirectory)));
+  }
+
+  private Iterable<String> toRelativeNames(Iterable<String> blobNames) {
+    return Iterables.transform(blobNames, name -> name.substring(directory.length() + 1));
+  }
+
+  private <T> T getCached(String name, Class<T> type, Supplier<T> loader, ToIntFunction<T> sizer) {
+    String key = getBlobName(name) + "#" + type.getSimpleName();
+    try {
+      CachedObject cached =
+          cache.get(
+              key,
+              () -> {
+                T value = loader.get();
+                return new CachedObject(value, 2 * key.length() + sizer.applyAsInt(value));
+              });
+      return type.cast(cached.value());
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** A document is a version byte, then JSON in gzip, which adds a checksum. */
+  private void writeDocument(String name, Object document) {
+    var bytes = new ByteArrayOutputStream();
+    bytes.write(FORMAT_VERSION);
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(Json.encode(document));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    blobs.write(getBlobName(name), bytes.toByteArray());
+  }
+
+  private <T> T readDocument(String name, Class<T> type) {
+    var bytes = new ByteArrayInputStream(blobs.read(getBlobName(name)));
+    int version = bytes.read();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          getLocation(name) + " has format version " + version + "; expected " + FORMAT_VERSION);
+    }
+    try (var gzip = new GZIPInputStream(bytes)) {
+      return Json.decode(gzip.readAllBytes(), type);
+    } catch (IOException e) {
+      throw new MalformedDataException(getLocation(name) + " is damaged: " + e.getMessage(), e);
+    }
+  }
+}

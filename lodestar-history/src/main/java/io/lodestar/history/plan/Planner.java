@@ -1,0 +1,169 @@
+package io.lodestar.history.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryPlan.BucketPlan;
+import io.lodestar.core.history.HistoryPlan.PlannedFile;
+import io.lodestar.core.history.HistoryPlan.Slice;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.SegmentIndex;
+import io.lodestar.history.metadata.TableStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Builds one {@link HistoryPlan}; {@link HistoryRpcs} describes the three kinds. Blocks. */
+public final class Planner {
+  private final RangeIndex index;
+  private final Head head;
+  private final UnaryOperator<String> locator;
+  private final Duration lifetime;
+  private final Map<String, Integer> fileNumbers = new HashMap<>();
+  private final List<PlannedFile> files = new ArrayList<>();
+  private int sliceCount;
+
+  /** Creates a planner whose {@code locator} maps a file's name to its location in the plan. */
+  public Planner(RangeIndex index, UnaryOperator<String> locator, Duration lifetime) {
+    this.index = index;
+    this.locator = locator;
+    this.lifetime = lifetime;
+    head = index.getHead();
+  }
+
+  /** Returns a planner for clients, whose locations are paths or presigned URLs. */
+  public static Planner createSigning(RangeIndex index, Duration lifetime) {
+    TableStore store = index.getStore();
+    return new Planner(
+        index,
+        name -> store.getBlobStore().signLocation(store.getBlobName(name), lifetime),
+        lifetime);
+  }
+
+  public HistoryPlan planChanges(List<OffsetRange> ranges, int maxSliceCount) {
+    return planBuckets(
+        ranges,
+        range ->
+            range.startOffset() < getEarliestOffset(range.bucket())
+                ? planExpired(range.bucket(), range.startOffset())
+                : planRange(range, List.of(), maxSliceCount));
+  }
+
+  public HistoryPlan planScan(List<OffsetRange> ranges, int maxSliceCount) {
+    return planBuckets(ranges, range -> planRows(range.bucket(), range.endOffset(), maxSliceCount));
+  }
+
+  public HistoryPlan planTime(List<Integer> buckets, long timestamp) {
+    return planBuckets(buckets, bucket -> planBucketTime(bucket, timestamp));
+  }
+
+  private <T> HistoryPlan planBuckets(List<T> requests, Function<T, BucketPlan> planner) {
+    List<BucketPlan> buckets = new ArrayList<>();
+    for (T request : requests) {
+      if (sliceCount >= HistoryRpcs.MAX_SLICE_COUNT / 2) {
+        break;
+      }
+      buckets.add(planner.apply(request));
+    }
+    return new HistoryPlan(files, buckets, lifetime.toMillis());
+  }
+
+  private BucketPlan planRows(int bucket, long endOffset, int maxSliceCount) {
+    if (endOffset < getEarliestOffset(bucket)) {
+      return planExpired(bucket, endOffset);
+    }
+    Base base = index.findBase(bucket, endOffset);
+    if (base == null) {
+      return planRange(new OffsetRange(bucket, 0, endOffset), List.of(), maxSliceCount);
+    }
+    List<Slice> baseSlices =
+        base.files().stream()
+            .map(file -> addSlice(file.name(), file.length(), file.startOffset(), file.endOffset()))
+            .toList();
+    return planRange(
+        new OffsetRange(bucket, base.endOffset(), endOffset), baseSlices, maxSliceCount);
+  }
+
+  private BucketPlan planRange(OffsetRange range, List<Slice> base, int maxSliceCount) {
+    checkArgument(maxSliceCount >= 1, "maxSliceCount=%s is below 1", maxSliceCount);
+    int maxCount = Math.min(maxSliceCount, HistoryRpcs.MAX_SLICE_COUNT / 2);
+    List<Slice> changes = new ArrayList<>();
+    long offset = range.startOffset();
+    for (SegmentIndex.Entry entry : index.findEntries(range, maxCount)) {
+      long endOffset = Math.min(entry.range().endOffset(), range.endOffset());
+      changes.add(addSlice(entry.fileName(), entry.fileLength(), offset, endOffset));
+      offset = endOffset;
+    }
+    return createPlan(range.bucket(), false, base, range.startOffset(), offset, changes);
+  }
+
+  private BucketPlan planBucketTime(int bucket, long timestamp) {
+    long earliestOffset = getEarliestOffset(bucket);
+    Base earliestBase = index.findEarliestBase(bucket);
+    if (earliestBase != null && earliestBase.timestamp() >= timestamp) {
+      return planExpired(bucket, earliestOffset);
+    }
+    SegmentIndex.Entry entry = index.findEntryByTime(bucket, timestamp);
+    if (entry == null) {
+      long tieredOffset = head.tiered().offsets()[bucket];
+      return createPlan(bucket, false, List.of(), tieredOffset, tieredOffset, List.of());
+    }
+    FileRange range = entry.range();
+    long startOffset = Math.max(range.startOffset(), earliestOffset);
+    long endOffset = range.minTimestamp() >= timestamp ? startOffset : range.endOffset();
+    return planRange(new OffsetRange(bucket, startOffset, endOffset), List.of(), 1);
+  }
+
+  private BucketPlan planExpired(int bucket, long offset) {
+    return createPlan(bucket, true, List.of(), offset, offset, List.of());
+  }
+
+  private BucketPlan createPlan(
+      int bucket,
+      boolean expired,
+      List<Slice> base,
+      long startOffset,
+      long endOffset,
+      List<Slice> changes) {
+    return new BucketPlan(
+        bucket,
+        getEarliestOffset(bucket),
+        head.tiered().offsets()[bucket],
+        expired,
+        base,
+        startOffset,
+        endOffset,
+        changes);
+  }
+
+  private Slice addSlice(String fileName, long fileLength, long startOffset, long endOffset) {
+    int file =
+        fileNumbers.computeIfAbsent(
+            fileName,
+            unused -> {
+              files.add(new PlannedFile(locator.apply(fileName), fileLength));
+              return files.size() - 1;
+            });
+    sliceCount++;
+    return new Slice(file, startOffset, endOffset);
+  }
+
+  private long getEarliestOffset(int bucket) {
+    int bucketCount = head.table().bucketCount();
+    checkArgument(
+        bucket >= 0 && bucket < bucketCount,
+        "bucket %s is outside 0..%s of table '%s'",
+        bucket,
+        bucketCount - 1,
+        head.table().name());
+    return head.earliestOffsets()[bucket];
+  }
+}

@@ -1,0 +1,183 @@
+package io.lodestar.history.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.metadata.SegmentIndex;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.parquet.AsOfReader;
+import io.lodestar.parquet.BucketHistory;
+import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.parquet.FileOpener;
+import io.lodestar.parquet.FileSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches the history of one head. A search reads the frontiers of log2(segments) segments, then
+ * the indexes that overlap the result. Blocks.
+ */
+public final class RangeIndex {
+  private final TableStore store;
+  private final Head head;
+
+  public RangeIndex(TableStore store, Head head) {
+    this.store = store;
+    this.head = head;
+  }
+
+  public TableStore getStore() {
+    return store;
+  }
+
+  public Head getHead() {
+    return head;
+  }
+
+  /**
+   * Returns the first {@code maxCount} entries that overlap the tiered part of {@code range}. They
+   * are contiguous, and the first contains the start offset.
+   */
+  public List<SegmentIndex.Entry> findEntries(OffsetRange range, int maxCount) {
+    int bucket = range.bucket();
+    long endOffset = Math.min(range.endOffset(), head.tiered().offsets()[bucket]);
+    List<SegmentIndex.Entry> entries = new ArrayList<>();
+    long offset = range.startOffset();
+    while (offset < endOffset && entries.size() < maxCount) {
+      long segmentOffset = offset;
+      for (SegmentIndex.Entry entry :
+          readEntries(bucket, frontier -> frontier.offsets()[bucket], offset + 1)) {
+        FileRange found = entry.range();
+        if (found.startOffset() <= offset
+            && found.endOffset() > offset
+            && offset < endOffset
+            && entries.size() < maxCount) {
+          entries.add(entry);
+          offset = found.endOffset();
+        }
+      }
+      checkState(
+          offset > segmentOffset,
+          "commit %s of table '%s' has no file for offset %s of bucket %s",
+          head.sequence(),
+          head.table().name(),
+          offset,
+          bucket);
+    }
+    return entries;
+  }
+
+  /** Returns the first stored entry with a change at or after {@code timestamp}, or null. */
+  public SegmentIndex.@Nullable Entry findEntryByTime(int bucket, long timestamp) {
+    // A frontier holds timestamp 0 until the bucket's first change.
+    long threshold = Math.max(timestamp, 1);
+    return readEntries(bucket, frontier -> frontier.timestamps()[bucket], threshold).stream()
+        .filter(entry -> entry.range().maxTimestamp() >= timestamp)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the newest base whose end offset is at most {@code offset}, or null. */
+  public @Nullable Base findBase(int bucket, long offset) {
+    Base found = null;
+    for (Base base : store.readBasePage(head, BasePage.getPageNumber(bucket)).getBases(bucket)) {
+      if (base.endOffset() <= offset) {
+        found = base;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the base at the bucket's earliest offset, or null if nothing has expired. */
+  public @Nullable Base findEarliestBase(int bucket) {
+    long earliestOffset = head.earliestOffsets()[bucket];
+    return earliestOffset == 0 ? null : findBase(bucket, earliestOffset);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code offset} is within cold history. */
+  public void checkReadable(int bucket, long offset) {
+    checkArgument(
+        offset >= head.earliestOffsets()[bucket] && offset <= head.tiered().offsets()[bucket],
+        "offset %s of bucket %s is outside the history of table '%s', %s..%s",
+        offset,
+        bucket,
+        head.table().name(),
+        head.earliestOffsets()[bucket],
+        head.tiered().offsets()[bucket]);
+  }
+
+  /** Opens the changes of {@code ranges} in that order. They may be below the earliest offsets. */
+  public ChangelogReader openChanges(List<OffsetRange> ranges) {
+    List<FileSlice> slices = ranges.stream().flatMap(range -> findSlices(range).stream()).toList();
+    return new ChangelogReader(createOpener(), null, slices);
+  }
+
+  /** Opens the rows of {@code bucket} that are live after its changes below {@code endOffset}. */
+  public AsOfReader openRows(Schema schema, int bucket, long endOffset) {
+    checkReadable(bucket, endOffset);
+    Base base = findBase(bucket, endOffset);
+    long baseEndOffset = base == null ? 0 : base.endOffset();
+    List<FileSlice> baseSlices = new ArrayList<>();
+    for (Base.BaseFile file : base == null ? List.<Base.BaseFile>of() : base.files()) {
+      baseSlices.add(
+          new FileSlice(file.name(), file.length(), bucket, file.startOffset(), file.endOffset()));
+    }
+    List<FileSlice> changes = findSlices(new OffsetRange(bucket, baseEndOffset, endOffset));
+    return new AsOfReader(
+        createOpener(),
+        schema,
+        List.of(new BucketHistory(bucket, baseSlices, baseEndOffset, changes, endOffset)));
+  }
+
+  /** Returns slices whose locations are object names, for {@link #createOpener}. */
+  public List<FileSlice> findSlices(OffsetRange range) {
+    return findEntries(range, Integer.MAX_VALUE).stream()
+        .map(
+            entry ->
+                new FileSlice(
+                    entry.fileName(),
+                    entry.fileLength(),
+                    range.bucket(),
+                    Math.max(entry.range().startOffset(), range.startOffset()),
+                    Math.min(entry.range().endOffset(), range.endOffset())))
+        .toList();
+  }
+
+  /** Returns an opener for the names of this table's objects. */
+  public FileOpener createOpener() {
+    return (name, _) ->
+        (position, array, offset, length) ->
+            store
+                .getBlobStore()
+                .readRange(store.getBlobName(name), position, array, offset, length);
+  }
+
+  /** Returns the bucket's entries in the first segment whose {@code key} reaches {@code value}. */
+  private List<SegmentIndex.Entry> readEntries(
+      int bucket, ToLongFunction<Frontier> key, long value) {
+    List<Segment> segments = head.segments();
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (key.applyAsLong(store.readFrontier(segments.get(middle))) >= value) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low == segments.size()
+        ? List.of()
+        : store.readIndex(segments.get(low)).getEntries(bucket);
+  }
+}

@@ -1,0 +1,55 @@
+package io.lodestar.history.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.history.blob.MemoryFileIO;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class MarkerTrackerTest {
+  private static final UUID TABLE = new UUID(1, 1);
+  private static final Duration LIFETIME = Duration.ofSeconds(10);
+
+  private final MemoryFileIO io = new MemoryFileIO();
+  private final HistoryStore store = new HistoryStore(io.openStore(), 1 << 20);
+  private final TableStore table = store.getTable(TABLE);
+  private long nowNanos;
+  private final MarkerTracker tracker = new MarkerTracker(store, () -> nowNanos, LIFETIME);
+
+  @Test
+  void followsConsecutiveMarkersWithoutListing() {
+    assertThat(tracker.findMarker(TABLE)).isNull();
+    io.setFaultInjector((operation, _) -> operation == MemoryFileIO.Operation.LIST);
+    long sequence = 0;
+    for (int count = 1; count < 40; count++) {
+      writeMarkers(sequence + 1, sequence + count);
+      sequence += count;
+      assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(sequence);
+    }
+  }
+
+  @Test
+  void listsAgainBeforeItsSuccessorCanBeCollected() {
+    writeMarkers(1, 1);
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(1);
+    writeMarkers(50, 60);
+    nowNanos += LIFETIME.toNanos() / 2;
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(60);
+  }
+
+  @Test
+  void ignoresAnUnfinishedMarker() {
+    writeMarkers(1, 2);
+    store
+        .getBlobStore()
+        .write(table.getBlobName(ObjectNames.getMarkerName(3) + ".a.tmp"), new byte[0]);
+    assertThat(table.findLatestSequence()).isEqualTo(2);
+  }
+
+  private void writeMarkers(long first, long last) {
+    for (long sequence = first; sequence <= last; sequence++) {
+      table.writeMarker(new Marker(sequence, "head", new long[] {sequence}));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.lodestar.server.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Marker;
+import java.util.UUID;
+
+/** A change of the controller's replicated history state, stored as JSON. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = HistoryCommand.AcceptFile.class, name = "accept"),
+  @JsonSubTypes.Type(value = HistoryCommand.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
+  @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
+  @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
+  @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
+})
+sealed interface HistoryCommand {
+  /** Queues a file for publication, if it continues the accepted ranges. */
+  record AcceptFile(int tableId, ChangelogFile file, int[] epochs) implements HistoryCommand {}
+
+  /**
+   * Makes {@code head} the table's commit number {@code sequence}, if that is the next one.
+   *
+   * @param fileCount how many of the oldest accepted files it contains
+   * @param minStamp the lowest stamp of its other new data files
+   */
+  record Publish(int tableId, long sequence, String head, int fileCount, long minStamp)
+      implements HistoryCommand {}
+
+  /** Continues from a marker that is ahead of the state, after a restore or a forced recovery. */
+  record AdoptMarker(int tableId, Marker marker) implements HistoryCommand {}
+
+  /** Refuses objects stamped below {@code fence} from now on. */
+  record RaiseFence(int tableId, long fence) implements HistoryCommand {}
+
+  record RaiseEpoch(int tableId, int bucket, int epoch) implements HistoryCommand {}
+
+  /** Records that the objects of a dropped table are gone. */
+  record ForgetTable(UUID tableUuid) implements HistoryCommand {}
+}

@@ -1,0 +1,75 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.controller.ControllerContext;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The history work of the controller's leader. None of its state is replicated: a successor starts
+ * over from the published heads, and the collector removes what was in progress.
+ */
+final class HistoryLeader {
+  private record TableWork(
+      TablePublisher publisher, TableMaintenance maintenance, CollectionCycle collection) {}
+
+  private final LeaderContext context;
+  private final TaskDispatcher dispatcher;
+  private final TablePurger purger;
+  private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
+  private EventLoop.Timer timer;
+
+  HistoryLeader(HistoryService service, ControllerContext controller, HistoryState state) {
+    context = new LeaderContext(service, controller, state);
+    dispatcher = new TaskDispatcher(context);
+    purger = new TablePurger(context, dispatcher);
+    timer = context.getLoop().schedule(0, this::tick);
+  }
+
+  TablePublisher getPublisher(int tableId) {
+    TableMetadata table = context.getController().getMetadata().findTable(tableId);
+    if (table == null) {
+      throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
+    }
+    return getWork(table.info()).publisher();
+  }
+
+  void close() {
+    context.close();
+    timer.cancel();
+  }
+
+  private void tick() {
+    timer = context.getLoop().schedule(context.getService().getTickNanos(), this::tick);
+    ClusterMetadata metadata = context.getController().getMetadata();
+    tables.keySet().retainAll(metadata.tables().keySet());
+    for (TableMetadata table : metadata.tables().values()) {
+      TableWork work = getWork(table.info());
+      work.publisher().setTable(table.info());
+      // Maintenance comes before the publisher, because it acts only between commits.
+      work.collection().poll();
+      work.maintenance().poll();
+      work.publisher().poll();
+    }
+    purger.poll();
+    dispatcher.poll();
+  }
+
+  private TableWork getWork(TableInfo table) {
+    return tables.computeIfAbsent(
+        table.id(),
+        _ -> {
+          var publisher = new TablePublisher(context, table);
+          var maintenance = new TableMaintenance(context, publisher, dispatcher);
+          return new TableWork(
+              publisher,
+              maintenance,
+              new CollectionCycle(context, publisher, maintenance, dispatcher));
+        });
+  }
+}

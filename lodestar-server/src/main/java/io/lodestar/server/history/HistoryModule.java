@@ -1,0 +1,90 @@
+package io.lodestar.server.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.Retention;
+import io.lodestar.server.controller.ControllerContext;
+import io.lodestar.server.controller.ControllerModule;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plugs the history state into the controller, and runs a {@link HistoryLeader} on its leader. */
+final class HistoryModule implements ControllerModule {
+  private final HistoryService service;
+  private final HistoryState state = new HistoryState();
+  private @Nullable ControllerContext controller;
+  private @Nullable HistoryLeader leader;
+
+  HistoryModule(HistoryService service) {
+    this.service = service;
+  }
+
+  @Override
+  public String getName() {
+    return "history";
+  }
+
+  @Override
+  public void start(ControllerContext context) {
+    controller = context;
+    context.registerLeaderRpc(
+        TieringRpcs.BEGIN_FILE, (request, _) -> getPublisher(request.tableId()).beginFile(request));
+    context.registerLeaderRpc(
+        TieringRpcs.OFFER_FILE, (request, _) -> getPublisher(request.tableId()).offerFile(request));
+    context.registerLeaderRpc(
+        TieringRpcs.FENCE_BUCKET,
+        (request, _) -> getPublisher(request.tableId()).fenceBucket(request));
+  }
+
+  @Override
+  public Object applyCommand(byte[] command) {
+    state.applyCommand(Json.decode(command, HistoryCommand.class));
+    return Empty.INSTANCE;
+  }
+
+  @Override
+  public void onMetadataChanged(ClusterMetadata previous, ClusterMetadata current) {
+    state.updateTables(previous, current);
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return state.createSnapshot();
+  }
+
+  @Override
+  public void installSnapshot(byte[] snapshot) {
+    state.installSnapshot(snapshot);
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    leader = new HistoryLeader(service, requireNonNull(controller), state);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+  }
+
+  @Override
+  public Map<String, Consumer<String>> getTableOptions() {
+    return Map.of(Retention.OPTION, Retention::parse);
+  }
+
+  private TablePublisher getPublisher(int tableId) {
+    if (leader == null) {
+      throw new RpcException(RpcError.NOT_LEADER, "this node does not lead the controller");
+    }
+    return leader.getPublisher(tableId);
+  }
+}

@@ -1,0 +1,137 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.HistoryOptions;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.S3Options;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.MarkerTracker;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerModule;
+import io.lodestar.server.node.NodeContext;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's access to cold history: it answers plan calls, runs maintenance tasks, and provides the
+ * controller's history module. Create it on the control loop.
+ */
+public final class HistoryService {
+  private static final int READ_THREAD_COUNT = 8;
+  private static final int COMMIT_THREAD_COUNT = 4;
+  private static final int MAX_ACTIVE_READ_COUNT = 1024;
+  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeContext node;
+  private final HistoryOptions options;
+  private final HistoryReader reader;
+  private final Executor readExecutor;
+  private final Executor commitExecutor;
+  private final HistoryModule module = new HistoryModule(this);
+  private final long tickNanos;
+  private int activeReadCount;
+
+  /** Registers the node's history calls. The caller closes {@code blobs} after the node stops. */
+  public HistoryService(NodeContext node, BlobStore blobs) {
+    this.node = node;
+    ServerConfig config = node.config();
+    options =
+        new HistoryOptions(
+            config.get(Settings.HISTORY_PLAN_LIFETIME),
+            config.get(Settings.HISTORY_COMPACTION_INTERVAL),
+            config.get(Settings.HISTORY_FILE_SIZE),
+            config.get(Settings.HISTORY_BASE_INTERVAL),
+            config.get(Settings.HISTORY_BASE_MIN_CHANGES));
+    tickNanos =
+        Math.clamp(
+            config.get(Settings.TIERING_INTERVAL).toNanos() / 6, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    var store = new HistoryStore(blobs, HistoryStore.DEFAULT_CACHE_BYTES);
+    reader =
+        new HistoryReader(
+            store,
+            new MarkerTracker(store, node.controlLoop()::getNanoTime, options.planLifetime()));
+    readExecutor = node.environment().newBlockingExecutor("history-read", READ_THREAD_COUNT);
+    commitExecutor = node.environment().newBlockingExecutor("history-commit", COMMIT_THREAD_COUNT);
+    new PlanHandler(this).registerRpcs(node.rpcServer());
+    var worker = new TaskWorker(node, reader);
+    node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
+  }
+
+  /** Opens the blob store that {@code config} names. Blocks. */
+  public static BlobStore openBlobStore(ServerConfig config) {
+    return BlobStore.open(
+        config.get(Settings.BLOB_LOCATION),
+        new S3Options(
+            config.get(Settings.S3_ENDPOINT),
+            config.get(Settings.S3_REGION),
+            config.get(Settings.S3_ACCESS_KEY),
+            config.get(Settings.S3_SECRET_KEY)));
+  }
+
+  public ControllerModule getControllerModule() {
+    return module;
+  }
+
+  /** Returns the blocking reader, for any thread but an event loop. */
+  public HistoryReader getReader() {
+    return reader;
+  }
+
+  public HistoryOptions getOptions() {
+    return options;
+  }
+
+  /** Returns the time between commits, and between a node's looks for new markers. */
+  public long getTickNanos() {
+    return tickNanos;
+  }
+
+  /**
+   * Runs a short read of the blob store. Call it on the control loop, where the result completes. A
+   * failure of the store becomes {@link RpcError#UNAVAILABLE}.
+   */
+  public <R> CompletableFuture<R> readBlobStore(Callable<R> read) {
+    if (activeReadCount >= MAX_ACTIVE_READ_COUNT) {
+      return CompletableFuture.failedFuture(
+          new RpcException(
+              RpcError.UNAVAILABLE,
+              "the node is at its limit of " + MAX_ACTIVE_READ_COUNT + " history reads"));
+    }
+    activeReadCount++;
+    return BlockingCalls.run(readExecutor, node.controlLoop(), read)
+        .handle(
+            (result, failure) -> {
+              activeReadCount--;
+              if (failure != null) {
+                throw convertReadFailure(failure);
+              }
+              return result;
+            });
+  }
+
+  /** Stops the controller's history work. Call it on the control loop. */
+  public void close() {
+    module.onLeadershipLost();
+  }
+
+  NodeContext getNode() {
+    return node;
+  }
+
+  Executor getCommitExecutor() {
+    return commitExecutor;
+  }
+
+  private static RpcException convertReadFailure(Throwable failure) {
+    RpcException exception = RpcException.from(failure);
+    return exception.getError() == RpcError.INTERNAL
+        ? new RpcException(RpcError.UNAVAILABLE, "cannot read the blob store: " + failure)
+        : exception;
+  }
+}

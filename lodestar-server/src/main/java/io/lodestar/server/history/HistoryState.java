@@ -1,0 +1,89 @@
+package io.lodestar.server.history;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Json;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The history part of the controller's replicated state. Deterministic, and free of I/O. */
+final class HistoryState {
+  private static final int FORMAT_VERSION = 1;
+
+  private record Snapshot(
+      int formatVersion,
+      SortedMap<Integer, TableHistory.Snapshot> tables,
+      SortedMap<UUID, String> droppedTables) {}
+
+  private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
+  private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
+
+  /** Returns the state of a table, or throws {@link RpcError#NOT_FOUND}. */
+  TableHistory getTable(int tableId) {
+    TableHistory table = tables.get(tableId);
+    if (table == null) {
+      throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
+    }
+    return table;
+  }
+
+  /** Returns the names of the dropped tables that may still have objects. */
+  SortedMap<UUID, String> getDroppedTables() {
+    return Collections.unmodifiableSortedMap(droppedTables);
+  }
+
+  void applyCommand(HistoryCommand command) {
+    switch (command) {
+      case HistoryCommand.AcceptFile accept ->
+          getTable(accept.tableId()).acceptFile(accept.file(), accept.epochs());
+      case HistoryCommand.Publish publish -> getTable(publish.tableId()).publish(publish);
+      case HistoryCommand.AdoptMarker adopt ->
+          getTable(adopt.tableId()).adoptMarker(adopt.marker());
+      case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());
+      case HistoryCommand.RaiseEpoch raise ->
+          getTable(raise.tableId()).raiseEpoch(raise.bucket(), raise.epoch());
+      case HistoryCommand.ForgetTable forget -> droppedTables.remove(forget.tableUuid());
+    }
+  }
+
+  void updateTables(ClusterMetadata previous, ClusterMetadata current) {
+    current
+        .tables()
+        .forEach(
+            (id, table) ->
+                tables.computeIfAbsent(id, _ -> new TableHistory(table.info().bucketCount())));
+    previous
+        .tables()
+        .forEach(
+            (id, table) -> {
+              if (current.findTable(id) == null) {
+                tables.remove(id);
+                droppedTables.put(table.info().uuid(), table.info().name());
+              }
+            });
+  }
+
+  byte[] createSnapshot() {
+    SortedMap<Integer, TableHistory.Snapshot> snapshots = new TreeMap<>();
+    tables.forEach((id, table) -> snapshots.put(id, table.createSnapshot()));
+    return Json.encode(new Snapshot(FORMAT_VERSION, snapshots, droppedTables));
+  }
+
+  void installSnapshot(byte[] bytes) {
+    Snapshot snapshot = Json.decode(bytes, Snapshot.class);
+    checkState(
+        snapshot.formatVersion() == FORMAT_VERSION,
+        "history state has format version %s; expected %s",
+        snapshot.formatVersion(),
+        FORMAT_VERSION);
+    tables.clear();
+    snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
+    droppedTables.clear();
+    droppedTables.putAll(snapshot.droppedTables());
+  }
+}

@@ -1,0 +1,88 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.HistoryRpcs.HistoryOffsets;
+import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.plan.Planner;
+import io.lodestar.history.plan.RangeIndex;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves {@link HistoryRpcs} from the blob store. */
+final class PlanHandler {
+  private final HistoryService service;
+
+  PlanHandler(HistoryService service) {
+    this.service = service;
+  }
+
+  void registerRpcs(RpcServer server) {
+    server.register(
+        HistoryRpcs.GET_OFFSETS,
+        (table, context) ->
+            readHistory(
+                table,
+                context,
+                index ->
+                    new HistoryOffsets(
+                        index.getHead().earliestOffsets(), index.getHead().tiered().offsets())));
+    server.register(
+        HistoryRpcs.PLAN_CHANGES,
+        (request, context) ->
+            createPlan(
+                request.table(),
+                context,
+                planner -> planner.planChanges(request.ranges(), request.maxSliceCount())));
+    server.register(
+        HistoryRpcs.PLAN_SCAN,
+        (request, context) ->
+            createPlan(
+                request.table(),
+                context,
+                planner -> planner.planScan(request.ranges(), request.maxSliceCount())));
+    server.register(
+        HistoryRpcs.PLAN_TIME,
+        (request, context) ->
+            createPlan(
+                request.table(),
+                context,
+                planner -> planner.planTime(request.buckets(), request.timestampMicros())));
+  }
+
+  private CompletableFuture<HistoryPlan> createPlan(
+      TableReference table, RpcContext context, Function<Planner, HistoryPlan> planning) {
+    Duration lifetime = service.getOptions().planLifetime();
+    return readHistory(
+        table, context, index -> planning.apply(Planner.createSigning(index, lifetime)));
+  }
+
+  private <R> CompletableFuture<R> readHistory(
+      TableReference reference, RpcContext context, Function<RangeIndex, R> reading) {
+    TableInfo table = resolveTable(reference);
+    context.checkPermission(Permission.READ, table.name());
+    return service.readBlobStore(() -> reading.apply(service.getReader().openIndex(table)));
+  }
+
+  private TableInfo resolveTable(TableReference reference) {
+    ClusterMetadata metadata = service.getNode().metadata().get();
+    TableMetadata table = metadata.findTable(reference.id());
+    if (table == null && !metadata.isTableDropped(reference.id())) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "this node does not know table " + reference.uuid() + " yet");
+    }
+    if (table == null || !table.info().uuid().equals(reference.uuid())) {
+      throw new RpcException(RpcError.NOT_FOUND, "table " + reference.uuid() + " was dropped");
+    }
+    return table.info();
+  }
+}

@@ -1,0 +1,175 @@
+package io.lodestar.server.history;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.ObjectNames;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The replicated history state of one table. Its size depends on the bucket count and the files
+ * that await publication, not on the length of the history. A method that rejects a command throws
+ * {@link RpcException} and changes nothing.
+ */
+final class TableHistory {
+  /** The stored form. */
+  record Snapshot(Marker published, List<ChangelogFile> acceptedFiles, int[] epochs, long fence) {}
+
+  /** Bounds the state while the blob store takes uploads but commits fail. */
+  private static final int MAX_ACCEPTED_RANGE_COUNT = 200_000;
+
+  private final List<ChangelogFile> acceptedFiles = new ArrayList<>();
+  private final int[] epochs;
+
+  /** The last commit. Its marker may not be written yet. Sequence 0 stands for none. */
+  private Marker published;
+
+  /** The published offsets, advanced by {@link #acceptedFiles}. */
+  private long[] acceptedOffsets;
+
+  private int acceptedRangeCount;
+
+  /** Invariant: {@code fence <= published.sequence()}, so a fresh stamp is never refused. */
+  private long fence;
+
+  TableHistory(int bucketCount) {
+    this(
+        new Snapshot(new Marker(0, "", new long[bucketCount]), List.of(), new int[bucketCount], 0));
+  }
+
+  TableHistory(Snapshot snapshot) {
+    published = snapshot.published();
+    acceptedOffsets = published.tieredOffsets().clone();
+    epochs = snapshot.epochs();
+    fence = snapshot.fence();
+    snapshot.acceptedFiles().forEach(this::addFile);
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(published, acceptedFiles, epochs, fence);
+  }
+
+  Marker getPublished() {
+    return published;
+  }
+
+  List<ChangelogFile> getAcceptedFiles() {
+    return Collections.unmodifiableList(acceptedFiles);
+  }
+
+  long getAcceptedOffset(int bucket) {
+    return acceptedOffsets[checkBucket(bucket)];
+  }
+
+  int getEpoch(int bucket) {
+    return epochs[checkBucket(bucket)];
+  }
+
+  void checkCapacity() {
+    if (acceptedRangeCount >= MAX_ACCEPTED_RANGE_COUNT) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE,
+          acceptedRangeCount
+              + " ranges await publication; the limit is "
+              + MAX_ACCEPTED_RANGE_COUNT);
+    }
+  }
+
+  void acceptFile(ChangelogFile file, int[] rangeEpochs) {
+    checkCapacity();
+    checkStamp(ObjectNames.parseStamp(file.name()));
+    checkPrecondition(
+        rangeEpochs.length == file.ranges().size(), "%s lacks an epoch for a range", file.name());
+    for (int index = 0; index < rangeEpochs.length; index++) {
+      FileRange range = file.ranges().get(index);
+      long acceptedOffset = getAcceptedOffset(range.bucket());
+      checkPrecondition(
+          range.startOffset() == acceptedOffset,
+          "%s does not start at the accepted offset %s",
+          range,
+          acceptedOffset);
+      checkPrecondition(
+          rangeEpochs[index] >= epochs[range.bucket()],
+          "%s is from epoch %s; the bucket is in epoch %s",
+          range,
+          rangeEpochs[index],
+          epochs[range.bucket()]);
+    }
+    addFile(file);
+  }
+
+  void publish(HistoryCommand.Publish command) {
+    checkPrecondition(
+        command.sequence() == published.sequence() + 1,
+        "commit %s does not follow commit %s",
+        command.sequence(),
+        published.sequence());
+    checkStamp(command.minStamp());
+    long[] tieredOffsets = published.tieredOffsets().clone();
+    List<ChangelogFile> files = acceptedFiles.subList(0, command.fileCount());
+    for (ChangelogFile file : files) {
+      file.ranges().forEach(range -> tieredOffsets[range.bucket()] = range.endOffset());
+      acceptedRangeCount -= file.ranges().size();
+    }
+    files.clear();
+    published = new Marker(command.sequence(), command.head(), tieredOffsets);
+  }
+
+  void adoptMarker(Marker marker) {
+    checkPrecondition(
+        marker.sequence() >= published.sequence() && marker.tieredOffsets().length == epochs.length,
+        "marker %s with %s buckets cannot replace commit %s",
+        marker.sequence(),
+        marker.tieredOffsets().length,
+        published.sequence());
+    published = marker;
+    acceptedFiles.clear();
+    acceptedRangeCount = 0;
+    acceptedOffsets = marker.tieredOffsets().clone();
+    // The lost commands may have raised the fence this far.
+    fence = marker.sequence();
+  }
+
+  void raiseFence(long newFence) {
+    checkPrecondition(
+        newFence <= published.sequence(),
+        "fence %s exceeds commit %s",
+        newFence,
+        published.sequence());
+    fence = Math.max(fence, newFence);
+  }
+
+  void raiseEpoch(int bucket, int epoch) {
+    epochs[bucket] = Math.max(getEpoch(bucket), epoch);
+  }
+
+  private void addFile(ChangelogFile file) {
+    acceptedFiles.add(file);
+    acceptedRangeCount += file.ranges().size();
+    file.ranges().forEach(range -> acceptedOffsets[range.bucket()] = range.endOffset());
+  }
+
+  private void checkStamp(long stamp) {
+    checkPrecondition(stamp >= fence, "stamp %s is below the fence %s", stamp, fence);
+  }
+
+  private int checkBucket(int bucket) {
+    if (bucket < 0 || bucket >= epochs.length) {
+      throw new RpcException(
+          RpcError.INVALID_ARGUMENT, "bucket " + bucket + " is outside 0.." + (epochs.length - 1));
+    }
+    return bucket;
+  }
+
+  @FormatMethod
+  private static void checkPrecondition(boolean condition, String template, Object... values) {
+    if (!condition) {
+      throw new RpcException(RpcError.FAILED_PRECONDITION, String.format(template, values));
+    }
+  }
+}

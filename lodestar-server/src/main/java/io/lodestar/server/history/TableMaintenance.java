@@ -1,0 +1,130 @@
+package io.lodestar.server.history;
+
+import com.google.common.collect.TreeMultiset;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.history.Retention;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.BasePolicy;
+import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.maintenance.CompactionPolicy;
+import io.lodestar.history.maintenance.CompactionTask;
+import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Segment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts one table's compaction, base writing and retention when they are due. */
+final class TableMaintenance {
+  private final LeaderContext context;
+  private final TablePublisher publisher;
+  private final TaskDispatcher dispatcher;
+  private final Backoff compactionBackoff;
+  private final Backoff baseBackoff;
+  private final TreeMultiset<Long> jobStamps = TreeMultiset.create();
+  private final BitSet busyBuckets = new BitSet();
+  private int baseJobCount;
+  private boolean compacting;
+  private boolean expiring;
+
+  TableMaintenance(LeaderContext context, TablePublisher publisher, TaskDispatcher dispatcher) {
+    this.context = context;
+    this.publisher = publisher;
+    this.dispatcher = dispatcher;
+    String suffix = " of table '" + publisher.getTable().name() + "'";
+    long tickNanos = context.getService().getTickNanos();
+    compactionBackoff = new Backoff(context.getLoop(), "Compaction" + suffix, tickNanos);
+    baseBackoff = new Backoff(context.getLoop(), "Writing bases" + suffix, tickNanos);
+  }
+
+  /** Returns whether a job is in progress that started before commit {@code sequence}. */
+  boolean hasJobBefore(long sequence) {
+    return !jobStamps.isEmpty() && jobStamps.elementSet().first() < sequence;
+  }
+
+  void poll() {
+    Commit commit = publisher.findMarkedCommit();
+    // A commit in progress could merge the segments that are about to be pinned.
+    if (commit == null || !publisher.isIdle()) {
+      return;
+    }
+    Head head = commit.head();
+    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    if (!compacting && !compactionBackoff.isWaiting()) {
+      List<Segment> segments =
+          CompactionPolicy.selectSegments(head, context.getOptions(), nowMicros);
+      if (!segments.isEmpty()) {
+        startCompaction(head, segments);
+      }
+    }
+    if (!baseBackoff.isWaiting()) {
+      // Half the nodes at most, so that compaction is not queued behind long tasks.
+      int maxJobCount = Math.ceilDiv(dispatcher.countWorkers(), 2) - baseJobCount;
+      BasePolicy.selectBuckets(head, context.getOptions(), nowMicros, busyBuckets::get, maxJobCount)
+          .forEach(buckets -> startBaseJob(head, buckets));
+    }
+    // The head's definition can be older, and with it a retention that was since extended.
+    long cutoff = Retention.of(publisher.getTable()).getCutoff(nowMicros);
+    if (!expiring
+        && head.baseSummaries().stream().anyMatch(base -> base.nextExpiryTimestamp() < cutoff)) {
+      expiring = true;
+      publisher
+          .submitUpdate(new HistoryUpdate.ExpireHistory(cutoff))
+          .whenComplete((_, _) -> expiring = false);
+    }
+  }
+
+  private void startCompaction(Head head, List<Segment> segments) {
+    long stamp = head.sequence();
+    long targetFileBytes = context.getOptions().targetFileBytes();
+    compacting = true;
+    jobStamps.add(stamp);
+    publisher.pinSegments(segments);
+    context
+        .runBlocking(
+            () -> CompactionPolicy.planFiles(publisher.getStore(), segments, targetFileBytes))
+        .thenCompose(plannedFiles -> runCompactionTasks(head, plannedFiles))
+        .thenCompose(
+            files -> publisher.submitUpdate(new HistoryUpdate.ReplaceSegments(segments, files)))
+        .whenComplete(
+            (_, failure) -> {
+              compacting = false;
+              jobStamps.remove(stamp);
+              publisher.pinSegments(List.of());
+              compactionBackoff.recordOutcome(failure);
+            });
+  }
+
+  private CompletableFuture<List<ChangelogFile>> runCompactionTasks(
+      Head head, List<List<OffsetRange>> plannedFiles) {
+    List<CompletableFuture<MaintenanceTask.Result>> results =
+        plannedFiles.stream()
+            .map(ranges -> new CompactionTask(head.table(), head.sequence(), ranges))
+            .map(dispatcher::submitTask)
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> results.stream().flatMap(result -> result.join().files().stream()).toList());
+  }
+
+  private void startBaseJob(Head head, List<Integer> buckets) {
+    long stamp = head.sequence();
+    baseJobCount++;
+    jobStamps.add(stamp);
+    buckets.forEach(busyBuckets::set);
+    dispatcher
+        .submitTask(
+            new BaseTask(head.table(), stamp, buckets, context.getOptions().targetFileBytes()))
+        .thenCompose(result -> publisher.submitUpdate(new HistoryUpdate.AddBases(result.bases())))
+        .whenComplete(
+            (_, failure) -> {
+              baseJobCount--;
+              jobStamps.remove(stamp);
+              buckets.forEach(busyBuckets::clear);
+              baseBackoff.recordOutcome(failure);
+            });
+  }
+}

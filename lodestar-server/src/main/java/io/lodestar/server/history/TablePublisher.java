@@ -1,0 +1,312 @@
+package io.lodestar.server.history;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.CommitConflictException;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.bucket.HistoryFence;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts one table's files and commits its history, on the controller's leader.
+ *
+ * <p>A commit has three steps: write the new head and its objects, publish the head in the
+ * controller's log, write its marker. The next commit starts only after the third, which keeps the
+ * markers consecutive. After a failure at any step the publisher deletes nothing, and starts again
+ * from what the controller has published.
+ */
+final class TablePublisher {
+  private static final Logger LOG = LoggerFactory.getLogger(TablePublisher.class);
+
+  private record QueuedUpdate(HistoryUpdate update, CompletableFuture<Empty> result) {}
+
+  private final LeaderContext context;
+  private final TableHistory state;
+  private final TableStore store;
+  private final Backoff backoff;
+  private final ArrayDeque<QueuedUpdate> queue = new ArrayDeque<>();
+  private final Set<String> pinnedIndexes = new HashSet<>();
+  private TableInfo table;
+
+  /** The newest commit that has a marker, or null until the first recovery. */
+  private @Nullable Commit marked;
+
+  private boolean busy;
+
+  TablePublisher(LeaderContext context, TableInfo table) {
+    this.context = context;
+    this.table = table;
+    state = context.getState().getTable(table.id());
+    store = context.getService().getReader().getStore().getTable(table.uuid());
+    backoff =
+        new Backoff(
+            context.getLoop(),
+            "The history commit of table '" + table.name() + "'",
+            context.getService().getTickNanos());
+  }
+
+  TableInfo getTable() {
+    return table;
+  }
+
+  void setTable(TableInfo currentTable) {
+    table = currentTable;
+  }
+
+  TableStore getStore() {
+    return store;
+  }
+
+  TableHistory getState() {
+    return state;
+  }
+
+  /** Returns the newest published commit if it has a marker, else null. */
+  @Nullable Commit findMarkedCommit() {
+    return marked != null && marked.head().sequence() == state.getPublished().sequence()
+        ? marked
+        : null;
+  }
+
+  boolean isIdle() {
+    return !busy;
+  }
+
+  /** Keeps later commits from merging {@code segments}, and releases those pinned before. */
+  void pinSegments(List<Segment> segments) {
+    pinnedIndexes.clear();
+    segments.forEach(segment -> pinnedIndexes.add(segment.index()));
+  }
+
+  /** Commits {@code update} with one of the next polls. It fails only if it cannot apply. */
+  CompletableFuture<Empty> submitUpdate(HistoryUpdate update) {
+    var result = new CompletableFuture<Empty>();
+    queue.add(new QueuedUpdate(update, result));
+    return result;
+  }
+
+  /** Commits the accepted files and then the queued updates, unless a commit is in progress. */
+  void poll() {
+    if (busy || backoff.isWaiting()) {
+      return;
+    }
+    Commit parent = findMarkedCommit();
+    if (parent == null) {
+      runStep(recover());
+    } else if (!state.getAcceptedFiles().isEmpty()
+        || parent.head().sequence() == 0
+        || !parent.head().table().equals(table)) {
+      List<ChangelogFile> files = List.copyOf(state.getAcceptedFiles());
+      runStep(
+          commitUpdate(new HistoryUpdate.AppendFiles(files), files.size(), Long.MAX_VALUE)
+              .thenCompose(_ -> commitQueuedUpdates(queue.size())));
+    } else if (!queue.isEmpty()) {
+      runStep(commitQueuedUpdates(queue.size()));
+    }
+  }
+
+  CompletableFuture<TieringRpcs.FileTerms> beginFile(TieringRpcs.BeginFile request) {
+    return checkRecovered()
+        .thenApply(
+            _ -> {
+              state.checkCapacity();
+              return new TieringRpcs.FileTerms(
+                  state.getPublished().sequence(),
+                  request.buckets().stream().mapToLong(state::getAcceptedOffset).toArray(),
+                  request.buckets().stream().mapToInt(state::getEpoch).toArray());
+            });
+  }
+
+  CompletableFuture<Empty> offerFile(TieringRpcs.OfferFile request) {
+    return checkRecovered()
+        .thenCompose(_ -> context.runBlocking(() -> checkVisible(request.file())))
+        .thenCompose(
+            _ ->
+                context.propose(
+                    new HistoryCommand.AcceptFile(table.id(), request.file(), request.epochs())));
+  }
+
+  CompletableFuture<HistoryFence.HistoryEnd> fenceBucket(TieringRpcs.FenceBucket request) {
+    int bucket = request.bucket();
+    return checkRecovered()
+        .thenCompose(
+            _ ->
+                context.propose(new HistoryCommand.RaiseEpoch(table.id(), bucket, request.epoch())))
+        .thenApply(
+            _ -> {
+              Frontier tiered = marked == null ? null : marked.head().tiered();
+              if (tiered == null || tiered.offsets()[bucket] != state.getAcceptedOffset(bucket)) {
+                throw new RpcException(
+                    RpcError.UNAVAILABLE, "bucket " + bucket + " has unpublished ranges");
+              }
+              return new HistoryFence.HistoryEnd(
+                  tiered.offsets()[bucket], tiered.timestamps()[bucket]);
+            });
+  }
+
+  /** The state may be behind the markers until they have been compared once. */
+  private CompletableFuture<Empty> checkRecovered() {
+    if (marked != null) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    poll();
+    return CompletableFuture.failedFuture(
+        new RpcException(
+            RpcError.UNAVAILABLE,
+            "the controller has not yet read the history of table '" + table.name() + "'"));
+  }
+
+  /** Publishing a file that only its writer can see would let the other replicas delete its WAL. */
+  private Empty checkVisible(ChangelogFile file) {
+    if (!store.getBlobStore().exists(store.getBlobName(file.name()))) {
+      throw new RpcException(
+          RpcError.INVALID_ARGUMENT,
+          "the controller cannot see "
+              + store.getLocation(file.name())
+              + "; all nodes must share one blob.location");
+    }
+    return Empty.INSTANCE;
+  }
+
+  private void runStep(CompletableFuture<?> step) {
+    busy = true;
+    step.whenComplete(
+        (_, failure) -> {
+          busy = false;
+          if (!context.isClosed()) {
+            backoff.recordOutcome(failure);
+          }
+        });
+  }
+
+  /** Loads the published head and writes its marker, or adopts a marker that is ahead. */
+  private CompletableFuture<?> recover() {
+    Marker published = state.getPublished();
+    TableInfo definition = table;
+    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    return context
+        .runBlocking(() -> findNewerMarker(published))
+        .thenCompose(
+            newer -> {
+              if (newer.isEmpty()) {
+                return CompletableFuture.completedFuture(published);
+              }
+              LOG.info("Table '{}' continues from marker {}", table.name(), newer.get().sequence());
+              return context
+                  .propose(new HistoryCommand.AdoptMarker(table.id(), newer.get()))
+                  .thenApply(_ -> newer.get());
+            })
+        .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
+        .thenAccept(commit -> marked = commit);
+  }
+
+  private Optional<Marker> findNewerMarker(Marker published) {
+    long sequence = store.findLatestSequence();
+    return sequence > published.sequence()
+        ? Optional.of(store.readMarker(sequence))
+        : Optional.empty();
+  }
+
+  private Commit loadCommit(Marker marker, TableInfo definition, long nowMicros) {
+    context.getService().getReader().getStore().registerName(definition.name(), definition.uuid());
+    if (marker.sequence() == 0) {
+      return new Commit(marker.head(), Head.createEmpty(definition, nowMicros));
+    }
+    var commit = new Commit(marker.head(), store.readHead(marker.head()));
+    writeMarker(commit, marker);
+    return commit;
+  }
+
+  /** Commits at most {@code count} updates, so that accepted files do not wait for later ones. */
+  private CompletableFuture<Empty> commitQueuedUpdates(int count) {
+    if (count == 0) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    QueuedUpdate next = queue.element();
+    return commitUpdate(next.update(), 0, next.update().getMinStamp())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                queue.remove().result().complete(Empty.INSTANCE);
+              } else if (isConflict(failure)) {
+                queue.remove().result().completeExceptionally(failure);
+              }
+            })
+        .thenCompose(_ -> commitQueuedUpdates(count - 1));
+  }
+
+  private CompletableFuture<Empty> commitUpdate(
+      HistoryUpdate update, int fileCount, long minStamp) {
+    Head parent = requireNonNull(marked).head();
+    var commitContext =
+        new Commit.Context(
+            store,
+            context.getOptions(),
+            table,
+            Set.copyOf(pinnedIndexes),
+            context.getLoop().getCurrentTimeMicros(),
+            context.getLoop().getRandom().nextLong());
+    return context
+        .runBlocking(() -> Commit.write(parent, update, commitContext))
+        .thenCompose(commit -> publishCommit(commit, fileCount, minStamp));
+  }
+
+  private CompletableFuture<Empty> publishCommit(Commit commit, int fileCount, long minStamp) {
+    return context
+        .propose(
+            new HistoryCommand.Publish(
+                table.id(), commit.head().sequence(), commit.headName(), fileCount, minStamp))
+        .thenCompose(
+            _ -> {
+              Marker published = state.getPublished();
+              return context.runBlocking(() -> writeMarker(commit, published));
+            })
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                marked = commit;
+              }
+            });
+  }
+
+  @CanIgnoreReturnValue
+  private Empty writeMarker(Commit commit, Marker marker) {
+    checkState(
+        marker.head().equals(commit.headName())
+            && Arrays.equals(marker.tieredOffsets(), commit.head().tiered().offsets()),
+        "head %s disagrees with the controller's commit %s",
+        commit.headName(),
+        marker.sequence());
+    store.writeMarker(marker);
+    return Empty.INSTANCE;
+  }
+
+  private static boolean isConflict(Throwable failure) {
+    RpcException exception = RpcException.from(failure);
+    return exception.getError() == RpcError.FAILED_PRECONDITION
+        || exception.getError() == RpcError.INVALID_ARGUMENT
+        || exception.getCause() instanceof CommitConflictException;
+  }
+}

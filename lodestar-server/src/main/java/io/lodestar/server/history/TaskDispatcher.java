@@ -1,0 +1,122 @@
+package io.lodestar.server.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.maintenance.MaintenanceTask;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands maintenance tasks to nodes, one at a time each: to the worker nodes if any is live, else to
+ * the storage nodes. A task is one long call; if its node fails or goes silent, another gets it.
+ */
+final class TaskDispatcher {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final long TASK_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(6);
+
+  private record Job(
+      MaintenanceTask task, CompletableFuture<MaintenanceTask.Result> result, int failureCount) {}
+
+  private final LeaderContext context;
+  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final SortedMap<Integer, Job> jobsByNode = new TreeMap<>();
+
+  /** The nodes that refused or failed a task since the last poll. */
+  private final Set<Integer> excludedNodes = new HashSet<>();
+
+  private List<NodeInfo> workers = List.of();
+  private int nextWorker;
+
+  TaskDispatcher(LeaderContext context) {
+    this.context = context;
+  }
+
+  int countWorkers() {
+    return workers.size();
+  }
+
+  /** Queues {@code task}. The result fails after {@link #MAX_ATTEMPT_COUNT} failed runs. */
+  CompletableFuture<MaintenanceTask.Result> submitTask(MaintenanceTask task) {
+    var result = new CompletableFuture<MaintenanceTask.Result>();
+    queue.add(new Job(task, result, 0));
+    context.getLoop().execute(this::assignJobs);
+    return result;
+  }
+
+  void poll() {
+    workers = findLiveNodes(NodeState.WORKER);
+    if (workers.isEmpty()) {
+      workers = findLiveNodes(NodeState.ACTIVE);
+    }
+    for (int nodeId : List.copyOf(jobsByNode.keySet())) {
+      if (!context.getController().isNodeLive(nodeId)) {
+        queue.addFirst(requireNonNull(jobsByNode.remove(nodeId)));
+      }
+    }
+    excludedNodes.clear();
+    assignJobs();
+  }
+
+  private List<NodeInfo> findLiveNodes(NodeState state) {
+    return context.getController().getMetadata().getMembers().stream()
+        .filter(node -> node.state() == state)
+        .map(NodeMetadata::info)
+        .filter(node -> context.getController().isNodeLive(node.id()))
+        .toList();
+  }
+
+  private void assignJobs() {
+    for (int count = workers.size();
+        count > 0 && !queue.isEmpty() && !context.isClosed();
+        count--) {
+      nextWorker = (nextWorker + 1) % workers.size();
+      NodeInfo node = workers.get(nextWorker);
+      if (!jobsByNode.containsKey(node.id()) && !excludedNodes.contains(node.id())) {
+        Job queued = queue.remove();
+        // A new instance per attempt tells a late response from the current one.
+        var job = new Job(queued.task(), queued.result(), queued.failureCount());
+        jobsByNode.put(node.id(), job);
+        context
+            .getService()
+            .getNode()
+            .rpcClient()
+            .call(node.address(), TaskWorker.RUN_TASK, job.task(), TASK_TIMEOUT_NANOS)
+            .whenComplete((result, failure) -> finishJob(node.id(), job, result, failure));
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void finishJob(
+      int nodeId, Job job, MaintenanceTask.Result result, @Nullable Throwable failure) {
+    if (jobsByNode.get(nodeId) != job || context.isClosed()) {
+      return;
+    }
+    jobsByNode.remove(nodeId);
+    if (failure == null) {
+      job.result().complete(result);
+    } else {
+      excludedNodes.add(nodeId);
+      boolean hasRun = RpcException.from(failure).getError() != RpcError.UNAVAILABLE;
+      int failureCount = job.failureCount() + (hasRun ? 1 : 0);
+      if (failureCount < MAX_ATTEMPT_COUNT) {
+        queue.addFirst(new Job(job.task(), job.result(), failureCount));
+      } else {
+        job.result().completeExceptionally(failure);
+      }
+    }
+    assignJobs();
+  }
+}

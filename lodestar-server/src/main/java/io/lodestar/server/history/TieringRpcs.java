@@ -1,0 +1,43 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.server.bucket.HistoryFence;
+import java.util.List;
+
+/** The calls with which a bucket's leader hands its changes to the controller's leader. */
+public final class TieringRpcs {
+  /** Announces a file with changes of {@code buckets}. */
+  public record BeginFile(int tableId, List<Integer> buckets) {}
+
+  /**
+   * What the controller would accept now. The arrays follow the order of the requested buckets.
+   *
+   * @param stamp the stamp for the file's name
+   * @param acceptedOffsets where each range must start
+   * @param epochs the oldest bucket epoch from which each range may come
+   */
+  public record FileTerms(long stamp, long[] acceptedOffsets, int[] epochs) {}
+
+  /** Offers a durable file. {@code epochs} has the bucket epoch of each of its ranges. */
+  public record OfferFile(int tableId, ChangelogFile file, int[] epochs) {}
+
+  /** Asks to refuse ranges of a bucket from epochs below {@code epoch}. */
+  public record FenceBucket(int tableId, int bucket, int epoch) {}
+
+  public static final RpcMethod<BeginFile, FileTerms> BEGIN_FILE =
+      RpcMethod.of("history.beginFile", BeginFile.class, FileTerms.class, Permission.NODE);
+
+  /** Fails with {@code FAILED_PRECONDITION} if the terms have changed. */
+  public static final RpcMethod<OfferFile, Empty> OFFER_FILE =
+      RpcMethod.of("history.offerFile", OfferFile.class, Empty.class, Permission.NODE);
+
+  /** Fails with {@code UNAVAILABLE} until the bucket's accepted ranges have a commit marker. */
+  public static final RpcMethod<FenceBucket, HistoryFence.HistoryEnd> FENCE_BUCKET =
+      RpcMethod.of(
+          "history.fenceBucket", FenceBucket.class, HistoryFence.HistoryEnd.class, Permission.NODE);
+
+  private TieringRpcs() {}
+}

@@ -1,0 +1,22 @@
+package io.lodestar.server.tiering;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.schema.Schema;
+
+/**
+ * The changes of a led bucket, below {@code endOffset}, that may not be accepted yet.
+ *
+ * @param schema decodes all of them
+ * @param epoch the bucket epoch to which they belong
+ */
+record Backlog(
+    ShardTiering shard,
+    long groupId,
+    Schema schema,
+    int epoch,
+    long endOffset,
+    long estimatedBytes) {
+  int getBucket() {
+    return GroupIds.getBucket(groupId);
+  }
+}

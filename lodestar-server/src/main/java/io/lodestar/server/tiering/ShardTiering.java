@@ -1,0 +1,148 @@
+package io.lodestar.server.tiering;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.bucket.HistoryFence;
+import io.lodestar.server.controller.ControllerClient;
+import io.lodestar.server.history.TieringRpcs;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tiering's access to the replicas of one shard. The package-private methods may be called from any
+ * thread, and do their work on the shard's loop.
+ */
+public final class ShardTiering implements ChangelogListener, HistoryFence {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTiering.class);
+  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The led buckets with changes to write, and the tables whose replicas await a marker. */
+  record Survey(List<Backlog> backlogs, Set<Integer> untieredTableIds) {}
+
+  private final EventLoop loop;
+  private final ControllerClient controller;
+  private final Long2ObjectLinkedOpenHashMap<Changelog> changelogs =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** What the controller last reported. It only decides when to write a file, never from where. */
+  private final Long2LongOpenHashMap acceptedOffsets = new Long2LongOpenHashMap();
+
+  ShardTiering(EventLoop loop, ControllerClient controller) {
+    this.loop = loop;
+    this.controller = controller;
+  }
+
+  @Override
+  public void onOpen(Changelog changelog) {
+    changelogs.put(changelog.getGroupId(), changelog);
+  }
+
+  @Override
+  public void onLeadershipChange(Changelog changelog) {
+    acceptedOffsets.remove(changelog.getGroupId());
+  }
+
+  @Override
+  public void onClose(Changelog changelog) {
+    changelogs.remove(changelog.getGroupId());
+    acceptedOffsets.remove(changelog.getGroupId());
+  }
+
+  @Override
+  public void fenceHistory(Changelog changelog, int epoch, Consumer<HistoryEnd> callback) {
+    var request =
+        new TieringRpcs.FenceBucket(changelog.getTable().id(), changelog.getBucket(), epoch);
+    controller
+        .callLeader(TieringRpcs.FENCE_BUCKET, request, FENCE_TIMEOUT_NANOS)
+        .whenComplete(
+            (end, failure) ->
+                loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        callback.accept(end);
+                      } else if (changelog.equals(changelogs.get(changelog.getGroupId()))) {
+                        LOG.debug("{} is retried: {}", request, failure.getMessage());
+                        loop.schedule(
+                            FENCE_RETRY_NANOS, () -> fenceHistory(changelog, epoch, callback));
+                      }
+                    }));
+  }
+
+  /** Calls {@code callback} on the shard's loop. */
+  void surveyReplicas(Consumer<Survey> callback) {
+    loop.execute(() -> callback.accept(createSurvey()));
+  }
+
+  /** Calls {@code callback} on the shard's loop, with no batch if the replica is gone. */
+  void readChanges(
+      long groupId, long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
+    loop.execute(
+        () -> {
+          Changelog changelog = changelogs.get(groupId);
+          if (changelog == null) {
+            callback.accept(List.of());
+          } else {
+            changelog.readChanges(fromOffset, maxBytes, callback);
+          }
+        });
+  }
+
+  void noteAcceptedOffset(long groupId, long offset) {
+    loop.execute(
+        () -> {
+          if (changelogs.containsKey(groupId)) {
+            acceptedOffsets.put(groupId, offset);
+          }
+        });
+  }
+
+  /** Passes the offsets of a commit marker to the table's replicas, leaders and followers. */
+  void advanceTieredOffsets(int tableId, long[] tieredOffsets) {
+    loop.execute(
+        () -> {
+          for (Changelog changelog : List.copyOf(changelogs.values())) {
+            if (changelog.getTable().id() == tableId
+                && tieredOffsets[changelog.getBucket()] > changelog.getTieredOffset()) {
+              changelog.advanceTieredOffset(tieredOffsets[changelog.getBucket()]);
+            }
+          }
+        });
+  }
+
+  private Survey createSurvey() {
+    var survey = new Survey(new ArrayList<>(), new TreeSet<>());
+    for (Changelog changelog : changelogs.values()) {
+      long groupId = changelog.getGroupId();
+      long endOffset = changelog.getEndOffset();
+      long startOffset = Math.max(changelog.getTieredOffset(), acceptedOffsets.get(groupId));
+      if (endOffset > changelog.getTieredOffset()) {
+        survey.untieredTableIds().add(changelog.getTable().id());
+      }
+      // An accepted offset is asked for again until it is tiered: a forced recovery can revoke it.
+      if (changelog.isLeader() && endOffset > changelog.getTieredOffset()) {
+        survey
+            .backlogs()
+            .add(
+                new Backlog(
+                    this,
+                    groupId,
+                    changelog.getTable().schema(),
+                    changelog.getEpoch().number(),
+                    endOffset,
+                    endOffset > startOffset ? changelog.estimateBytesFrom(startOffset) : 0));
+      }
+    }
+    return survey;
+  }
+}

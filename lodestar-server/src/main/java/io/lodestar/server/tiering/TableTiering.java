@@ -1,0 +1,174 @@
+package io.lodestar.server.tiering;
+
+import com.google.common.collect.Lists;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.history.Backoff;
+import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.history.TieringRpcs;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The tiering rounds and marker checks of one table on one node. Runs on the control loop. */
+final class TableTiering {
+  private static final Logger LOG = LoggerFactory.getLogger(TableTiering.class);
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final TieringContext context;
+  private final HistoryService history;
+  private final List<ShardTiering> shards;
+  private final TableInfo table;
+  private final Backoff roundBackoff;
+  private final Backoff markerBackoff;
+  private long roundStartNanos;
+  private long markerCheckNanos;
+  private boolean inRound;
+  private boolean lastRoundFailed;
+  private boolean checkingMarker;
+
+  TableTiering(
+      TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
+    this.context = context;
+    this.history = history;
+    this.shards = shards;
+    this.table = table;
+    String suffix = " of table '" + table.name() + "'";
+    long tickNanos = history.getTickNanos();
+    roundBackoff = new Backoff(context.loop(), "Tiering" + suffix, tickNanos);
+    markerBackoff = new Backoff(context.loop(), "Reading the commit marker" + suffix, tickNanos);
+    roundStartNanos = context.loop().getNanoTime();
+    markerCheckNanos = roundStartNanos - tickNanos;
+  }
+
+  /** Called periodically while a local replica has changes above its tiered offset. */
+  void poll(List<Backlog> backlogs) {
+    long now = context.loop().getNanoTime();
+    if (!checkingMarker
+        && !markerBackoff.isWaiting()
+        && now - markerCheckNanos >= history.getTickNanos() / 2) {
+      markerCheckNanos = now;
+      checkMarker();
+    }
+    long byteCount = backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
+    boolean due =
+        lastRoundFailed
+            || byteCount >= context.fileBytes()
+            || now - roundStartNanos >= context.intervalNanos();
+    if (due && !inRound && !backlogs.isEmpty() && !roundBackoff.isWaiting()) {
+      roundStartNanos = now;
+      startRound(backlogs, byteCount);
+    }
+  }
+
+  /** Replicas learn their tiered offsets from the marker itself, so never before it is written. */
+  private void checkMarker() {
+    checkingMarker = true;
+    history
+        .readBlobStore(() -> Optional.ofNullable(history.getReader().findMarker(table.uuid())))
+        .whenComplete(
+            (marker, failure) -> {
+              checkingMarker = false;
+              markerBackoff.recordOutcome(failure);
+              if (failure == null && marker.isPresent()) {
+                long[] offsets = marker.get().tieredOffsets();
+                shards.forEach(shard -> shard.advanceTieredOffsets(table.id(), offsets));
+              }
+            });
+  }
+
+  /** Writes one file, or several in parallel if the node has fallen behind. */
+  private void startRound(List<Backlog> backlogs, long byteCount) {
+    inRound = true;
+    backlogs.sort(Comparator.comparingInt(Backlog::getBucket));
+    int partCount =
+        Math.clamp(byteCount / context.fileBytes(), 1, context.jobs().getMaxActiveCount());
+    CompletableFuture<?>[] parts =
+        Lists.partition(backlogs, Math.ceilDiv(backlogs.size(), partCount)).stream()
+            .map(this::writeFiles)
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(parts)
+        .whenComplete(
+            (_, failure) -> {
+              inRound = false;
+              lastRoundFailed = failure != null;
+              roundBackoff.recordOutcome(failure);
+            });
+  }
+
+  private CompletableFuture<Empty> writeFiles(List<Backlog> backlogs) {
+    if (backlogs.isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    return context.jobs().submitJob(() -> writeFile(backlogs)).thenCompose(this::writeFiles);
+  }
+
+  /** Writes and offers one file. The result is the buckets that need another. */
+  private CompletableFuture<List<Backlog>> writeFile(List<Backlog> backlogs) {
+    var request =
+        new TieringRpcs.BeginFile(table.id(), backlogs.stream().map(Backlog::getBucket).toList());
+    return context
+        .controller()
+        .callLeader(TieringRpcs.BEGIN_FILE, request, CALL_TIMEOUT_NANOS)
+        .thenCompose(terms -> startFile(backlogs, terms))
+        .thenCompose(result -> offerFile(result, backlogs));
+  }
+
+  private CompletableFuture<FileJob.Result> startFile(
+      List<Backlog> backlogs, TieringRpcs.FileTerms terms) {
+    List<FileJob.Input> inputs = new ArrayList<>();
+    for (int index = 0; index < backlogs.size(); index++) {
+      Backlog backlog = backlogs.get(index);
+      long acceptedOffset = terms.acceptedOffsets()[index];
+      backlog.shard().noteAcceptedOffset(backlog.groupId(), acceptedOffset);
+      if (acceptedOffset < backlog.endOffset() && backlog.epoch() >= terms.epochs()[index]) {
+        inputs.add(new FileJob.Input(backlog, acceptedOffset));
+      }
+    }
+    var names = new ObjectNames(terms.stamp(), context.loop().getRandom().nextLong());
+    TableStore store = history.getReader().getStore().getTable(table.uuid());
+    return new FileJob(context, store, names.newChangelogName(), inputs).start();
+  }
+
+  private CompletableFuture<List<Backlog>> offerFile(FileJob.Result result, List<Backlog> all) {
+    ChangelogFile file = result.file();
+    if (file == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Backlog> written = result.written();
+    var request =
+        new TieringRpcs.OfferFile(
+            table.id(), file, written.stream().mapToInt(Backlog::epoch).toArray());
+    return context
+        .controller()
+        .callLeader(TieringRpcs.OFFER_FILE, request, CALL_TIMEOUT_NANOS)
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                for (int index = 0; index < written.size(); index++) {
+                  Backlog backlog = written.get(index);
+                  long endOffset = file.ranges().get(index).endOffset();
+                  backlog.shard().noteAcceptedOffset(backlog.groupId(), endOffset);
+                }
+                return result.remaining();
+              }
+              RpcException exception = RpcException.from(failure);
+              if (exception.getError() != RpcError.FAILED_PRECONDITION) {
+                throw exception;
+              }
+              // Another leader of one of the buckets was first. Write the rest again at once.
+              LOG.info("Rewriting {}: {}", file.name(), exception.getMessage());
+              return all;
+            });
+  }
+}

@@ -1,0 +1,20 @@
+package io.lodestar.server.tiering;
+
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.controller.ControllerClient;
+import java.util.concurrent.Executor;
+
+/**
+ * What the tiering of all tables on a node shares.
+ *
+ * @param loop the control loop
+ * @param executor encodes and uploads
+ * @param fileBytes the encoded size of the changes that make a file worth writing early
+ */
+record TieringContext(
+    EventLoop loop,
+    ControllerClient controller,
+    Executor executor,
+    JobQueue jobs,
+    long intervalNanos,
+    long fileBytes) {}

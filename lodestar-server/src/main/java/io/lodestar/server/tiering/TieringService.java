@@ -1,0 +1,111 @@
+package io.lodestar.server.tiering;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.node.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a node writes the changes of the buckets that it leads: one round per table, after
+ * the tiering interval or once a file's worth has accumulated. Runs on the control loop.
+ */
+public final class TieringService {
+  /** Keeps a small WAL from filling up between rounds; it also holds the followers' changes. */
+  private static final int FILES_PER_WAL = 16;
+
+  private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final NodeContext node;
+  private final HistoryService history;
+  private final TieringContext context;
+  private final long tickNanos;
+  private final List<ShardTiering> shards = new ArrayList<>();
+  private final SortedMap<Integer, TableTiering> tables = new TreeMap<>();
+  private final List<ShardTiering.Survey> surveys = new ArrayList<>();
+  private boolean closed;
+
+  public TieringService(NodeContext node, HistoryService history) {
+    this.node = node;
+    this.history = history;
+    ServerConfig config = node.config();
+    int threadCount = config.get(Settings.TIERING_THREADS);
+    context =
+        new TieringContext(
+            node.controlLoop(),
+            node.controller(),
+            node.environment().newBlockingExecutor("tiering", threadCount),
+            new JobQueue(threadCount),
+            config.get(Settings.TIERING_INTERVAL).toNanos(),
+            Math.min(
+                config.get(Settings.TIERING_SIZE),
+                config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
+    tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
+  }
+
+  /** Returns the listener and the fence for the shard on {@code shardLoop}. Call before start. */
+  public ShardTiering addShard(EventLoop shardLoop) {
+    var shard = new ShardTiering(shardLoop, node.controller());
+    shards.add(shard);
+    return shard;
+  }
+
+  public void start() {
+    if (!shards.isEmpty()) {
+      node.controlLoop().execute(this::surveyShards);
+    }
+  }
+
+  /** Starts no more rounds. A file in progress is left to the collector. */
+  public void close() {
+    closed = true;
+  }
+
+  private void surveyShards() {
+    if (!closed) {
+      for (ShardTiering shard : shards) {
+        shard.surveyReplicas(survey -> node.controlLoop().execute(() -> addSurvey(survey)));
+      }
+    }
+  }
+
+  private void addSurvey(ShardTiering.Survey survey) {
+    surveys.add(survey);
+    if (surveys.size() < shards.size() || closed) {
+      return;
+    }
+    SortedMap<Integer, List<Backlog>> backlogsByTable = new TreeMap<>();
+    for (ShardTiering.Survey shardSurvey : surveys) {
+      shardSurvey
+          .untieredTableIds()
+          .forEach(id -> backlogsByTable.putIfAbsent(id, new ArrayList<>()));
+      for (Backlog backlog : shardSurvey.backlogs()) {
+        requireNonNull(backlogsByTable.get(GroupIds.getTableId(backlog.groupId()))).add(backlog);
+      }
+    }
+    surveys.clear();
+    ClusterMetadata metadata = node.metadata().get();
+    tables.keySet().retainAll(metadata.tables().keySet());
+    backlogsByTable.forEach(
+        (tableId, backlogs) -> {
+          TableMetadata table = metadata.findTable(tableId);
+          if (table != null) {
+            tables
+                .computeIfAbsent(
+                    tableId, _ -> new TableTiering(context, history, shards, table.info()))
+                .poll(backlogs);
+          }
+        });
+    node.controlLoop().schedule(tickNanos, this::surveyShards);
+  }
+}
