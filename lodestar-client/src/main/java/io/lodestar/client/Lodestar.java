@@ -43,6 +43,7 @@ public final class Lodestar implements AutoCloseable {
   /** Creates a client with an event loop of its own. */
   public static Lodestar connectToCluster(ClientConfig config) {
     var environment = NettyEnvironment.forClient(config.toTransportConfig());
+    environment.pinFirstCluster();
     return new Lodestar(
         new ClientContext(config, environment, environment.newEventLoop("lodestar-client")),
         environment);

@@ -19,7 +19,8 @@ public final class OutputOptions {
     CSV
   }
 
-  @Spec private @Nullable CommandSpec command;
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
 
   @Option(
       names = "--format",

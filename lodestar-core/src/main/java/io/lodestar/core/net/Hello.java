@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first frame in each direction. The acceptor repeats the endpoint, and sends no token.
  *
- * @param clusterId null for a client, and for a node that has not joined a cluster yet
+ * @param node whether the sender is a node of a cluster, rather than a client
+ * @param clusterId null until the sender knows its cluster
  * @param token empty unless the caller authenticates with a token
  */
-record Hello(int endpoint, @Nullable UUID clusterId, String token) {
+record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token) {
   static final int MAX_BYTES = 16 << 10;
 
   /** The ASCII bytes {@code LODE}. */
@@ -33,8 +34,9 @@ record Hello(int endpoint, @Nullable UUID clusterId, String token) {
           "protocol version " + version + " is not supported; expected " + VERSION);
     }
     int endpoint = reader.readInt();
+    boolean node = reader.readBoolean();
     UUID clusterId = reader.readBoolean() ? new UUID(reader.readLong(), reader.readLong()) : null;
-    return new Hello(endpoint, clusterId, reader.readString());
+    return new Hello(endpoint, node, clusterId, reader.readString());
   }
 
   /** Returns the frame with its length prefix. */
@@ -44,6 +46,7 @@ record Hello(int endpoint, @Nullable UUID clusterId, String token) {
     frame.writeInt(MAGIC);
     frame.writeVarInt(VERSION);
     frame.writeInt(endpoint);
+    frame.writeBoolean(node);
     frame.writeBoolean(clusterId != null);
     if (clusterId != null) {
       frame.writeLong(clusterId.getMostSignificantBits());

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,16 +33,12 @@ final class InboundHandshake extends HandshakeHandler {
       throw new MalformedDataException("a frame was sent before the handshake was answered");
     }
     Caller caller = network.authenticate(channel, hello.token());
-    UUID clusterId = network.getClusterId();
-    if (clusterId != null && hello.clusterId() != null && !clusterId.equals(hello.clusterId())) {
-      throw new CloseNotice(
-          "this node belongs to cluster " + clusterId + ", not " + hello.clusterId(), true);
-    }
+    network.checkCluster(hello);
     if (!(acceptor.getEventLoop(hello.endpoint()) instanceof NettyEventLoop loop)) {
       throw new CloseNotice("this node does not serve endpoint " + hello.endpoint(), false);
     }
     // Clients must not be able to use up the connections that replication needs.
-    if (hello.clusterId() == null || !caller.isNode()) {
+    if (!hello.node() || !caller.isNode()) {
       network.admitClient(channel);
     }
     channel.config().setAutoRead(false);
@@ -77,7 +72,7 @@ final class InboundHandshake extends HandshakeHandler {
   }
 
   private void accept(Channel channel, NettyEventLoop loop, Caller caller, int endpoint) {
-    channel.writeAndFlush(new Hello(endpoint, network.getClusterId(), "").encode());
+    channel.writeAndFlush(network.createHello(endpoint, "").encode());
     var connection = new NettyConnection(loop, caller, /* inbound= */ true);
     connection.setListener(acceptor.accept(endpoint, connection));
     connection.attach(channel);

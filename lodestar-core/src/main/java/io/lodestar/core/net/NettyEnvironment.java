@@ -65,6 +65,14 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     network.setClusterId(clusterId);
   }
 
+  /**
+   * Makes a client refuse every cluster but the first that it meets. Requests name tables by id, so
+   * they must not reach another cluster that later takes over the same addresses.
+   */
+  public void pinFirstCluster() {
+    network.pinFirstCluster();
+  }
+
   /** Returns the number of open inbound connections of clients. */
   public int getClientConnectionCount() {
     return network.getClientConnectionCount();

@@ -55,6 +55,8 @@ final class NettyNetwork implements Network {
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
   private volatile @Nullable UUID clusterId;
+  private volatile boolean node;
+  private volatile boolean pinning;
 
   NettyNetwork(TransportConfig config, Supplier<NettyEventLoop> acceptorLoops, Executor resolver) {
     this.config = config;
@@ -115,12 +117,29 @@ final class NettyNetwork implements Network {
     return () -> binding.channel().close().awaitUninterruptibly(CONNECT_TIMEOUT_MILLIS);
   }
 
-  @Nullable UUID getClusterId() {
-    return clusterId;
-  }
-
   void setClusterId(UUID newClusterId) {
     clusterId = newClusterId;
+    node = true;
+  }
+
+  void pinFirstCluster() {
+    pinning = true;
+  }
+
+  Hello createHello(int endpoint, String token) {
+    return new Hello(endpoint, node, clusterId, token);
+  }
+
+  /** Checks the other side's cluster, and adopts it if this is a client that has met none yet. */
+  synchronized void checkCluster(Hello remote) throws CloseNotice {
+    if (clusterId == null && pinning) {
+      clusterId = remote.clusterId();
+    }
+    if (clusterId != null && remote.clusterId() != null && !clusterId.equals(remote.clusterId())) {
+      throw new CloseNotice(
+          "one side belongs to cluster " + clusterId + ", the other to " + remote.clusterId(),
+          true);
+    }
   }
 
   int getClientConnectionCount() {
@@ -162,7 +181,7 @@ final class NettyNetwork implements Network {
       return;
     }
     Credentials credentials = config.credentials();
-    var hello = new Hello(endpoint, clusterId, credentials == null ? "" : credentials.token());
+    var hello = createHello(endpoint, credentials == null ? "" : credentials.token());
     new Bootstrap()
         .group(loop.getIoLoop())
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -177,7 +196,7 @@ final class NettyNetwork implements Network {
                         .addLast(
                             clientTls.newHandler(channel.alloc(), address.host(), address.port()));
                   }
-                  channel.pipeline().addLast(new OutboundHandshake(hello, connection));
+                  channel.pipeline().addLast(new OutboundHandshake(this, hello, connection));
                 }))
         .connect(resolved)
         .addListener(

@@ -12,10 +12,12 @@ import javax.net.ssl.SSLHandshakeException;
 
 /** The connecting side of the handshake. Frames stay queued until the acceptor has answered. */
 final class OutboundHandshake extends HandshakeHandler {
+  private final NettyNetwork network;
   private final Hello hello;
   private final NettyConnection connection;
 
-  OutboundHandshake(Hello hello, NettyConnection connection) {
+  OutboundHandshake(NettyNetwork network, Hello hello, NettyConnection connection) {
+    this.network = network;
     this.hello = hello;
     this.connection = connection;
   }
@@ -26,7 +28,8 @@ final class OutboundHandshake extends HandshakeHandler {
   }
 
   @Override
-  void handleHello(Channel channel, Hello reply, ByteBuf remainder) {
+  void handleHello(Channel channel, Hello reply, ByteBuf remainder) throws CloseNotice {
+    network.checkCluster(reply);
     connection.attach(channel);
     if (remainder.isReadable()) {
       connection.receive(remainder.retain());

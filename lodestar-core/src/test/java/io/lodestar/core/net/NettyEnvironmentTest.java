@@ -149,7 +149,7 @@ class NettyEnvironmentTest {
   void refusesOversizedFrameAndForeignProtocol() throws Exception {
     listen((connection, frame) -> {});
     try (var socket = new Socket(address.host(), address.port())) {
-      byte[] hello = ByteBufUtil.getBytes(new Hello(0, null, "").encode());
+      byte[] hello = ByteBufUtil.getBytes(new Hello(0, false, null, "").encode());
       socket.getOutputStream().write(hello);
       assertThat(socket.getInputStream().readNBytes(hello.length)).isEqualTo(hello);
       socket.getOutputStream().write(new byte[] {1, 0, 0, 2});
@@ -172,6 +172,18 @@ class NettyEnvironmentTest {
     assertThat(connect(0).closeCause.get())
         .isInstanceOfSatisfying(HandshakeException.class, e -> assertThat(e.isPermanent()).isTrue())
         .hasMessageContaining("belongs to cluster");
+  }
+
+  @Test
+  void pinnedClientRefusesClusterThatReplacesItsOwn() throws Exception {
+    listen((connection, frame) -> connection.send(frame, 0, frame.length));
+    server.setClusterId(new UUID(1, 1));
+    client.pinFirstCluster();
+    var peer = connect(0);
+    peer.send(new byte[] {1});
+    peer.frames.take();
+    server.setClusterId(new UUID(2, 2));
+    assertThat(connect(0).closeCause.get()).hasMessageContaining("belongs to cluster");
   }
 
   @Test

@@ -1,0 +1,215 @@
+package io.lodestar.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.cli.CliRun;
+import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.core.security.Credentials;
+import io.lodestar.core.security.Permission;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the credentials that {@code lodestar certs} issues against the real transport. */
+@Timeout(120)
+class TlsTransportTest {
+  record Text(String value) {}
+
+  private static final RpcMethod<Text, Text> DESCRIBE_CALLER =
+      RpcMethod.of("describeCaller", Text.class, Text.class, Permission.AUTHENTICATED);
+
+  @TempDir static Path directory;
+  private static final List<NettyEnvironment> servers = new ArrayList<>();
+  private static Address address;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    runCerts("init", "--hosts", "127.0.0.1");
+    CliRun.run("", "certs", "init", "--dir", directory.resolve("other").toString())
+        .expectExitCode(0);
+    address = listen(directory.resolve("node"));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    servers.forEach(NettyEnvironment::close);
+  }
+
+  @Test
+  void certificateAndTokenCarryNameAndGrants() {
+    runCerts("issue", "shop", "--grant", "write:orders,read:inventory");
+    CliRun issued = runCerts("issue", "analyst", "--grant", "read:sales_*", "--token");
+    assertThat(call(address, "shop", "")).contains("name=shop", "write:orders", "read:inventory");
+    assertThat(call(address, "analyst", ""))
+        .isEqualTo("Caller[name=analyst, grants=[read:sales_*]]");
+    assertThat(call(address, "node", "")).contains("node:*");
+    assertThat(call(address, "admin", "x".repeat(3 << 20))).hasSizeGreaterThan(3 << 20);
+    Credentials credentials = Credentials.load(directory.resolve("analyst"));
+    assertThat(issued.out() + issued.err() + credentials).doesNotContain(credentials.token());
+  }
+
+  @Test
+  void refusesPlaintextCaller() {
+    assertRefused(address, null, "the server requires TLS");
+  }
+
+  @Test
+  void refusesServerWithoutTls() throws IOException {
+    assertRefused(listen(null), "admin", "the server has no TLS");
+  }
+
+  @Test
+  void refusesServerWithWrongAuthorityHostOrPurpose() throws IOException {
+    assertRefused(address, "other/admin", "TLS handshake failed");
+    runCerts("issue", "elsewhere", "--hosts", "elsewhere.test");
+    assertRefused(
+        listen(directory.resolve("elsewhere")),
+        "admin",
+        "No subject alternative names matching IP address");
+    assertRefused(
+        listen(directory.resolve("admin")),
+        "admin",
+        "Extended key usage does not permit use for TLS server");
+  }
+
+  @Test
+  void refusesCertificateAndTokenOfOtherAuthority() throws IOException {
+    Path other = directory.resolve("other");
+    CliRun.run(
+            "",
+            "certs",
+            "issue",
+            "guest",
+            "--token",
+            "--grant",
+            "admin:*",
+            "--dir",
+            other.toString())
+        .expectExitCode(0);
+    for (String name : List.of("guest", "node")) {
+      Files.writeString(
+          other.resolve(name).resolve("ca.crt"),
+          Files.readString(directory.resolve("node/ca.crt")));
+    }
+    assertRefused(address, "other/guest", "the token was not issued by this cluster's authority");
+    assertRefused(address, "other/node", "neither a token nor a certificate");
+  }
+
+  @Test
+  void refusesExpiredAndRevokedCredentials() {
+    runCerts("issue", "expired-token", "--grant", "read:*", "--token", "--validity", "0s");
+    runCerts("issue", "expired-certificate", "--grant", "read:*", "--validity", "0s");
+    runCerts("issue", "revoked", "--grant", "read:*");
+    assertRefused(address, "expired-token", "expired at");
+    assertRefused(address, "expired-certificate", "TLS handshake failed");
+    assertRefused(address, "revoked", "the credentials of 'revoked' are revoked");
+  }
+
+  @Test
+  void keepsSecretsPrivateAndNeverOverwritesThem() throws IOException {
+    for (String file : List.of("authority/ca.key", "node/tls.key", "admin/tls.key")) {
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(file))))
+          .isEqualTo("rw-------");
+    }
+    String dir = directory.toString();
+    assertThat(CliRun.run("", "certs", "init", "--dir", dir).expectExitCode(2).err())
+        .contains("exists already");
+    assertThat(
+            CliRun.run("", "certs", "issue", "../x", "--grant", "read:*", "--dir", dir)
+                .expectExitCode(2)
+                .err())
+        .contains("invalid name");
+    assertThat(
+            CliRun.run("", "certs", "issue", "x", "--grant", "node:*", "--dir", dir)
+                .expectExitCode(2)
+                .err())
+        .contains("grant 'node:*' is invalid");
+  }
+
+  @CanIgnoreReturnValue
+  private static CliRun runCerts(String... args) {
+    List<String> commandLine = new ArrayList<>(List.of("certs"));
+    commandLine.addAll(List.of(args));
+    commandLine.add("--dir=" + directory);
+    return CliRun.run("", commandLine.toArray(String[]::new)).expectExitCode(0);
+  }
+
+  private static Address listen(Path credentials) throws IOException {
+    var environment =
+        NettyEnvironment.forClient(
+            new TransportConfig(
+                credentials == null ? null : Credentials.load(credentials),
+                Set.of("revoked"),
+                100));
+    servers.add(environment);
+    EventLoop loop = environment.newEventLoop("server");
+    var rpc = new RpcServer(loop);
+    rpc.registerImmediate(
+        DESCRIBE_CALLER, (request, context) -> new Text(context.caller() + request.value()));
+    Address free;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      free = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    environment
+        .getNetwork()
+        .listen(
+            free,
+            new Network.Acceptor() {
+              @Override
+              public EventLoop getEventLoop(int endpoint) {
+                return loop;
+              }
+
+              @Override
+              public ConnectionListener accept(int endpoint, Connection connection) {
+                return rpc;
+              }
+            });
+    return free;
+  }
+
+  private static String call(Address server, String credentialsName, String suffix) {
+    Credentials credentials =
+        credentialsName == null ? null : Credentials.load(directory.resolve(credentialsName));
+    try (var environment =
+        NettyEnvironment.forClient(TransportConfig.DEFAULT.withCredentials(credentials))) {
+      var rpc = new RpcClient(environment.getNetwork(), environment.newEventLoop("client"));
+      return rpc.call(server, DESCRIBE_CALLER, new Text(suffix), TimeUnit.SECONDS.toNanos(60))
+          .join()
+          .value();
+    }
+  }
+
+  private static void assertRefused(Address server, String credentialsName, String message) {
+    assertThatThrownBy(() -> call(server, credentialsName, ""))
+        .cause()
+        .hasMessageContaining(message)
+        .extracting("error")
+        .isEqualTo(RpcError.UNAUTHENTICATED);
+  }
+}
