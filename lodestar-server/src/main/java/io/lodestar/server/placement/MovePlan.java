@@ -92,14 +92,21 @@ final class MovePlan {
 
   /** Returns whether each of {@code nodeIds} can take part in one more move. */
   boolean hasMoveCapacity(List<Integer> nodeIds) {
-    return nodeIds.stream()
-        .allMatch(nodeId -> moveCounts.get((int) nodeId) < input.maxMovesPerNode());
+    for (int nodeId : nodeIds) {
+      if (moveCounts.get(nodeId) >= input.maxMovesPerNode()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns how many of {@code nodeIds} share no bucket with {@code nodeId} yet. */
   int countNewPeers(int nodeId, List<Integer> nodeIds) {
-    return (int)
-        nodeIds.stream().filter(other -> !peerPairs.contains(getPairKey(nodeId, other))).count();
+    int newPeerCount = 0;
+    for (int otherId : nodeIds) {
+      newPeerCount += peerPairs.contains(getPairKey(nodeId, otherId)) ? 0 : 1;
+    }
+    return newPeerCount;
   }
 
   /** Changes the members of a group. */

@@ -44,12 +44,16 @@ public final class MovePlanner {
         GroupIds.CONTROLLER, metadata.controller(), chooseControllerSize(), Integer.MAX_VALUE);
     for (TableMetadata table : metadata.tables().values()) {
       TableInfo info = table.info();
-      int meanCount =
-          Math.ceilDiv(
-              info.bucketCount() * info.replicaCount(), Math.max(1, plan.getTargetNodes().size()));
+      // Filling a few nodes up to the tolerance makes fewer new peers than filling many to the
+      // mean.
+      double meanCount =
+          (double) info.bucketCount()
+              * info.replicaCount()
+              / Math.max(1, plan.getTargetNodes().size());
+      int maxCount = (int) Math.ceil(meanCount * (1 + 0.8 * ReplicaBalancer.TOLERANCE));
       for (int bucket = 0; bucket < info.bucketCount(); bucket++) {
         repairGroup(
-            info.getGroupId(bucket), table.buckets().get(bucket), info.replicaCount(), meanCount);
+            info.getGroupId(bucket), table.buckets().get(bucket), info.replicaCount(), maxCount);
       }
     }
   }
@@ -69,7 +73,7 @@ public final class MovePlanner {
    * Replaces the replicas on failed, draining and lost nodes, and restores {@code replicaCount}.
    */
   private void repairGroup(
-      long groupId, BucketPlacement placement, int replicaCount, int meanCount) {
+      long groupId, BucketPlacement placement, int replicaCount, int maxCount) {
     if (placement.phase() == BucketPlacement.Phase.NEW || !plan.hasLeader(groupId)) {
       return;
     }
@@ -89,7 +93,7 @@ public final class MovePlanner {
       return;
     }
     while (replicas.size() < replicaCount) {
-      Optional<NodeInfo> node = chooseNode(groupId, placement, replicas, meanCount);
+      Optional<NodeInfo> node = chooseNode(groupId, placement, replicas, maxCount);
       if (node.isEmpty()) {
         break;
       }
@@ -115,7 +119,7 @@ public final class MovePlanner {
   }
 
   private Optional<NodeInfo> chooseNode(
-      long groupId, BucketPlacement placement, List<Integer> replicas, int meanCount) {
+      long groupId, BucketPlacement placement, List<Integer> replicas, int maxCount) {
     LoadCounts tableReplicas = plan.getTableReplicas(GroupIds.getTableId(groupId));
     return plan.getTargetNodes().stream()
         .filter(node -> !replicas.contains(node.id()))
@@ -123,7 +127,7 @@ public final class MovePlanner {
             Comparator.<NodeInfo>comparingInt(
                     node -> Racks.countConflicts(metadata, node, replicas))
                 .thenComparing(node -> !placement.leaving().contains(node.id()))
-                .thenComparing(node -> tableReplicas.getNodeCount(node.id()) >= meanCount)
+                .thenComparing(node -> tableReplicas.getNodeCount(node.id()) >= maxCount)
                 .thenComparingInt(node -> plan.countNewPeers(node.id(), replicas))
                 .thenComparingInt(node -> tableReplicas.getNodeCount(node.id()))
                 .thenComparingInt(node -> plan.getAllReplicas().getNodeCount(node.id())));

@@ -11,19 +11,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /** Moves replicas to spread each bucket over racks, and each table and the total over nodes. */
 final class ReplicaBalancer {
   /** Nodes may differ by this fraction of their replicas, since every move copies an index. */
-  private static final double TOLERANCE = 0.05;
+  static final double TOLERANCE = 0.05;
 
   /** How many of the most loaded nodes are searched for a replica that fits a given node. */
   private static final int MAX_SOURCE_COUNT = 16;
 
-  private record Move(long groupId, int sourceId, List<Integer> remainingReplicas) {}
+  private record Move(
+      long groupId, int sourceId, List<Integer> replicas, int newPeerCount, int shardImbalance) {}
 
   private final MovePlan plan;
   private final ClusterMetadata metadata;
@@ -79,26 +79,50 @@ final class ReplicaBalancer {
     Comparator<Integer> byLoad =
         Comparator.<Integer>comparingInt(load::getNodeCount)
             .thenComparingInt(plan.getAllReplicas()::getNodeCount);
+    List<Integer> targetIds =
+        plan.getTargetNodes().stream().map(NodeInfo::id).sorted(byLoad).toList();
     List<Integer> sourceIds = groupsByNode.keySet().stream().sorted(byLoad.reversed()).toList();
-    for (int targetId : plan.getTargetNodes().stream().map(NodeInfo::id).sorted(byLoad).toList()) {
-      NodeInfo target = metadata.getNode(targetId);
-      while (plan.hasMoveCapacity(List.of(targetId))) {
-        Optional<Move> move =
-            sourceIds.stream()
-                .filter(sourceId -> isImprovement(load, sourceId, targetId))
-                .map(
-                    sourceId ->
-                        listMoves(sourceId, target, requireNonNull(groupsByNode.get(sourceId))))
-                .filter(moves -> !moves.isEmpty())
-                .limit(MAX_SOURCE_COUNT)
-                .flatMap(List::stream)
-                .min(compareMoves(load, targetId));
-        if (move.isEmpty()) {
+    double meanCount = targetIds.stream().mapToInt(load::getNodeCount).average().orElseThrow();
+    for (int targetId : targetIds) {
+      // A replica that leaves a node below the mean, or joins one above it, would move again.
+      Predicate<Integer> isSource =
+          sourceId ->
+              load.getNodeCount(sourceId) > meanCount
+                  && load.getNodeCount(targetId) < meanCount
+                  && isImprovement(load, sourceId, targetId);
+      if (!plan.hasMoveCapacity(List.of(targetId))) {
+        continue;
+      }
+      List<Move> moves =
+          sourceIds.stream()
+              .filter(isSource)
+              .sorted(
+                  Comparator.comparingInt(
+                      sourceId -> plan.countNewPeers(targetId, List.of(sourceId))))
+              .map(
+                  sourceId ->
+                      listMoves(
+                          load,
+                          sourceId,
+                          metadata.getNode(targetId),
+                          requireNonNull(groupsByNode.get(sourceId))))
+              .filter(sourceMoves -> !sourceMoves.isEmpty())
+              .limit(MAX_SOURCE_COUNT)
+              .flatMap(List::stream)
+              .sorted(
+                  Comparator.comparingInt(Move::newPeerCount)
+                      .thenComparingInt(Move::shardImbalance))
+              .toList();
+      for (Move move : moves) {
+        // Waiting for the existing peers to have capacity is better than adding peers for good.
+        if (move.newPeerCount() > moves.getFirst().newPeerCount()) {
           break;
         }
-        long groupId = move.get().groupId();
-        plan.moveGroup(
-            groupId, replaceNode(plan.getReplicas(groupId), move.get().sourceId(), targetId));
+        if (isSource.test(move.sourceId())
+            && !plan.getChanges().containsKey(move.groupId())
+            && plan.hasMoveCapacity(move.replicas())) {
+          plan.moveGroup(move.groupId(), move.replicas());
+        }
       }
     }
   }
@@ -117,37 +141,37 @@ final class ReplicaBalancer {
     return sourceCount - load.getNodeCount(targetId) > Math.max(1, sourceCount * TOLERANCE);
   }
 
-  private List<Move> listMoves(int sourceId, NodeInfo target, List<Long> groupIds) {
+  private List<Move> listMoves(
+      LoadCounts load, int sourceId, NodeInfo target, List<Long> groupIds) {
     List<Move> moves = new ArrayList<>();
+    NodeInfo source = metadata.getNode(sourceId);
     for (long groupId : groupIds) {
       List<Integer> replicas = plan.getReplicas(groupId);
-      if (plan.getChanges().containsKey(groupId) || replicas.contains(target.id())) {
+      if (replicas.contains(target.id()) || !replicas.contains(sourceId)) {
         continue;
       }
-      List<Integer> remaining = replicas.stream().filter(nodeId -> nodeId != sourceId).toList();
-      if (plan.hasMoveCapacity(remaining)
-          && Racks.countConflicts(metadata, target, remaining)
-              <= Racks.countConflicts(metadata, metadata.getNode(sourceId), remaining)) {
-        moves.add(new Move(groupId, sourceId, remaining));
+      List<Integer> moved = replaceNode(replicas, sourceId, target.id());
+      if (Racks.countConflicts(metadata, target, moved)
+          <= Racks.countConflicts(metadata, source, replicas)) {
+        int shardImbalance =
+            load.getShardCount(target.id(), groupId) - load.getShardCount(sourceId, groupId);
+        moves.add(
+            new Move(
+                groupId,
+                sourceId,
+                moved,
+                plan.countNewPeers(target.id(), moved.subList(0, moved.size() - 1)),
+                shardImbalance));
       }
     }
     return moves;
   }
 
-  private Comparator<Move> compareMoves(LoadCounts load, int targetId) {
-    return Comparator.<Move>comparingInt(
-            move -> plan.countNewPeers(targetId, move.remainingReplicas()))
-        .thenComparingInt(move -> -load.getNodeCount(move.sourceId()))
-        .thenComparingInt(
-            move ->
-                load.getShardCount(targetId, move.groupId())
-                    - load.getShardCount(move.sourceId(), move.groupId()));
-  }
-
   /** Puts the new node last, so that it is not the preferred leader before it has the data. */
   private static List<Integer> replaceNode(List<Integer> replicas, int oldNodeId, int newNodeId) {
-    return Stream.concat(
-            replicas.stream().filter(nodeId -> nodeId != oldNodeId), Stream.of(newNodeId))
-        .toList();
+    List<Integer> replaced = new ArrayList<>(replicas);
+    replaced.remove(Integer.valueOf(oldNodeId));
+    replaced.add(newNodeId);
+    return replaced;
   }
 }
