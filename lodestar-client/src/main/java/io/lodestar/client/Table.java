@@ -7,6 +7,8 @@ import io.lodestar.client.dispatch.PageLookup;
 import io.lodestar.client.dispatch.Request;
 import io.lodestar.client.dispatch.WriteRequest;
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
@@ -193,6 +195,18 @@ public final class Table {
   /** Returns the internals on which streams, scans and tools are built. Not a stable API. */
   public TableContext getContext() {
     return context;
+  }
+
+  /** Opens a stream of this table's changes. Its start and end are fixed when this returns. */
+  public ChangeStream openStream(StreamOptions options) {
+    return await(() -> openStreamAsync(options));
+  }
+
+  public CompletableFuture<ChangeStream> openStreamAsync(StreamOptions options) {
+    List<String> columns = options.columns();
+    return columns == null || columns.stream().allMatch(getSchema()::hasColumn)
+        ? ChangeStream.open(context, options)
+        : context.refreshInfo().thenCompose(unused -> ChangeStream.open(context, options));
   }
 
   private CompletableFuture<WriteResult> submitWrite(Write write, @Nullable String idempotencyKey) {

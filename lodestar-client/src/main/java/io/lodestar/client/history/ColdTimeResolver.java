@@ -20,16 +20,19 @@ public final class ColdTimeResolver {
   private final TableContext table;
   private final ClientContext client;
   private final long timestampMicros;
+  private final Map<Integer, Long> knownTieredOffsets;
   private final List<Integer> remaining;
   private final Map<Integer, Long> offsets = new TreeMap<>();
   private final CompletableFuture<Map<Integer, Long>> result = new CompletableFuture<>();
   private final RetryBackoff backoff;
 
-  private ColdTimeResolver(TableContext table, List<Integer> buckets, long timestampMicros) {
+  private ColdTimeResolver(
+      TableContext table, Map<Integer, Long> knownTieredOffsets, long timestampMicros) {
+    this.knownTieredOffsets = knownTieredOffsets;
     this.table = table;
     this.timestampMicros = timestampMicros;
     client = table.getClient();
-    remaining = new ArrayList<>(buckets);
+    remaining = new ArrayList<>(knownTieredOffsets.keySet());
     backoff = new RetryBackoff(client);
   }
 
@@ -37,10 +40,12 @@ public final class ColdTimeResolver {
    * Returns, for each bucket, the offset of the first tiered change with a timestamp of at least
    * {@code timestampMicros}, or the tiered offset if there is none. The future completes on the
    * event loop. It fails with {@link LodestarException}, also if retention has removed that change.
+   *
+   * @param knownTieredOffsets the buckets, each with an offset that a plan must reach to be trusted
    */
   public static CompletableFuture<Map<Integer, Long>> findOffsets(
-      TableContext table, List<Integer> buckets, long timestampMicros) {
-    ColdTimeResolver resolver = new ColdTimeResolver(table, buckets, timestampMicros);
+      TableContext table, Map<Integer, Long> knownTieredOffsets, long timestampMicros) {
+    ColdTimeResolver resolver = new ColdTimeResolver(table, knownTieredOffsets, timestampMicros);
     resolver.client.getLoop().execute(resolver::requestPlan);
     return resolver.result;
   }
@@ -81,6 +86,10 @@ public final class ColdTimeResolver {
       if (bucket.expired()) {
         throw HistoryErrors.newExpiredException(
             table.getInfo(), bucket, "at " + Timestamps.toInstant(timestampMicros));
+      }
+      if (bucket.tieredOffset() < knownTieredOffsets.getOrDefault(bucket.bucket(), 0L)) {
+        return CompletableFuture.failedFuture(
+            new IOException("the plan of bucket " + bucket.bucket() + " lags behind its hot log"));
       }
       List<FileSlice> slices = PlanSlices.getChanges(plan, bucket);
       searches.put(

@@ -12,6 +12,7 @@ import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -61,6 +63,20 @@ public final class ClientContext {
 
   public static LodestarException newClosedException() {
     return new LodestarException(ErrorCode.FAILED_PRECONDITION, "the client is closed");
+  }
+
+  /** Converts the failure of a future, or of a call that must not be retried. */
+  public static LodestarException convertFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    if (cause instanceof LodestarException known) {
+      return known;
+    }
+    RpcException rpcFailure = RpcException.from(cause);
+    return new LodestarException(
+        ControlCall.toErrorCode(rpcFailure.getError()), rpcFailure.getMessage(), cause);
   }
 
   public ClientConfig getConfig() {

@@ -138,7 +138,7 @@ final class ControlCall<Q, R> {
     return client.getConfig().requestTimeout().toNanos() - (loop.getNanoTime() - startNanos);
   }
 
-  private static ErrorCode toErrorCode(RpcError error) {
+  static ErrorCode toErrorCode(RpcError error) {
     return switch (error) {
       case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
       case NOT_FOUND -> ErrorCode.NOT_FOUND;

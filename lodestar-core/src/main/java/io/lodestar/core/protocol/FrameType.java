@@ -23,7 +23,15 @@ public final class FrameType {
   /** The results of writes and lookups. See {@link Responses}. */
   public static final int RESPONSE = 20;
 
-  // 32 to 47: streams.
+  // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
+
+  public static final int STREAM_SUBSCRIBE = 32;
+  public static final int STREAM_ADD_BUCKET = 33;
+  public static final int STREAM_CREDIT = 34;
+  public static final int STREAM_SCHEMA = 35;
+  public static final int STREAM_BUCKET_EVENT = 36;
+  public static final int STREAM_CHANGES = 37;
+  public static final int STREAM_HEARTBEAT = 38;
 
   // 48 to 63: replication.
 

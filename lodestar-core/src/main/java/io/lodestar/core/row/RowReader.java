@@ -103,6 +103,18 @@ public final class RowReader {
     }
   }
 
+  /** Makes {@link #setCell} refer to {@code array}, for a row whose cells are not adjacent. */
+  public void wrapCells(byte[] array) {
+    keyArray = array;
+    valueArray = array;
+  }
+
+  /** Locates one cell, or makes it null, and returns the position that follows it. */
+  @CanIgnoreReturnValue
+  public int setCell(int column, int position, boolean isNull) {
+    return locateCell(column, valueArray, position, isNull);
+  }
+
   public boolean isNull(int column) {
     return starts[column] == NULL;
   }

@@ -10,7 +10,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns a node's inbound connections to its shards and to its control loop. */
+/** Assigns a node's inbound connections to its shards, stream loops and control loop. */
 final class NodeAcceptor implements Network.Acceptor {
   private final EventLoop controlLoop;
   private final RpcServer rpcServer;
@@ -32,15 +32,21 @@ final class NodeAcceptor implements Network.Acceptor {
       return controlLoop;
     }
     Member current = member;
-    return current != null && endpoint >= 0 && endpoint < current.getShards().size()
+    if (current != null && endpoint < 0) {
+      return current.getServices().getStreams().getEventLoop(endpoint);
+    }
+    return current != null && endpoint < current.getShards().size()
         ? current.getShards().get(endpoint).getLoop()
         : null;
   }
 
   @Override
   public ConnectionListener accept(int endpoint, Connection connection) {
-    return endpoint == Network.CONTROL_ENDPOINT
-        ? new ControlConnection()
+    if (endpoint == Network.CONTROL_ENDPOINT) {
+      return new ControlConnection();
+    }
+    return endpoint < 0
+        ? requireNonNull(member).getServices().getStreams().accept(endpoint, connection)
         : requireNonNull(member).getShards().get(endpoint).accept(connection);
   }
 

@@ -1,0 +1,91 @@
+package io.lodestar.client.stream;
+
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.Network;
+import io.lodestar.core.stream.StreamFrames;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's connection to one endpoint, with its credit. Owned by the client's event loop. */
+final class Flow implements ConnectionListener {
+  /** Identifies an endpoint. */
+  record Key(int nodeId, Address address, int endpoint) {}
+
+  /** Counted in checks rather than in time, so that a pause of this process is not a timeout. */
+  private static final int MAX_SILENT_CHECK_COUNT = 6;
+
+  private final Key key;
+  private final StreamSession session;
+  private final Connection connection;
+  private long creditBytes;
+  private int silentCheckCount;
+  private boolean closed;
+
+  Flow(Key key, ClientContext client, StreamFrames.Subscribe request, StreamSession session) {
+    this.key = key;
+    this.session = session;
+    Network network = client.getEnvironment().getNetwork();
+    connection = network.connect(client.getLoop(), key.address(), key.endpoint(), this);
+    connection.send(request.encode());
+  }
+
+  Key getKey() {
+    return key;
+  }
+
+  void addBucket(OffsetRange range) {
+    connection.send(StreamFrames.encodeAddBucket(range));
+  }
+
+  /** Raises the server's credit to {@code windowBytes}, once it has used a quarter of that. */
+  void grantCredit(int windowBytes) {
+    if (creditBytes <= windowBytes - windowBytes / 4) {
+      connection.send(StreamFrames.encodeCredit((int) (windowBytes - creditBytes)));
+      creditBytes = windowBytes;
+    }
+  }
+
+  /** Called once per heartbeat interval. Returns whether the server has been silent too long. */
+  boolean checkSilence() {
+    return ++silentCheckCount > MAX_SILENT_CHECK_COUNT;
+  }
+
+  void close() {
+    closed = true;
+    connection.close();
+  }
+
+  @Override
+  public void onFrame(Connection unused, byte[] frame) {
+    if (closed) {
+      return;
+    }
+    silentCheckCount = 0;
+    var body = new ByteReader(frame);
+    int frameType = body.readByte();
+    switch (frameType) {
+      case FrameType.STREAM_CHANGES -> {
+        creditBytes -= frame.length;
+        session.handleChanges(this, frame);
+      }
+      case FrameType.STREAM_BUCKET_EVENT ->
+          session.handleEvent(this, StreamFrames.BucketEvent.decode(body));
+      case FrameType.STREAM_SCHEMA -> session.updateSchema(StreamFrames.decodeSchema(body));
+      case FrameType.STREAM_HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected frame type " + frameType);
+    }
+  }
+
+  @Override
+  public void onClose(Connection unused, @Nullable Throwable cause) {
+    if (!closed) {
+      session.handleDisconnect(this, cause);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.lodestar.client.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.history.ColdChangeReader;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.runtime.EventLoop;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds a stream from cold history. Files span buckets, so the buckets that need history are read
+ * together, in rounds. Owned by the client's event loop.
+ */
+final class HistorySource {
+  /** Leaders on different nodes redirect their buckets at slightly different times. */
+  private static final long GATHERING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final TableContext table;
+  private final EventLoop loop;
+  private final @Nullable BitSet columns;
+  private final DeliveryQueue queue;
+  private final StreamSession session;
+  private @Nullable ColdChangeReader reader;
+  private boolean roundActive;
+  private boolean reading;
+  private boolean closed;
+
+  HistorySource(TableContext table, StreamPlan plan, DeliveryQueue queue, StreamSession session) {
+    this.table = table;
+    this.queue = queue;
+    this.session = session;
+    loop = table.getClient().getLoop();
+    columns = plan.projection() == null ? null : plan.getColumnSet();
+  }
+
+  /** Starts a round unless one is in progress. */
+  void requestRound() {
+    if (!roundActive) {
+      roundActive = true;
+      loop.schedule(GATHERING_DELAY_NANOS, this::startRound);
+    }
+  }
+
+  /** Continues to read, if the queue has room. */
+  void resume() {
+    if (reader != null && !reading && !closed && !queue.isFull()) {
+      reading = true;
+      reader.readBatches().thenCompose(this::awaitSchema).whenCompleteAsync(this::handleRead, loop);
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
+  private void startRound() {
+    if (!closed) {
+      reader = new ColdChangeReader(table, columns, session.listHistoryRanges());
+      resume();
+    }
+  }
+
+  /** A file can have columns that were added after this client fetched the schema. */
+  private CompletableFuture<List<ChangeBatch>> awaitSchema(List<ChangeBatch> batches) {
+    int knownSlotCount = table.getInfo().schema().getValueColumnCount();
+    var change = new ChangeReader();
+    for (ChangeBatch batch : batches) {
+      if (change.wrap(batch).next() && change.getSlotCount() > knownSlotCount) {
+        return table.refreshInfo().thenApply(unused -> batches);
+      }
+    }
+    return CompletableFuture.completedFuture(batches);
+  }
+
+  private void handleRead(List<ChangeBatch> batches, @Nullable Throwable failure) {
+    reading = false;
+    if (closed) {
+      return;
+    }
+    if (failure != null) {
+      session.stop(ClientContext.convertFailure(failure));
+    } else if (batches.isEmpty()) {
+      requireNonNull(reader).close();
+      reader = null;
+      roundActive = false;
+      session.requestAssignment();
+    } else {
+      session.deliver(null, Delivery.Batches.of(table.getInfo().schema(), batches));
+      resume();
+    }
+  }
+}

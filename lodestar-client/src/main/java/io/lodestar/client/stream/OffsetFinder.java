@@ -1,0 +1,139 @@
+package io.lodestar.client.stream;
+
+import com.google.common.collect.Maps;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.history.ColdTimeResolver;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
+import io.lodestar.core.stream.StreamRpcs.OffsetKind;
+import io.lodestar.core.stream.StreamRpcs.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Finds offsets of a table's buckets. It may be called from any thread. Its results are sorted by
+ * bucket, and its futures fail with {@link LodestarException}.
+ */
+public final class OffsetFinder {
+  private final TableContext table;
+
+  public OffsetFinder(TableContext table) {
+    this.table = table;
+  }
+
+  /** Returns the status of those {@code buckets} whose leader answers within {@code timeout}. */
+  public CompletableFuture<Map<Integer, BucketStatus>> findStatuses(
+      List<Integer> buckets, Duration timeout) {
+    return OffsetQuery.run(table, buckets, OffsetKind.END, 0, timeout)
+        .thenApply(answers -> mapAnswers(answers, OffsetFinder::toStatus));
+  }
+
+  /** Returns exclusive end offsets that cover every write acknowledged before this call. */
+  public CompletableFuture<Map<Integer, Long>> findEndOffsets(List<Integer> buckets) {
+    return queryAll(buckets, OffsetKind.END, 0)
+        .thenApply(answers -> mapAnswers(answers, BucketOffsets::offset));
+  }
+
+  /** Returns the first offsets that have not expired. */
+  public CompletableFuture<Map<Integer, Long>> findEarliestOffsets(List<Integer> buckets) {
+    return queryAll(buckets, OffsetKind.END, 0)
+        .thenCompose(
+            answers -> {
+              // A complete hot log needs no blob store.
+              if (answers.values().stream().allMatch(answer -> answer.hotStartOffset() == 0)) {
+                return CompletableFuture.completedFuture(mapAnswers(answers, answer -> 0L));
+              }
+              return table
+                  .getClient()
+                  .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()))
+                  .thenApply(
+                      history ->
+                          mapAnswers(
+                              answers, answer -> history.earliestOffsets()[answer.bucket()]));
+            });
+  }
+
+  /** Returns the offsets of the first changes at or after a time, or else the end offsets. */
+  public CompletableFuture<Map<Integer, Long>> findOffsetsAt(
+      List<Integer> buckets, long timestampMicros) {
+    return queryAll(buckets, OffsetKind.AT_TIME, timestampMicros)
+        .thenCompose(answers -> searchHistory(answers, timestampMicros));
+  }
+
+  /**
+   * Returns the exclusive end offsets of the changes up to and including a time. The result is
+   * repeatable, so a time that is still in the future on a leader is refused.
+   */
+  public CompletableFuture<Map<Integer, Long>> findOffsetsAsOf(
+      List<Integer> buckets, long timestampMicros) {
+    return queryAll(buckets, OffsetKind.AS_OF_TIME, timestampMicros)
+        .thenCompose(
+            answers -> {
+              if (answers.values().stream().anyMatch(a -> a.outcome() == Outcome.IN_FUTURE)) {
+                throw new LodestarException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "time " + Timestamps.toInstant(timestampMicros) + " is in the future");
+              }
+              return searchHistory(answers, timestampMicros + 1);
+            });
+  }
+
+  private CompletableFuture<SortedMap<Integer, BucketOffsets>> queryAll(
+      List<Integer> buckets, OffsetKind kind, long timestampMicros) {
+    Duration timeout = table.getClient().getConfig().requestTimeout();
+    return OffsetQuery.run(table, buckets, kind, timestampMicros, timeout)
+        .thenApply(
+            answers -> {
+              for (int bucket : buckets) {
+                if (!answers.containsKey(bucket)) {
+                  throw newNoLeaderException(table, bucket, timeout.toMillis());
+                }
+              }
+              return answers;
+            });
+  }
+
+  static LodestarException newNoLeaderException(TableContext table, int bucket, long millis) {
+    return new LodestarException(
+        ErrorCode.UNAVAILABLE,
+        String.format(
+            "bucket %d of table '%s' had no reachable leader for %d ms",
+            bucket, table.getInfo().name(), millis));
+  }
+
+  private CompletableFuture<Map<Integer, Long>> searchHistory(
+      Map<Integer, BucketOffsets> answers, long timestampMicros) {
+    Map<Integer, Long> hotStartOffsets =
+        mapAnswers(
+            Maps.filterValues(answers, answer -> answer.outcome() == Outcome.IN_HISTORY),
+            BucketOffsets::hotStartOffset);
+    return ColdTimeResolver.findOffsets(table, hotStartOffsets, timestampMicros)
+        .thenApply(
+            cold ->
+                mapAnswers(answers, answer -> cold.getOrDefault(answer.bucket(), answer.offset())));
+  }
+
+  private static BucketStatus toStatus(BucketOffsets answer) {
+    return new BucketStatus(
+        answer.bucket(),
+        answer.leaderId(),
+        answer.hotStartOffset(),
+        answer.tieredOffset(),
+        answer.offset());
+  }
+
+  private static <T> Map<Integer, T> mapAnswers(
+      Map<Integer, BucketOffsets> answers, Function<BucketOffsets, T> function) {
+    Map<Integer, T> result = new TreeMap<>();
+    answers.forEach((bucket, answer) -> result.put(bucket, function.apply(answer)));
+    return result;
+  }
+}

@@ -1,0 +1,27 @@
+package io.lodestar.client.stream;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Where a stream ends in each bucket. */
+public sealed interface StreamEnd {
+  /** The stream follows the table. */
+  StreamEnd NEVER = new Never();
+
+  /** The stream includes every write that was acknowledged before it was opened. */
+  StreamEnd CURRENT = new Current();
+
+  /** See {@link #NEVER}. */
+  record Never() implements StreamEnd {}
+
+  /** See {@link #CURRENT}. */
+  record Current() implements StreamEnd {}
+
+  /** The exclusive end offset of each bucket that is read. The stream waits for it if necessary. */
+  record AtOffsets(Map<Integer, Long> offsets) implements StreamEnd {
+    public AtOffsets {
+      offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+    }
+  }
+}

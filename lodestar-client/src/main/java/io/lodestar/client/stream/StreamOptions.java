@@ -1,0 +1,56 @@
+package io.lodestar.client.stream;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a stream reads.
+ *
+ * @param buckets null for all buckets, or for those that {@link StreamStart.AtOffsets} names
+ * @param columns null for all columns, those added later included; key columns are not implied
+ * @param prefersHistory reads every tiered change from cold history even while it is still in the
+ *     hot log, which spares the storage nodes but needs the blob store
+ * @param outageTimeout how long a bucket may have no leader before the stream fails; null for the
+ *     client's request timeout or, if the stream never ends, for no limit
+ */
+public record StreamOptions(
+    StreamStart start,
+    StreamEnd end,
+    @Nullable List<Integer> buckets,
+    @Nullable List<String> columns,
+    boolean prefersHistory,
+    @Nullable Duration outageTimeout) {
+  /** Follows all buckets and columns from the earliest change. */
+  public static final StreamOptions DEFAULT =
+      new StreamOptions(StreamStart.EARLIEST, StreamEnd.NEVER, null, null, false, null);
+
+  public StreamOptions {
+    buckets = buckets == null ? null : buckets.stream().distinct().sorted().toList();
+    columns = columns == null ? null : List.copyOf(columns);
+  }
+
+  public StreamOptions withStart(StreamStart newStart) {
+    return new StreamOptions(newStart, end, buckets, columns, prefersHistory, outageTimeout);
+  }
+
+  public StreamOptions withEnd(StreamEnd newEnd) {
+    return new StreamOptions(start, newEnd, buckets, columns, prefersHistory, outageTimeout);
+  }
+
+  public StreamOptions withBuckets(@Nullable List<Integer> newBuckets) {
+    return new StreamOptions(start, end, newBuckets, columns, prefersHistory, outageTimeout);
+  }
+
+  public StreamOptions withColumns(@Nullable List<String> newColumns) {
+    return new StreamOptions(start, end, buckets, newColumns, prefersHistory, outageTimeout);
+  }
+
+  public StreamOptions withPreferHistory(boolean newValue) {
+    return new StreamOptions(start, end, buckets, columns, newValue, outageTimeout);
+  }
+
+  public StreamOptions withOutageTimeout(@Nullable Duration timeout) {
+    return new StreamOptions(start, end, buckets, columns, prefersHistory, timeout);
+  }
+}

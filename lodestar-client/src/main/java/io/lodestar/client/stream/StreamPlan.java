@@ -1,0 +1,130 @@
+package io.lodestar.client.stream;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stream options, resolved against a table.
+ *
+ * @param ranges one per bucket; a range that never ends has the end offset {@link Long#MAX_VALUE}
+ * @param projection column indexes, or null for all
+ */
+record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable [] projection) {
+  static CompletableFuture<StreamPlan> resolve(TableContext table, StreamOptions options) {
+    try {
+      List<Integer> buckets = selectBuckets(table.getInfo(), options);
+      List<String> names = options.columns();
+      int[] projection =
+          names == null
+              ? null
+              : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
+      var finder = new OffsetFinder(table);
+      // The end is found second, so that it is not below a start at the latest change.
+      return findStartOffsets(finder, buckets, options.start())
+          .thenCompose(
+              starts ->
+                  findEndOffsets(finder, buckets, options.end())
+                      .thenApply(ends -> toRanges(buckets, starts, ends, options.end())))
+          .thenApply(ranges -> new StreamPlan(options, ranges, projection));
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(
+          new LodestarException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e));
+    }
+  }
+
+  /** Returns the columns to subscribe to, which include future ones if all are requested. */
+  BitSet getColumnSet() {
+    var columns = new BitSet();
+    if (projection == null) {
+      columns.set(0, Limits.MAX_COLUMN_COUNT);
+    } else {
+      Arrays.stream(projection).forEach(columns::set);
+    }
+    return columns;
+  }
+
+  static LodestarException newBeyondEndException(int bucket, long offset, long endOffset) {
+    return new LodestarException(
+        ErrorCode.INVALID_ARGUMENT,
+        "offset " + offset + " is beyond the end offset " + endOffset + " of bucket " + bucket);
+  }
+
+  private static List<Integer> selectBuckets(TableInfo table, StreamOptions options) {
+    List<Integer> buckets = options.buckets();
+    if (options.start() instanceof StreamStart.AtOffsets start) {
+      buckets = buckets != null ? buckets : List.copyOf(start.offsets().keySet());
+      checkCovered(start.offsets(), buckets, "start");
+    } else if (buckets == null) {
+      buckets = IntStream.range(0, table.bucketCount()).boxed().toList();
+    }
+    if (options.end() instanceof StreamEnd.AtOffsets end) {
+      checkCovered(end.offsets(), buckets, "end");
+    }
+    for (int bucket : buckets) {
+      checkArgument(
+          bucket >= 0 && bucket < table.bucketCount(),
+          "bucket %s is outside 0..%s of table '%s'",
+          bucket,
+          table.bucketCount() - 1,
+          table.name());
+    }
+    return buckets;
+  }
+
+  private static void checkCovered(Map<Integer, Long> offsets, List<Integer> buckets, String kind) {
+    for (int bucket : buckets) {
+      checkArgument(offsets.containsKey(bucket), "bucket %s has no %s offset", bucket, kind);
+    }
+  }
+
+  private static CompletableFuture<Map<Integer, Long>> findStartOffsets(
+      OffsetFinder finder, List<Integer> buckets, StreamStart start) {
+    if (start instanceof StreamStart.AtOffsets atOffsets) {
+      return CompletableFuture.completedFuture(atOffsets.offsets());
+    }
+    if (start instanceof StreamStart.AtTime atTime) {
+      return finder.findOffsetsAt(buckets, Timestamps.toMicros(atTime.time()));
+    }
+    return start instanceof StreamStart.Latest
+        ? finder.findEndOffsets(buckets)
+        : finder.findEarliestOffsets(buckets);
+  }
+
+  private static CompletableFuture<Map<Integer, Long>> findEndOffsets(
+      OffsetFinder finder, List<Integer> buckets, StreamEnd end) {
+    return end instanceof StreamEnd.Current
+        ? finder.findEndOffsets(buckets)
+        : CompletableFuture.completedFuture(
+            end instanceof StreamEnd.AtOffsets atOffsets ? atOffsets.offsets() : Map.of());
+  }
+
+  private static List<OffsetRange> toRanges(
+      List<Integer> buckets, Map<Integer, Long> starts, Map<Integer, Long> ends, StreamEnd end) {
+    List<OffsetRange> ranges = new ArrayList<>();
+    for (int bucket : buckets) {
+      long startOffset = requireNonNull(starts.get(bucket));
+      long endOffset = ends.getOrDefault(bucket, Long.MAX_VALUE);
+      if (startOffset > endOffset && end instanceof StreamEnd.Current) {
+        throw newBeyondEndException(bucket, startOffset, endOffset);
+      }
+      ranges.add(new OffsetRange(bucket, startOffset, Math.max(startOffset, endOffset)));
+    }
+    return ranges;
+  }
+}

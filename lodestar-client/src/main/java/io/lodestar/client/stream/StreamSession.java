@@ -1,0 +1,304 @@
+package io.lodestar.client.stream;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.ShardAddress;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.HandshakeException;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.ChangeBlock;
+import io.lodestar.core.stream.StreamFrames;
+import io.lodestar.core.stream.StreamFrames.BucketEvent;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps every bucket of a stream attached to its leader or to cold history, checks that the offsets
+ * are contiguous, and fills the delivery queue. Owned by the client's event loop.
+ */
+final class StreamSession {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** This many attempts follow leader hints without a delay. */
+  private static final int IMMEDIATE_RETRY_COUNT = 2;
+
+  private static final int MIN_WINDOW_BYTES = 512 << 10;
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+  private final TableContext table;
+  private final ClientContext client;
+  private final EventLoop loop;
+  private final StreamFrames.Subscribe subscription;
+  private final long outageTimeoutNanos;
+  private final DeliveryQueue queue;
+  private final HistorySource history;
+  private final Runnable closeListener = this::handleClientClose;
+
+  /** The buckets that have not reached their end. */
+  private final Int2ObjectLinkedOpenHashMap<BucketState> buckets =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  private final Map<Flow.Key, Flow> flows = new LinkedHashMap<>();
+  private Schema schema;
+  private EventLoop.Timer retryTimer = () -> {};
+  private boolean assignmentPending;
+  private boolean stopped;
+
+  StreamSession(TableContext table, StreamPlan plan) {
+    this.table = table;
+    client = table.getClient();
+    loop = client.getLoop();
+    TableInfo info = table.getInfo();
+    schema = info.schema();
+    StreamOptions options = plan.options();
+    subscription =
+        new StreamFrames.Subscribe(
+            info.id(), info.uuid(), plan.getColumnSet(), options.prefersHistory());
+    Duration outageTimeout = options.outageTimeout();
+    outageTimeoutNanos =
+        outageTimeout == null && options.end() instanceof StreamEnd.Never
+            ? Long.MAX_VALUE
+            : TimeUnit.NANOSECONDS.convert(
+                Objects.requireNonNullElse(outageTimeout, client.getConfig().requestTimeout()));
+    queue = new DeliveryQueue(this::resumeLater);
+    history = new HistorySource(table, plan, queue, this);
+    for (OffsetRange range : plan.ranges()) {
+      if (range.countChanges() > 0) {
+        buckets.put(range.bucket(), new BucketState(range));
+      }
+    }
+  }
+
+  DeliveryQueue getQueue() {
+    return queue;
+  }
+
+  void start() {
+    client.addCloseListener(closeListener);
+    if (client.isClosed()) {
+      closeListener.run();
+    } else if (buckets.isEmpty()) {
+      stop(null);
+    }
+    assignBuckets();
+    checkFlows();
+  }
+
+  /** Ends the stream, with a failure unless {@code cause} is null. */
+  void stop(@Nullable LodestarException cause) {
+    if (!stopped) {
+      stopped = true;
+      client.removeCloseListener(closeListener);
+      flows.values().forEach(Flow::close);
+      flows.clear();
+      history.close();
+      queue.end(cause);
+    }
+  }
+
+  void updateSchema(Schema newSchema) {
+    if (newSchema.getColumnCount() > schema.getColumnCount()) {
+      schema = newSchema;
+    }
+  }
+
+  void handleChanges(Flow flow, byte[] frame) {
+    deliver(flow, new Delivery.Block(schema, ChangeBlock.readRanges(frame), frame));
+    if (!stopped && !queue.isFull()) {
+      flow.grantCredit(getWindowBytes());
+    }
+  }
+
+  /** Queues changes from {@code flow}, or from history if it is null. */
+  void deliver(@Nullable Flow flow, Delivery delivery) {
+    for (OffsetRange range : delivery.ranges()) {
+      BucketState state = buckets.get(range.bucket());
+      if (state == null
+          || state.flow != flow
+          || range.startOffset() != state.nextOffset
+          || range.endOffset() > state.endOffset) {
+        String expected = state == null ? "no more changes" : "offset " + state.nextOffset;
+        stop(new LodestarException(ErrorCode.INTERNAL, "got " + range + "; expected " + expected));
+        return;
+      }
+      state.nextOffset = range.endOffset();
+      if (state.nextOffset == state.endOffset) {
+        buckets.remove(state.bucket);
+      }
+    }
+    queue.add(delivery);
+    if (buckets.isEmpty()) {
+      stop(null);
+    }
+  }
+
+  void handleEvent(Flow flow, BucketEvent event) {
+    BucketState state = buckets.get(event.bucket());
+    if (state == null || state.flow != flow) {
+      throw new MalformedDataException("bucket " + event.bucket() + " is not on this connection");
+    }
+    try {
+      applyEvent(state, flow, event);
+    } catch (LodestarException e) {
+      stop(e);
+    }
+  }
+
+  void handleDisconnect(Flow flow, @Nullable Throwable cause) {
+    flow.close();
+    flows.remove(flow.getKey());
+    if (cause instanceof HandshakeException refusal && refusal.isPermanent()) {
+      stop(
+          new LodestarException(
+              ErrorCode.PERMISSION_DENIED, String.valueOf(cause.getMessage()), cause));
+    } else if (cause instanceof MalformedDataException) {
+      stop(new LodestarException(ErrorCode.INTERNAL, String.valueOf(cause.getMessage()), cause));
+    }
+    for (BucketState state : buckets.values()) {
+      if (state.flow == flow) {
+        retryElsewhere(state, flow, NodeInfo.NO_NODE);
+      }
+    }
+    table.requestRoutingRefresh();
+  }
+
+  /** Gives a source to the buckets without one, after the frames that have already arrived. */
+  void requestAssignment() {
+    if (!assignmentPending) {
+      assignmentPending = true;
+      loop.execute(this::assignBuckets);
+    }
+  }
+
+  List<OffsetRange> listHistoryRanges() {
+    return buckets.values().stream()
+        .filter(BucketState::isInHistory)
+        .map(state -> new OffsetRange(state.bucket, state.nextOffset, state.historyEndOffset))
+        .toList();
+  }
+
+  private void handleClientClose() {
+    stop(ClientContext.newClosedException());
+  }
+
+  private void applyEvent(BucketState state, Flow flow, BucketEvent event) {
+    switch (event.type()) {
+      case SERVING -> {
+        state.adoptEpoch(event.value(), event.secondValue());
+        state.failureCount = 0;
+      }
+      case NOT_LEADER -> retryElsewhere(state, flow, (int) event.value());
+      case UNKNOWN_BUCKET -> {
+        table.requestRoutingRefresh();
+        retryElsewhere(state, flow, NodeInfo.NO_NODE);
+      }
+      case IN_HISTORY -> {
+        state.flow = null;
+        state.historyEndOffset = Math.min(event.value(), state.endOffset);
+        requestAssignment();
+      }
+      case BEYOND_END ->
+          throw StreamPlan.newBeyondEndException(state.bucket, state.nextOffset, event.value());
+      case PERMISSION_DENIED ->
+          throw new LodestarException(
+              ErrorCode.PERMISSION_DENIED,
+              "the caller lacks the read permission on table '" + table.getInfo().name() + "'");
+    }
+  }
+
+  private void retryElsewhere(BucketState state, Flow flow, int leaderHint) {
+    state.flow = null;
+    table.reportNotLeader(state.bucket, flow.getKey().nodeId(), leaderHint);
+    long nowNanos = loop.getNanoTime();
+    if (state.failureCount++ == 0) {
+      state.firstFailureNanos = nowNanos;
+    }
+    state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+    requestAssignment();
+  }
+
+  private void assignBuckets() {
+    assignmentPending = false;
+    retryTimer.cancel();
+    if (table.getFailure() != null) {
+      stop(table.getFailure());
+    }
+    long nowNanos = loop.getNanoTime();
+    boolean hasDelayedBucket = false;
+
+    for (BucketState state : buckets.values()) {
+      if (stopped || state.flow != null) {
+        continue;
+      }
+      if (state.isInHistory()) {
+        history.requestRound();
+      } else if (state.failureCount <= IMMEDIATE_RETRY_COUNT || nowNanos - state.retryNanos >= 0) {
+        attachToLeader(state, nowNanos);
+      } else {
+        hasDelayedBucket = true;
+      }
+    }
+    if (!stopped) {
+
+      if (hasDelayedBucket) {
+        retryTimer = loop.schedule(RETRY_DELAY_NANOS, this::assignBuckets);
+      }
+      resume();
+    }
+  }
+
+  private void attachToLeader(BucketState state, long nowNanos) {
+    if (state.failureCount > 0 && nowNanos - state.firstFailureNanos > outageTimeoutNanos) {
+      stop(
+          OffsetFinder.newNoLeaderException(
+              table, state.bucket, TimeUnit.NANOSECONDS.toMillis(outageTimeoutNanos)));
+      return;
+    }
+    ShardAddress leader = table.getLeader(state.bucket);
+    var key =
+        new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
+    state.flow = flows.computeIfAbsent(key, unused -> new Flow(key, client, subscription, this));
+    state.flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
+  }
+
+  private void resumeLater() {
+    if (!client.isClosed()) {
+      loop.execute(this::resume);
+    }
+  }
+
+  private void resume() {
+    if (!stopped && !queue.isFull()) {
+      flows.values().forEach(flow -> flow.grantCredit(getWindowBytes()));
+      history.resume();
+    }
+  }
+
+  private int getWindowBytes() {
+    int share = DeliveryQueue.CAPACITY_BYTES / Math.max(1, flows.size());
+    return Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, share));
+  }
+
+  private void checkFlows() {
+    for (Flow flow : List.copyOf(flows.values())) {
+      if (flow.checkSilence()) {
+        handleDisconnect(flow, null);
+      }
+    }
+    if (!stopped) {
+      loop.schedule(StreamFrames.HEARTBEAT_INTERVAL_NANOS, this::checkFlows);
+    }
+  }
+}

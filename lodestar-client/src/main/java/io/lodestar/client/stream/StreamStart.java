@@ -1,0 +1,36 @@
+package io.lodestar.client.stream;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Where a stream starts in each bucket. */
+public sealed interface StreamStart {
+  /** The first change that has not expired. */
+  StreamStart EARLIEST = new Earliest();
+
+  /** The first change that is committed after the stream is opened. */
+  StreamStart LATEST = new Latest();
+
+  /** See {@link #EARLIEST}. */
+  record Earliest() implements StreamStart {}
+
+  /** See {@link #LATEST}. */
+  record Latest() implements StreamStart {}
+
+  /** The first change at or after {@code time}, or the current end if there is none. */
+  record AtTime(Instant time) implements StreamStart {}
+
+  /** The first offset to read, by bucket. Only these buckets are read. */
+  record AtOffsets(Map<Integer, Long> offsets) implements StreamStart {
+    public AtOffsets {
+      offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+      offsets.forEach(
+          (bucket, offset) ->
+              checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket));
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.lodestar.core.stream;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns row-wise changes into {@link ChangeBlock}s. It is reusable, and not thread-safe. */
+public final class BlockEncoder {
+  /** A block ends with the change that takes its row-wise size past this. */
+  private static final int TARGET_BLOCK_BYTES = 1 << 20;
+
+  private static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
+
+  private record ColumnBuffers(
+      int column, int slot, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
+
+  private final Schema schema;
+  private final ColumnBuffers[] allColumns;
+  private final ChangeReader change = new ChangeReader();
+  private final RowReader row;
+  private final List<OffsetRange> ranges = new ArrayList<>();
+  private final ByteWriter types = new ByteWriter();
+  private final ByteWriter timestamps = new ByteWriter();
+  private final ByteWriter distances = new ByteWriter();
+  private final ByteWriter output = new ByteWriter();
+
+  public BlockEncoder(Schema schema) {
+    this.schema = schema;
+    row = new RowReader(schema);
+    int[] slots = new int[schema.getColumnCount()];
+    Arrays.fill(slots, -1);
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      slots[schema.getValueColumn(slot)] = slot;
+    }
+    allColumns = new ColumnBuffers[slots.length];
+    Arrays.setAll(
+        allColumns,
+        i -> new ColumnBuffers(i, slots[i], new ByteWriter(), new ByteWriter(), new ByteWriter()));
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Encodes the columns of {@code projection}. Each bucket's batches should be adjacent. */
+  public List<ChangeBlock> encodeBlocks(List<ChangeBatch> batches, BitSet projection) {
+    ColumnBuffers[] columns =
+        Arrays.stream(allColumns)
+            .filter(buffers -> projection.get(buffers.column()))
+            .toArray(ColumnBuffers[]::new);
+    int maxChangeCount =
+        Math.min(
+            ChangeBlock.MAX_CHANGE_COUNT, ChangeBlock.MAX_CELL_COUNT / Math.max(1, columns.length));
+    List<ChangeBlock> blocks = new ArrayList<>();
+    int byteCount = 0;
+    for (ChangeBatch batch : batches) {
+      long startOffset = batch.baseOffset();
+      for (change.wrap(batch); change.next(); ) {
+        addChange(batch.timestampMicros(), columns);
+        byteCount += change.getKeyLength() + change.getValueLength() + change.getUndoLength();
+        if (byteCount >= TARGET_BLOCK_BYTES || types.getLength() == maxChangeCount) {
+          addRange(batch.bucket(), startOffset, change.getOffset() + 1);
+          blocks.add(finishBlock(columns));
+          startOffset = change.getOffset() + 1;
+          byteCount = 0;
+        }
+      }
+      addRange(batch.bucket(), startOffset, batch.getEndOffset());
+    }
+    if (!ranges.isEmpty()) {
+      blocks.add(finishBlock(columns));
+    }
+    return blocks;
+  }
+
+  private void addChange(long timestampMicros, ColumnBuffers[] columns) {
+    ChangeType type = change.getType();
+    types.writeByte(type.getCode());
+    timestamps.writeLong(timestampMicros);
+    distances.writeLong(
+        type == ChangeType.INSERT ? 0 : change.getOffset() - change.getPreviousOffset());
+    change.readRow(row);
+    for (ColumnBuffers buffers : columns) {
+      boolean isNull = row.isNull(buffers.column());
+      buffers.states().writeByte(isNull ? ChangeBlock.STATE_NULL : 0);
+      if (!isNull) {
+        row.copyCell(buffers.column(), buffers.cells());
+      }
+    }
+    if (type == ChangeType.UPDATE) {
+      addOldCells(columns);
+    }
+  }
+
+  private void addOldCells(ColumnBuffers[] columns) {
+    row.applyUndo(change.getUndoOffset(), change.getSlotCount());
+    int changeIndex = types.getLength() - 1;
+    for (ColumnBuffers buffers : columns) {
+      if (buffers.slot() >= 0 && change.isSlotChanged(buffers.slot())) {
+        int state = ChangeBlock.STATE_CHANGED;
+        if (row.isNull(buffers.column())) {
+          state |= ChangeBlock.STATE_OLD_NULL;
+        } else {
+          row.copyCell(buffers.column(), buffers.oldCells());
+        }
+        buffers.states().getArray()[changeIndex] |= (byte) state;
+      }
+    }
+  }
+
+  private void addRange(int bucket, long startOffset, long endOffset) {
+    int lastIndex = ranges.size() - 1;
+    OffsetRange last = lastIndex < 0 ? null : ranges.get(lastIndex);
+    if (last != null && last.bucket() == bucket && last.endOffset() == startOffset) {
+      ranges.set(lastIndex, new OffsetRange(bucket, last.startOffset(), endOffset));
+    } else if (startOffset < endOffset) {
+      ranges.add(new OffsetRange(bucket, startOffset, endOffset));
+    }
+  }
+
+  private ChangeBlock finishBlock(ColumnBuffers[] columns) {
+    output.writeByte(FrameType.STREAM_CHANGES);
+    output.writeVarInt(ranges.size());
+    for (OffsetRange range : ranges) {
+      output.writeVarInt(range.bucket());
+      output.writeVarLong(range.startOffset());
+      output.writeVarLong(range.countChanges());
+    }
+    ranges.clear();
+    moveSection(types, 1);
+    moveSection(timestamps, Long.BYTES);
+    moveSection(distances, Long.BYTES);
+    byte[] header = takeOutput();
+    byte[] @Nullable [] encodedColumns = new byte[allColumns.length][];
+    for (ColumnBuffers buffers : columns) {
+      output.writeVarInt(buffers.column());
+      moveSection(buffers.states(), 1);
+      moveSection(buffers.cells(), schema.getWidth(buffers.column()));
+      moveSection(buffers.oldCells(), schema.getWidth(buffers.column()));
+      encodedColumns[buffers.column()] = takeOutput();
+    }
+    return new ChangeBlock(header, encodedColumns);
+  }
+
+  private void moveSection(ByteWriter values, int width) {
+    SectionCodec.encodeSection(values, width, output);
+    values.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+  }
+
+  private byte[] takeOutput() {
+    byte[] bytes = output.toByteArray();
+    output.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+    return bytes;
+  }
+}

@@ -1,0 +1,79 @@
+package io.lodestar.core.stream;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts the changes of a cursor to the row-wise encoding of the log. */
+public final class ChangeBatches {
+  private ChangeBatches() {}
+
+  /** Consumes {@code cursor}. A key is cut off before its first column that is not projected. */
+  public static List<ChangeBatch> copyOf(ChangeCursor cursor) {
+    List<ChangeBatch> batches = new ArrayList<>();
+    var changes = new ByteWriter();
+    var key = new ByteWriter();
+    var value = new ByteWriter();
+    for (boolean hasChange = cursor.next(); hasChange; ) {
+      int bucket = cursor.getBucket();
+      long baseOffset = cursor.getOffset();
+      long timestampMicros = cursor.getTimestampMicros();
+      int changeCount = 0;
+      changes.clear();
+      do {
+        writeChange(cursor, key, value, changes);
+        changeCount++;
+        hasChange = cursor.next();
+      } while (hasChange
+          && cursor.getBucket() == bucket
+          && cursor.getTimestampMicros() == timestampMicros);
+      byte[] array = changes.toByteArray();
+      batches.add(
+          new ChangeBatch(
+              bucket, baseOffset, timestampMicros, changeCount, array, 0, array.length));
+    }
+    return batches;
+  }
+
+  private static void writeChange(
+      ChangeCursor cursor, ByteWriter key, ByteWriter value, ByteWriter output) {
+    ChangeType type = cursor.getType();
+    RowReader row = type == ChangeType.DELETE ? cursor.getBefore() : cursor.getAfter();
+    Schema schema = row.getSchema();
+    key.clear();
+    for (int slot = 0;
+        slot < schema.getKeyColumnCount() && !row.isNull(schema.getKeyColumn(slot));
+        slot++) {
+      row.copyCell(schema.getKeyColumn(slot), key);
+    }
+    value.clear();
+    value.writeVarInt(schema.getValueColumnCount());
+    int nullsOffset = value.writeZeros(Bytes.getBitmapLength(schema.getValueColumnCount()));
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      if (row.isNull(schema.getValueColumn(slot))) {
+        Bytes.setBit(value.getArray(), nullsOffset, slot);
+      } else {
+        row.copyCell(schema.getValueColumn(slot), value);
+      }
+    }
+    ChangeWriter.writeChange(
+        output,
+        type,
+        cursor.getPreviousOffset(),
+        key.getArray(),
+        0,
+        key.getLength(),
+        value.getArray(),
+        0,
+        value.getLength());
+    if (type == ChangeType.UPDATE) {
+      ChangeWriter.writeUndo(output, cursor.getBefore(), row);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.lodestar.core.stream;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.MalformedDataException;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * Compresses one section of a block: integers by bit packing, anything else by LZ4.
+ *
+ * <pre>
+ * section  byte encoding, varint decodedLength, then by encoding
+ * PLAIN    the bytes
+ * LZ4      varint length, an LZ4 block
+ * PACKED   byte width, byte bitCount, int64 minimum, bitCount bits of (value - minimum) per value,
+ *          least significant bit first, padded to a multiple of 8 bytes
+ * </pre>
+ */
+final class SectionCodec {
+  private static final int PLAIN = 0;
+  private static final int LZ4 = 1;
+  private static final int PACKED = 2;
+
+  /** Wider values save too little to repay their unpacking. */
+  private static final int MAX_PACKED_BITS = 56;
+
+  private static final int MIN_PACKED_BYTES = 24;
+  private static final int MIN_LZ4_BYTES = 128;
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  private SectionCodec() {}
+
+  /** Appends {@code values}, each of {@code width} bytes or {@link DataType#VARIABLE_WIDTH}. */
+  static void encodeSection(ByteWriter values, int width, ByteWriter output) {
+    int length = values.getLength();
+    boolean isInteger = width == 1 || width == Integer.BYTES || width == Long.BYTES;
+    if ((isInteger && length >= MIN_PACKED_BYTES && tryPack(values, width, output))
+        || (length >= MIN_LZ4_BYTES && tryCompress(values, output))) {
+      return;
+    }
+    output.writeByte(PLAIN);
+    output.writeSizedBytes(values.getArray(), 0, length);
+  }
+
+  /** Appends the next section of {@code input}, of at most {@code maxLength} bytes, decoded. */
+  static void decodeSection(ByteReader input, int maxLength, ByteWriter output) {
+    int encoding = input.readByte();
+    int length = input.readVarInt();
+    if (length > maxLength) {
+      throw new MalformedDataException(
+          "a section of " + length + " bytes exceeds the limit of " + maxLength);
+    }
+    switch (encoding) {
+      case PLAIN -> output.writeBytes(input.getArray(), input.skip(length), length);
+      case LZ4 -> decompress(input, length, output);
+      case PACKED -> unpack(input, length, output);
+      default -> throw new MalformedDataException("unknown section encoding " + encoding);
+    }
+  }
+
+  private static boolean tryCompress(ByteWriter values, ByteWriter output) {
+    int start = output.getLength();
+    int length = values.getLength();
+    output.writeByte(LZ4);
+    output.writeVarInt(length);
+    int lengthOffset = output.reserve(1);
+    int capacity = COMPRESSOR.maxCompressedLength(length);
+    int offset = output.reserve(capacity);
+    int compressedLength =
+        COMPRESSOR.compress(values.getArray(), 0, length, output.getArray(), offset, capacity);
+    if (compressedLength > length - length / 8) {
+      output.truncate(start);
+      return false;
+    }
+    output.truncate(offset + compressedLength);
+    output.finishSizedSection(lengthOffset);
+    return true;
+  }
+
+  private static void decompress(ByteReader input, int length, ByteWriter output) {
+    int compressedLength = input.readVarInt();
+    int source = input.skip(compressedLength);
+    int target = output.reserve(length);
+    try {
+      int actualLength =
+          DECOMPRESSOR.decompress(
+              input.getArray(), source, compressedLength, output.getArray(), target, length);
+      if (actualLength != length) {
+        throw new MalformedDataException(
+            "an LZ4 section has " + actualLength + " bytes; expected " + length);
+      }
+    } catch (LZ4Exception e) {
+      throw new MalformedDataException("invalid LZ4 section", e);
+    }
+  }
+
+  private static boolean tryPack(ByteWriter values, int width, ByteWriter output) {
+    byte[] array = values.getArray();
+    int length = values.getLength();
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int offset = 0; offset < length; offset += width) {
+      long value = getValue(array, offset, width);
+      minimum = Math.min(minimum, value);
+      maximum = Math.max(maximum, value);
+    }
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    if (bitCount > MAX_PACKED_BITS || bitCount >= width * Byte.SIZE) {
+      return false;
+    }
+    output.writeByte(PACKED);
+    output.writeVarInt(length);
+    output.writeByte(width);
+    output.writeByte(bitCount);
+    output.writeLong(minimum);
+    long word = 0;
+    int usedBits = 0;
+    for (int offset = 0; bitCount > 0 && offset < length; offset += width) {
+      long delta = getValue(array, offset, width) - minimum;
+      word |= delta << usedBits;
+      usedBits += bitCount;
+      if (usedBits >= Long.SIZE) {
+        output.writeLong(word);
+        usedBits -= Long.SIZE;
+        word = delta >>> (bitCount - usedBits);
+      }
+    }
+    if (usedBits > 0) {
+      output.writeLong(word);
+    }
+    return true;
+  }
+
+  private static void unpack(ByteReader input, int length, ByteWriter output) {
+    int width = input.readByte();
+    int bitCount = input.readByte();
+    if ((width != 1 && width != Integer.BYTES && width != Long.BYTES)
+        || length % width != 0
+        || bitCount > Math.min(MAX_PACKED_BITS, width * Byte.SIZE)) {
+      throw new MalformedDataException(
+          "invalid packed section: length=" + length + ", width=" + width + ", bits=" + bitCount);
+    }
+    long minimum = input.readLong();
+    int wordCount = (int) (((long) (length / width) * bitCount + Long.SIZE - 1) / Long.SIZE);
+    byte[] source = input.getArray();
+    int sourceOffset = input.skip(wordCount * Long.BYTES);
+    int start = output.reserve(length);
+    byte[] target = output.getArray();
+    if (bitCount == 0 && width == 1) {
+      Arrays.fill(target, start, start + length, (byte) minimum);
+      return;
+    }
+    long mask = (1L << bitCount) - 1;
+    long word = 0;
+    int availableBits = 0;
+    for (int offset = start; offset < start + length; offset += width) {
+      long delta = word;
+      if (availableBits >= bitCount) {
+        word >>>= bitCount;
+        availableBits -= bitCount;
+      } else {
+        word = Bytes.getLong(source, sourceOffset);
+        sourceOffset += Long.BYTES;
+        delta |= word << availableBits;
+        word >>>= bitCount - availableBits;
+        availableBits += Long.SIZE - bitCount;
+      }
+      putValue(target, offset, width, minimum + (delta & mask));
+    }
+  }
+
+  private static long getValue(byte[] array, int offset, int width) {
+    if (width == Long.BYTES) {
+      return Bytes.getLong(array, offset);
+    }
+    return width == Integer.BYTES ? Bytes.getInt(array, offset) : array[offset];
+  }
+
+  private static void putValue(byte[] array, int offset, int width, long value) {
+    if (width == Long.BYTES) {
+      Bytes.putLong(array, offset, value);
+    } else if (width == Integer.BYTES) {
+      Bytes.putInt(array, offset, (int) value);
+    } else {
+      array[offset] = (byte) value;
+    }
+  }
+}

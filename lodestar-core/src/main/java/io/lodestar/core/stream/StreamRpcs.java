@@ -1,0 +1,53 @@
+package io.lodestar.core.stream;
+
+import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import java.util.List;
+
+/** The calls that find offsets, served by the endpoint of the shard that leads a bucket. */
+public final class StreamRpcs {
+  /** Which offset to find. Each covers every write that was acknowledged before the call. */
+  public enum OffsetKind {
+    END,
+    /** The first change at or after the timestamp, or the end. */
+    AT_TIME,
+    /** The first change after the timestamp, once no change up to it can be added. */
+    AS_OF_TIME
+  }
+
+  /** The outcome for one bucket. */
+  public enum Outcome {
+    FOUND,
+    /** The offset is at most the hot start offset, and cold history has to be searched. */
+    IN_HISTORY,
+    /** By the leader's clock, the timestamp of {@link OffsetKind#AS_OF_TIME} has not passed. */
+    IN_FUTURE,
+    NOT_LEADER,
+    UNKNOWN_BUCKET
+  }
+
+  public record OffsetRequest(
+      TableReference table, List<Integer> buckets, OffsetKind kind, long timestampMicros) {}
+
+  /** The answer for one bucket. {@code leaderId} is a hint unless the leader answered. */
+  public record BucketOffsets(
+      int bucket,
+      Outcome outcome,
+      int leaderId,
+      long hotStartOffset,
+      long tieredOffset,
+      long offset) {}
+
+  public record OffsetResponse(List<BucketOffsets> buckets) {}
+
+  /** The handler checks the permission, once it has resolved the table's name. */
+  public static final RpcMethod<OffsetRequest, OffsetResponse> FIND_OFFSETS =
+      RpcMethod.of(
+          "stream.findOffsets",
+          OffsetRequest.class,
+          OffsetResponse.class,
+          Permission.AUTHENTICATED);
+
+  private StreamRpcs() {}
+}

@@ -1,0 +1,138 @@
+package io.lodestar.server.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.StreamFrames;
+import io.lodestar.core.stream.StreamFrames.EventType;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.bucket.Epoch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The readers of one bucket during one stretch of this node's leadership. It exists only while it
+ * has readers, and belongs to the endpoint's loop.
+ */
+final class BucketFeed {
+  /** Guarded by the {@link Inbox}. */
+  Inbox.@Nullable Update pendingUpdate;
+
+  private final long groupId;
+  private final ShardTap tap;
+  private final Consumer<BucketFeed> closeListener;
+  private final List<BucketReader> readers = new ArrayList<>();
+  private @Nullable TableInfo table;
+  private @Nullable Epoch epoch;
+
+  /** Every change below this was published, so a reader that is below it has to catch up. */
+  private long endOffset;
+
+  private boolean closed;
+
+  BucketFeed(long groupId, ShardTap tap, Consumer<BucketFeed> closeListener) {
+    this.groupId = groupId;
+    this.tap = tap;
+    this.closeListener = closeListener;
+  }
+
+  long getGroupId() {
+    return groupId;
+  }
+
+  ShardTap getTap() {
+    return tap;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns a schema that decodes every change below the end offset, once the feed is open. */
+  Schema getSchema() {
+    return requireNonNull(table).schema();
+  }
+
+  boolean isOpen() {
+    return table != null && !closed;
+  }
+
+  /** Returns the live list of the readers. */
+  List<BucketReader> getReaders() {
+    return readers;
+  }
+
+  void open(TableInfo newTable, Epoch newEpoch, long initialEndOffset) {
+    table = newTable;
+    epoch = newEpoch;
+    endOffset = initialEndOffset;
+    List.copyOf(readers).forEach(this::admitReader);
+  }
+
+  void advance(Schema schema, long newEndOffset) {
+    endOffset = newEndOffset;
+    if (schema.getColumnCount() > getSchema().getColumnCount()) {
+      table = requireNonNull(table).withSchema(schema);
+    }
+  }
+
+  void addReader(BucketReader reader) {
+    readers.add(reader);
+    if (table != null) {
+      admitReader(reader);
+    }
+  }
+
+  void removeReader(BucketReader reader) {
+    readers.remove(reader);
+    if (readers.isEmpty() && !closed) {
+      closed = true;
+      closeListener.accept(this);
+      tap.getLoop().execute(() -> tap.stopWatch(this));
+    }
+  }
+
+  /** Sends every reader away. */
+  void close(EventType reason, int leaderHint) {
+    List.copyOf(readers).forEach(reader -> reader.release(reason, leaderHint));
+  }
+
+  private void admitReader(BucketReader reader) {
+    Subscriber subscriber = reader.getSubscriber();
+    if (!requireNonNull(table).uuid().equals(subscriber.getRequest().tableUuid())) {
+      reader.release(EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
+    } else if (!subscriber.mayRead(table.name())) {
+      reader.release(EventType.PERMISSION_DENIED, 0);
+    } else {
+      subscriber.sendEvent(
+          new StreamFrames.BucketEvent(
+              reader.getBucket(),
+              EventType.SERVING,
+              requireNonNull(epoch).number(),
+              epoch.historyEndOffset()));
+      if (reader.getNextOffset() > endOffset) {
+        checkStartOffset(reader);
+      }
+      subscriber.noteLag(reader);
+    }
+  }
+
+  /** This replica may merely be deposed, so only a confirmed end offset can reject the reader. */
+  private void checkStartOffset(BucketReader reader) {
+    long startOffset = reader.getNextOffset();
+    LongConsumer check =
+        confirmedOffset -> {
+          if (confirmedOffset == Changelog.NOT_LEADER) {
+            reader.release(EventType.NOT_LEADER, NodeInfo.NO_NODE);
+          } else if (confirmedOffset < startOffset) {
+            reader.release(EventType.BEYOND_END, confirmedOffset);
+          }
+        };
+    tap.getLoop().execute(() -> tap.confirmEndOffset(groupId, check));
+  }
+}

@@ -1,0 +1,104 @@
+package io.lodestar.server.stream;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcHandler;
+import io.lodestar.core.schema.Limits;
+import io.lodestar.core.security.Permission;
+import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
+import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
+import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
+import io.lodestar.core.stream.StreamRpcs.Outcome;
+import io.lodestar.server.bucket.Changelog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@link StreamRpcs#FIND_OFFSETS} on a shard's loop. */
+final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
+  private final LongFunction<@Nullable Changelog> changelogs;
+
+  OffsetHandler(LongFunction<@Nullable Changelog> changelogs) {
+    this.changelogs = changelogs;
+  }
+
+  @Override
+  public CompletableFuture<OffsetResponse> handle(OffsetRequest request, RpcContext context) {
+    checkArgument(
+        request.buckets().size() <= Limits.MAX_BUCKET_COUNT,
+        "%s buckets exceed the limit of %s",
+        request.buckets().size(),
+        Limits.MAX_BUCKET_COUNT);
+    List<CompletableFuture<BucketOffsets>> answers = new ArrayList<>();
+    for (int bucket : request.buckets()) {
+      checkArgument(bucket >= 0, "bucket=%s is negative", bucket);
+      var answer = new CompletableFuture<BucketOffsets>();
+      answers.add(answer);
+      Changelog changelog = changelogs.apply(GroupIds.of(request.table().id(), bucket));
+      if (changelog == null || !changelog.getTable().uuid().equals(request.table().uuid())) {
+        answer.complete(
+            new BucketOffsets(bucket, Outcome.UNKNOWN_BUCKET, NodeInfo.NO_NODE, 0, 0, 0));
+      } else {
+        context.checkPermission(Permission.READ, changelog.getTable().name());
+        findOffset(changelog, request, answer);
+      }
+    }
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(
+            unused -> new OffsetResponse(answers.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private static void findOffset(
+      Changelog changelog, OffsetRequest request, CompletableFuture<BucketOffsets> answer) {
+    LongConsumer reply = offset -> answer.complete(describeOffset(changelog, offset));
+    long timestampMicros = request.timestampMicros();
+    switch (request.kind()) {
+      case END -> changelog.confirmEndOffset(reply);
+      case AT_TIME ->
+          changelog.confirmEndOffset(
+              endOffset -> {
+                if (endOffset == Changelog.NOT_LEADER) {
+                  reply.accept(endOffset);
+                } else {
+                  changelog.findOffset(Math.max(Long.MIN_VALUE + 1, timestampMicros), reply);
+                }
+              });
+      case AS_OF_TIME ->
+          changelog.advanceTimestamp(
+              timestampMicros,
+              lastTimestampMicros -> {
+                if (lastTimestampMicros == Changelog.NOT_LEADER) {
+                  reply.accept(Changelog.NOT_LEADER);
+                } else if (lastTimestampMicros <= timestampMicros) {
+                  answer.complete(describe(changelog, Outcome.IN_FUTURE, 0));
+                } else {
+                  changelog.findOffset(timestampMicros + 1, reply);
+                }
+              });
+    }
+  }
+
+  private static BucketOffsets describeOffset(Changelog changelog, long offset) {
+    if (offset >= 0) {
+      return describe(changelog, Outcome.FOUND, offset);
+    }
+    return describe(
+        changelog, offset == Changelog.NOT_LEADER ? Outcome.NOT_LEADER : Outcome.IN_HISTORY, 0);
+  }
+
+  private static BucketOffsets describe(Changelog changelog, Outcome outcome, long offset) {
+    return new BucketOffsets(
+        changelog.getBucket(),
+        outcome,
+        changelog.getLeaderId(),
+        changelog.getHotStartOffset(),
+        changelog.getTieredOffset(),
+        offset);
+  }
+}

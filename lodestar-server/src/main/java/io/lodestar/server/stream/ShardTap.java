@@ -1,0 +1,148 @@
+package io.lodestar.server.stream;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.StreamFrames.EventType;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.bucket.Epoch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's side of its stream endpoint. It forwards the batches of the buckets that have readers,
+ * which is all the work that live streams cost the shard. Its state belongs to the shard's loop.
+ */
+final class ShardTap implements ChangelogListener {
+  /** What a catch-up read found: batches, or else the event that removes the bucket. */
+  record ReadResult(List<ChangeBatch> batches, EventType eventType, long eventValue) {}
+
+  private record Watch(BucketFeed feed, Epoch epoch) {}
+
+  private final EventLoop loop;
+  private final StreamEndpoint endpoint;
+  private final Long2ObjectOpenHashMap<Changelog> changelogs = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
+
+  ShardTap(EventLoop loop, StreamEndpoint endpoint) {
+    this.loop = loop;
+    this.endpoint = endpoint;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  @Nullable Changelog findChangelog(long groupId) {
+    return changelogs.get(groupId);
+  }
+
+  @Override
+  public void onOpen(Changelog changelog) {
+    changelogs.put(changelog.getGroupId(), changelog);
+  }
+
+  @Override
+  public void onChanges(Changelog changelog, ChangeBatch batch) {
+    Watch watch = watches.get(changelog.getGroupId());
+    if (watch == null) {
+      return;
+    }
+    if (watch.epoch().equals(changelog.getEpoch())) {
+      endpoint.getInbox().addBatch(watch.feed(), changelog.getTable().schema(), batch);
+    } else {
+      // The readers attach again, and so learn the new epoch before any of its changes.
+      endWatch(changelog, EventType.NOT_LEADER);
+    }
+  }
+
+  @Override
+  public void onLeadershipChange(Changelog changelog) {
+    if (!changelog.isLeader()) {
+      endWatch(changelog, EventType.NOT_LEADER);
+    }
+  }
+
+  @Override
+  public void onClose(Changelog changelog) {
+    changelogs.remove(changelog.getGroupId());
+    endWatch(changelog, EventType.UNKNOWN_BUCKET);
+  }
+
+  void startWatch(BucketFeed feed) {
+    Changelog changelog = changelogs.get(feed.getGroupId());
+    if (changelog == null) {
+      closeFeed(feed, EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
+    } else if (!changelog.isLeader()) {
+      closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
+    } else {
+      TableInfo table = changelog.getTable();
+      Epoch epoch = changelog.getEpoch();
+      long endOffset = changelog.getEndOffset();
+      watches.put(feed.getGroupId(), new Watch(feed, epoch));
+      endpoint.getLoop().execute(() -> feed.open(table, epoch, endOffset));
+    }
+  }
+
+  void stopWatch(BucketFeed feed) {
+    Watch watch = watches.get(feed.getGroupId());
+    if (watch != null && watch.feed() == feed) {
+      watches.remove(feed.getGroupId());
+    }
+  }
+
+  /** Passes {@link Changelog#confirmEndOffset} to {@code callback}, on the endpoint's loop. */
+  void confirmEndOffset(long groupId, LongConsumer callback) {
+    LongConsumer reply = offset -> endpoint.getLoop().execute(() -> callback.accept(offset));
+    Changelog changelog = changelogs.get(groupId);
+    if (changelog == null) {
+      reply.accept(Changelog.NOT_LEADER);
+    } else {
+      changelog.confirmEndOffset(reply);
+    }
+  }
+
+  /** Reads a prefix of {@code range}. {@code callback} runs on the shard's loop. */
+  void readRange(
+      long groupId,
+      OffsetRange range,
+      int maxBytes,
+      boolean prefersHistory,
+      Consumer<ReadResult> callback) {
+    Changelog changelog = changelogs.get(groupId);
+    if (changelog == null) {
+      callback.accept(new ReadResult(List.of(), EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE));
+    } else if (prefersHistory && range.startOffset() < changelog.getTieredOffset()) {
+      callback.accept(toResult(changelog, range, List.of()));
+    } else {
+      changelog.readChanges(
+          range.startOffset(),
+          maxBytes,
+          batches -> callback.accept(toResult(changelog, range, batches)));
+    }
+  }
+
+  private static ReadResult toResult(
+      Changelog changelog, OffsetRange range, List<ChangeBatch> batches) {
+    return range.startOffset() < changelog.getTieredOffset()
+        ? new ReadResult(batches, EventType.IN_HISTORY, changelog.getTieredOffset())
+        : new ReadResult(batches, EventType.NOT_LEADER, changelog.getLeaderId());
+  }
+
+  private void endWatch(Changelog changelog, EventType reason) {
+    Watch watch = watches.remove(changelog.getGroupId());
+    if (watch != null) {
+      closeFeed(watch.feed(), reason, changelog.getLeaderId());
+    }
+  }
+
+  private void closeFeed(BucketFeed feed, EventType reason, int leaderHint) {
+    endpoint.getLoop().execute(() -> feed.close(reason, leaderHint));
+  }
+}
