@@ -14,5 +14,10 @@
       <groupId>io.lodestar</groupId>
       <artifactId>lodestar-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>11.8.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -7,6 +7,7 @@ import static io.lodestar.server.config.SettingType.ofSize;
 
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.storage.index.IndexOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -172,6 +173,23 @@ public final class Settings {
           ofSize("64KiB"),
           "64GiB",
           "The node's WAL size above which writes are refused.");
+
+  // Index
+
+  public static final Setting<IndexOptions.Engine> INDEX_ENGINE =
+      define(
+          "index.engine",
+          SettingType.ofEnum(IndexOptions.Engine.class),
+          "runs",
+          "The on-disk engine of the key index. After a change, delete the index directories; the node then rebuilds them.");
+
+  public static final Setting<Long> INDEX_MEMORY =
+      defineComputed(
+          "index.memory",
+          ofSize("16MiB"),
+          "55% of the heap",
+          config -> config.getMachine().heapBytes() / 100 * 55,
+          "The node's heap budget for the index's write buffers, row caches and filters.");
 
   // History
 

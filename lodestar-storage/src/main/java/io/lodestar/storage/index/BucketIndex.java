@@ -30,15 +30,15 @@ public interface BucketIndex {
     void onStateDurable(byte[] state);
 
     /**
-     * Reports that stored rows are corrupt or unreadable. Until {@link #clear}, reads from disk
-     * fail and nothing of this bucket is flushed.
+     * Reports that stored rows are corrupt or unreadable. Until {@link #clear}, reads fail and puts
+     * are ignored.
      */
     void onCorruption(Throwable cause);
   }
 
   /** Receives the result of {@link #read}. */
   interface ReadCallback {
-    /** Receives the key's current row, or null if it has none. Valid like a probed row. */
+    /** Receives the key's current row, or null if it has none. Valid during the call. */
     void onRow(@Nullable IndexRow row);
 
     /** Reports that the row could not be read, or that the index was cleared or dropped. */

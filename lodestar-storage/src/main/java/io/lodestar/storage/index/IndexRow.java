@@ -1,6 +1,6 @@
 package io.lodestar.storage.index;
 
-import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.index.engine.RowLayout;
 
 /** A reusable view of one row of the index. Key and value are ranges of {@link #getArray}. */
 public final class IndexRow {
@@ -14,13 +14,17 @@ public final class IndexRow {
     offset = rowOffset;
   }
 
+  boolean isTombstone() {
+    return RowLayout.isTombstone(array, offset);
+  }
+
   public byte[] getArray() {
     return array;
   }
 
   /** Returns the row's position in the order of cursors: a hash of its bucket key and its key. */
   public long getSortKey() {
-    return Bytes.getLong(array, offset);
+    return RowLayout.getSortKey(array, offset);
   }
 
   public long getVersion() {

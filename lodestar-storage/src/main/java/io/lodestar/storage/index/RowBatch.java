@@ -1,6 +1,7 @@
 package io.lodestar.storage.index;
 
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.storage.index.engine.RowLayout;
 
 /**
  * Consecutive encoded rows in a range of an array, with a read position. Safe to pass to a thread.

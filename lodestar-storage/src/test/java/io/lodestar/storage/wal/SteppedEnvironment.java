@@ -15,9 +15,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Runs the tasks of one loop and its executors on the calling thread, in a seeded order. */
-final class SteppedEnvironment implements Environment, EventLoop {
+public final class SteppedEnvironment implements Environment, EventLoop {
   /** Thrown by {@link #halt}. It is an error, so that no handler in the WAL catches it. */
-  static final class HaltError extends Error {
+  public static final class HaltError extends Error {
     private static final long serialVersionUID = 1L;
 
     HaltError(String reason, Throwable cause) {
@@ -34,12 +34,12 @@ final class SteppedEnvironment implements Environment, EventLoop {
       new PriorityQueue<>(Comparator.comparingLong(ScheduledTask::timeNanos));
   private long timeNanos;
 
-  SteppedEnvironment(RandomGenerator random) {
+  public SteppedEnvironment(RandomGenerator random) {
     this.random = random;
   }
 
   /** Runs one task, and returns false if none is ready. */
-  boolean runTask() {
+  public boolean runTask() {
     var readyQueues = queues.stream().filter(queue -> !queue.isEmpty()).toList();
     if (!readyQueues.isEmpty()) {
       readyQueues.get(random.nextInt(readyQueues.size())).remove().run();
@@ -47,7 +47,14 @@ final class SteppedEnvironment implements Environment, EventLoop {
     return !readyQueues.isEmpty();
   }
 
-  void runUntilIdle() {
+  /** Runs the loop's tasks, but none of the executors'. */
+  public void runLoopTasks() {
+    while (!loopTasks.isEmpty()) {
+      loopTasks.remove().run();
+    }
+  }
+
+  public void runUntilIdle() {
     for (int taskCount = 0; runTask(); taskCount++) {
       assertThat(taskCount).as("task count without becoming idle").isLessThan(1_000_000);
     }
@@ -61,7 +68,7 @@ final class SteppedEnvironment implements Environment, EventLoop {
   }
 
   /** Runs everything that is due within the next second. */
-  void runOneSecond() {
+  public void runOneSecond() {
     for (int i = 0; i < 10; i++) {
       advanceTime(100);
       runUntilIdle();

@@ -1,4 +1,4 @@
-package io.lodestar.storage.index;
+package io.lodestar.storage.index.engine;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -35,12 +35,12 @@ public final class RowLayout {
   }
 
   /** Returns the lowest sort key that a row with this bucket key can have. */
-  static long getMinSortKey(long bucketKeyHash) {
+  public static long getMinSortKey(long bucketKeyHash) {
     // The high bits chose the bucket, so they barely vary within it. The product uses all bits.
     return (bucketKeyHash * GOLDEN_RATIO) & ~KEY_HASH_MASK;
   }
 
-  static long getMaxSortKey(long bucketKeyHash) {
+  public static long getMaxSortKey(long bucketKeyHash) {
     return getMinSortKey(bucketKeyHash) | KEY_HASH_MASK;
   }
 

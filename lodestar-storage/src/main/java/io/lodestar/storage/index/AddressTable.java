@@ -1,0 +1,120 @@
+package io.lodestar.storage.index;
+
+/**
+ * A multimap from 32-bit hashes to record addresses, with linear probing. The hash's top byte
+ * selects one of 256 segments that grow independently, so that no single resize stalls the event
+ * loop.
+ */
+final class AddressTable {
+  static final int NOT_FOUND = -1;
+
+  private static final int SEGMENT_COUNT = 256;
+  private static final int INITIAL_SLOT_COUNT = 8;
+  private static final long EMPTY = 0;
+
+  /** A slot holds the hash above the address. No address is zero. */
+  private final long[][] segments = new long[SEGMENT_COUNT][INITIAL_SLOT_COUNT];
+
+  private final int[] entryCounts = new int[SEGMENT_COUNT];
+  private long slotCount = SEGMENT_COUNT * INITIAL_SLOT_COUNT;
+
+  long getMemoryBytes() {
+    return slotCount * Long.BYTES;
+  }
+
+  /** Loads the first slot of {@code hash} into the CPU cache, and returns its content. */
+  long touchSlot(int hash) {
+    long[] segment = getSegment(hash);
+    return segment[hash & (segment.length - 1)];
+  }
+
+  /** Returns the first slot with {@code hash}, or {@link #NOT_FOUND}. */
+  int findFirstSlot(int hash) {
+    return findSlot(hash, hash);
+  }
+
+  int findNextSlot(int hash, int previousSlot) {
+    return findSlot(hash, previousSlot + 1);
+  }
+
+  /** Returns the slot of an entry that must exist. */
+  int getSlot(int hash, int address) {
+    int slot = findFirstSlot(hash);
+    while (getAddress(hash, slot) != address) {
+      slot = findNextSlot(hash, slot);
+    }
+    return slot;
+  }
+
+  int getAddress(int hash, int slot) {
+    return (int) getSegment(hash)[slot];
+  }
+
+  void setAddress(int hash, int slot, int address) {
+    getSegment(hash)[slot] = packEntry(hash, address);
+  }
+
+  void addEntry(int hash, int address) {
+    int segmentIndex = hash >>> 24;
+    long[] segment = segments[segmentIndex];
+    if (++entryCounts[segmentIndex] > segment.length - segment.length / 4) {
+      slotCount += segment.length;
+      long[] oldSegment = segment;
+      segment = new long[2 * oldSegment.length];
+      segments[segmentIndex] = segment;
+      for (long entry : oldSegment) {
+        if (entry != EMPTY) {
+          insertEntry(segment, entry);
+        }
+      }
+    }
+    insertEntry(segment, packEntry(hash, address));
+  }
+
+  /** Empties a slot, and moves later entries back so that no probe sequence is interrupted. */
+  void removeSlot(int hash, int slot) {
+    long[] segment = getSegment(hash);
+    int mask = segment.length - 1;
+    int gap = slot;
+    for (int next = (slot + 1) & mask; segment[next] != EMPTY; next = (next + 1) & mask) {
+      if (((next - getHash(segment[next])) & mask) >= ((next - gap) & mask)) {
+        segment[gap] = segment[next];
+        gap = next;
+      }
+    }
+    segment[gap] = EMPTY;
+    entryCounts[hash >>> 24]--;
+  }
+
+  private long[] getSegment(int hash) {
+    return segments[hash >>> 24];
+  }
+
+  private int findSlot(int hash, int start) {
+    long[] segment = getSegment(hash);
+    int mask = segment.length - 1;
+    for (int slot = start & mask; segment[slot] != EMPTY; slot = (slot + 1) & mask) {
+      if (getHash(segment[slot]) == hash) {
+        return slot;
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  private static void insertEntry(long[] segment, long entry) {
+    int mask = segment.length - 1;
+    int slot = getHash(entry) & mask;
+    while (segment[slot] != EMPTY) {
+      slot = (slot + 1) & mask;
+    }
+    segment[slot] = entry;
+  }
+
+  private static long packEntry(int hash, int address) {
+    return (long) hash << 32 | Integer.toUnsignedLong(address);
+  }
+
+  private static int getHash(long entry) {
+    return (int) (entry >>> 32);
+  }
+}

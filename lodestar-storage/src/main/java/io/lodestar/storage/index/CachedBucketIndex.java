@@ -1,0 +1,357 @@
+package io.lodestar.storage.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.RowLayout;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One bucket's view of the shard's row cache, over its partition of the engine. */
+final class CachedBucketIndex implements BucketIndex {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final CachedShardIndex shard;
+  private final RowCache cache;
+  private final AccessBatch batch;
+  private final long groupId;
+  private final IndexRow scratchRow = new IndexRow();
+  private @Nullable Listener listener;
+  private IndexEngine.Partition partition;
+  private byte @Nullable [] durableState;
+
+  /** Identifies the cached rows. It changes with the partition. */
+  private int ownerId;
+
+  private DirtyRows dirtyRows = new DirtyRows(0);
+
+  /** The rows of the flush in progress. */
+  private DirtyRows.@Nullable Snapshot flushingRows;
+
+  private boolean isStateChanged;
+
+  /** A disk read that overlaps an increment may have missed a row that was evicted since. */
+  private long flushCount;
+
+  /** Why the index is unusable: it is corrupt or dropped. */
+  private @Nullable Throwable failure;
+
+  CachedBucketIndex(
+      CachedShardIndex shard,
+      long groupId,
+      IndexEngine.Partition partition,
+      byte @Nullable [] state) {
+    this.shard = shard;
+    this.groupId = groupId;
+    this.partition = partition;
+    cache = shard.getCache();
+    batch = shard.getBatch();
+    ownerId = cache.registerOwner();
+    durableState = state;
+  }
+
+  int getOwnerId() {
+    return ownerId;
+  }
+
+  DirtyRows getDirtyRows() {
+    return dirtyRows;
+  }
+
+  IndexEngine.Partition getPartition() {
+    return partition;
+  }
+
+  void open(Listener newListener) {
+    checkState(
+        listener == null, "the index of bucket %s is already open", GroupIds.format(groupId));
+    listener = newListener;
+    Throwable cause = failure;
+    if (cause != null) {
+      shard.executeOnLoop(
+          () -> {
+            if (cause.equals(failure)) {
+              newListener.onCorruption(cause);
+            }
+          });
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getDurableState() {
+    return durableState;
+  }
+
+  @Override
+  public void put(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      long bucketKeyHash,
+      byte[] value,
+      int valueOffset,
+      int valueLength,
+      long version) {
+    checkArgument(version >= 0, "version=%s is negative", version);
+    long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
+    addPut(sortKey, version, key, keyOffset, keyLength, value, valueOffset, valueLength);
+  }
+
+  @Override
+  public void delete(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
+    long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
+    addPut(sortKey, RowLayout.TOMBSTONE_VERSION, key, keyOffset, keyLength, NO_BYTES, 0, 0);
+  }
+
+  @Override
+  public void putAll(RowBatch rows) {
+    IndexRow row = new IndexRow();
+    while (rows.readRow(row)) {
+      addPut(
+          row.getSortKey(),
+          row.getVersion(),
+          row.getArray(),
+          row.getKeyOffset(),
+          row.getKeyLength(),
+          row.getArray(),
+          row.getValueOffset(),
+          row.getValueLength());
+    }
+  }
+
+  @Override
+  public void prefetch(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
+    batch.addProbe(ownerId, RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash));
+  }
+
+  @Override
+  public ProbeResult probe(
+      byte[] key, int keyOffset, int keyLength, long bucketKeyHash, IndexRow row) {
+    long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
+    batch.drain();
+    if (cache.findRow(ownerId, sortKey, key, keyOffset, keyLength, row)) {
+      return row.isTombstone() ? ProbeResult.ABSENT : ProbeResult.FOUND;
+    }
+    return failure != null || partition.mayContain(sortKey, key, keyOffset, keyLength)
+        ? ProbeResult.NEEDS_IO
+        : ProbeResult.ABSENT;
+  }
+
+  @Override
+  public void read(
+      byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadCallback callback) {
+    long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
+    Read read =
+        new Read(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), sortKey, callback);
+    batch.drain();
+    if (failure != null || read.findCachedRow()) {
+      shard.getReadQueue().submitCompletion(read);
+    } else {
+      read.submitToDisk();
+    }
+  }
+
+  @Override
+  public IndexCursor openScan(
+      byte[] prefix, int prefixOffset, int prefixLength, long bucketKeyHash, long startSortKey) {
+    return openCursor(
+        Math.max(startSortKey, RowLayout.getMinSortKey(bucketKeyHash)),
+        RowLayout.getMaxSortKey(bucketKeyHash),
+        Arrays.copyOfRange(prefix, prefixOffset, prefixOffset + prefixLength));
+  }
+
+  @Override
+  public IndexCursor openSnapshot(long startSortKey) {
+    return openCursor(startSortKey, Long.MAX_VALUE, NO_BYTES);
+  }
+
+  @Override
+  public void markStateChanged() {
+    isStateChanged = true;
+  }
+
+  @Override
+  public void requestFlush() {
+    isStateChanged = true;
+    shard.requestFlush();
+  }
+
+  @Override
+  public void clear() {
+    discardRows(null);
+  }
+
+  /** Freezes the changes since the last flush. Returns null if there are none. */
+  IndexEngine.@Nullable Update beginFlush() {
+    if (listener == null || failure != null || (dirtyRows.getCount() == 0 && !isStateChanged)) {
+      return null;
+    }
+    isStateChanged = false;
+    byte[] state = listener.captureState();
+    DirtyRows.Snapshot rows = dirtyRows.freeze(cache.getLog().getMemory());
+    flushingRows = rows;
+    dirtyRows = new DirtyRows(rows.count());
+    return new IndexEngine.Update(
+        partition,
+        () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
+        rows.count(),
+        rows.length(),
+        state);
+  }
+
+  /** Records that {@code update} is durable. Must precede the eviction of its rows. */
+  void endFlush(IndexEngine.Update update) {
+    if (update.partition().equals(partition)) {
+      flushingRows = null;
+      flushCount++;
+      durableState = update.state();
+    }
+  }
+
+  void notifyDurable(IndexEngine.Update update) {
+    if (listener != null && update.partition().equals(partition)) {
+      listener.onStateDurable(update.state());
+    }
+  }
+
+  /** Discards the rows and tells the listener, unless {@code source} is already discarded. */
+  void reportCorruption(IndexEngine.Partition source, Throwable cause) {
+    if (source.equals(partition) && failure == null) {
+      shard.logCorruption(groupId, cause);
+      discardRows(cause);
+      shard.requestFlush();
+      if (listener != null) {
+        listener.onCorruption(cause);
+      }
+    }
+  }
+
+  void drop() {
+    discardRows(new IllegalStateException("bucket " + GroupIds.format(groupId) + " was dropped"));
+    cache.unregisterOwner(ownerId);
+    listener = null;
+  }
+
+  /** Returns why results that were read from {@code source} are void, or null if they are valid. */
+  @Nullable Throwable findFailure(IndexEngine.Partition source) {
+    if (failure != null || source.equals(partition)) {
+      return failure;
+    }
+    return new IllegalStateException(
+        "the index of bucket " + GroupIds.format(groupId) + " was cleared");
+  }
+
+  private void discardRows(@Nullable Throwable newFailure) {
+    batch.drain();
+    cache.unregisterOwner(ownerId);
+    ownerId = cache.registerOwner();
+    partition = shard.replacePartition(groupId, partition);
+    dirtyRows = new DirtyRows(0);
+    flushingRows = null;
+    durableState = null;
+    failure = newFailure;
+  }
+
+  private void addPut(
+      long sortKey,
+      long version,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] value,
+      int valueOffset,
+      int valueLength) {
+    checkArgument(
+        keyLength <= MAX_KEY_LENGTH, "keyLength=%s exceeds %s", keyLength, MAX_KEY_LENGTH);
+    if (failure == null) {
+      batch.addPut(
+          this, sortKey, version, key, keyOffset, keyLength, value, valueOffset, valueLength);
+    }
+  }
+
+  private IndexCursor openCursor(long minSortKey, long maxSortKey, byte[] prefix) {
+    batch.drain();
+    List<DirtyRows.Snapshot> newestFirst = new ArrayList<>();
+    newestFirst.add(dirtyRows.freeze(cache.getLog().getMemory()));
+    if (flushingRows != null) {
+      newestFirst.add(flushingRows);
+    }
+    SnapshotCursor cursor = new SnapshotCursor(shard, this, minSortKey, maxSortKey, prefix);
+    cursor.start(newestFirst);
+    return cursor;
+  }
+
+  /** A lookup that the cache could not answer. */
+  private final class Read implements ReadQueue.Request {
+    private static final long NOT_READ = -1;
+
+    private final IndexEngine.Partition source = partition;
+    private final byte[] key;
+    private final long sortKey;
+    private final ReadCallback callback;
+    private long flushCountAtStart = NOT_READ;
+    private byte @Nullable [] storedRow;
+    private @Nullable IOException error;
+
+    Read(byte[] key, long sortKey, ReadCallback callback) {
+      this.key = key;
+      this.sortKey = sortKey;
+      this.callback = callback;
+    }
+
+    boolean findCachedRow() {
+      return cache.findRow(ownerId, sortKey, key, 0, key.length, scratchRow);
+    }
+
+    void submitToDisk() {
+      flushCountAtStart = flushCount;
+      shard.countMiss();
+      shard.getReadQueue().submitRead(this);
+    }
+
+    @Override
+    public void readFromDisk() {
+      try {
+        storedRow = source.readRow(sortKey, key);
+      } catch (IOException e) {
+        error = e;
+      }
+    }
+
+    @Override
+    public void complete() {
+      if (error != null) {
+        reportCorruption(source, error);
+      }
+      Throwable cause = findFailure(source);
+      if (cause != null) {
+        callback.onFailure(cause);
+        return;
+      }
+      batch.drain();
+      if (!findCachedRow()) {
+        if (flushCountAtStart != flushCount) {
+          submitToDisk();
+          return;
+        }
+        byte[] row = storedRow == null ? createTombstone() : storedRow;
+        cache.evictIfNeeded();
+        cache.putCleanRowIfAbsent(ownerId, row, 0);
+        scratchRow.wrap(row, 0);
+      }
+      callback.onRow(scratchRow.isTombstone() ? null : scratchRow);
+    }
+
+    private byte[] createTombstone() {
+      byte[] row = new byte[RowLayout.HEADER_LENGTH + key.length];
+      RowLayout.writeHeader(row, 0, sortKey, RowLayout.TOMBSTONE_VERSION, key.length, 0);
+      System.arraycopy(key, 0, row, RowLayout.HEADER_LENGTH, key.length);
+      return row;
+    }
+  }
+}

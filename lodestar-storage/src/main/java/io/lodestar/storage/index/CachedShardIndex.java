@@ -1,0 +1,298 @@
+package io.lodestar.storage.index;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.index.engine.IndexEngine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A shard's index: a {@link RowCache} whose dirty rows are flushed to an {@link IndexEngine}. */
+final class CachedShardIndex implements ShardIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(CachedShardIndex.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Hot keys never fill the write buffer, so this many times its size in puts also flushes it. */
+  private static final int MAX_COALESCING_FACTOR = 3;
+
+  /** What one commit makes durable. {@code buckets} and {@code updates} are parallel. */
+  private record Flush(
+      List<CachedBucketIndex> buckets,
+      List<IndexEngine.Update> updates,
+      List<IndexEngine.Partition> droppedPartitions,
+      List<Runnable> callbacks,
+      long dirtyBytes) {}
+
+  private final EventLoop loop;
+  private final IndexEngine engine;
+  private final ReadQueue readQueue;
+  private final Executor scanExecutor;
+  private final Executor flushExecutor;
+  private final RowCache cache;
+  private final AccessBatch batch;
+  private final long writeBufferBytes;
+  private final Map<Long, CachedBucketIndex> buckets = new TreeMap<>();
+  private final List<IndexEngine.Partition> droppedPartitions = new ArrayList<>();
+  private final List<Runnable> flushCallbacks = new ArrayList<>();
+  private final List<Runnable> notFullCallbacks = new ArrayList<>();
+  private @Nullable Flush runningFlush;
+  private boolean isFlushRequested;
+  private boolean isBacklogPollScheduled;
+  private long putBytesAtLastFlush;
+  private long flushCount;
+  private long missCount;
+  private volatile boolean isClosed;
+
+  CachedShardIndex(
+      EventLoop loop,
+      IndexEngine engine,
+      IndexOptions options,
+      ReadQueue readQueue,
+      Executor scanExecutor,
+      Executor flushExecutor)
+      throws IOException {
+    this.loop = loop;
+    this.engine = engine;
+    this.readQueue = readQueue;
+    this.scanExecutor = scanExecutor;
+    this.flushExecutor = flushExecutor;
+    writeBufferBytes = options.getWriteBufferBytes();
+    cache = new RowCache(options, scanExecutor);
+    batch = new AccessBatch(cache, this::flushIfBufferIsFull);
+    // The lock keeps an early report of corruption from seeing the buckets half recovered.
+    synchronized (buckets) {
+      for (IndexEngine.StoredBucket stored : engine.recoverBuckets(this::onEngineCorruption)) {
+        buckets.put(
+            stored.groupId(),
+            new CachedBucketIndex(this, stored.groupId(), stored.partition(), stored.state()));
+      }
+    }
+  }
+
+  @Override
+  public long[] getGroupIds() {
+    return buckets.keySet().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  @Override
+  public BucketIndex openBucket(long groupId, BucketIndex.Listener listener) {
+    CachedBucketIndex bucket =
+        buckets.computeIfAbsent(
+            groupId,
+            _ -> new CachedBucketIndex(this, groupId, engine.createPartition(groupId), null));
+    bucket.open(listener);
+    return bucket;
+  }
+
+  @Override
+  public void dropBucket(long groupId) {
+    CachedBucketIndex bucket = buckets.remove(groupId);
+    if (bucket != null) {
+      bucket.drop();
+      requestFlush();
+    }
+  }
+
+  @Override
+  public boolean isFull() {
+    return (runningFlush != null && cache.getActiveDirtyBytes() >= writeBufferBytes)
+        || engine.isBacklogged();
+  }
+
+  @Override
+  public void whenNotFull(Runnable callback) {
+    notFullCallbacks.add(callback);
+    if (notFullCallbacks.size() == 1) {
+      executeOnLoop(this::notifyIfNotFull);
+    }
+  }
+
+  @Override
+  public void flush(Runnable callback) {
+    flushCallbacks.add(callback);
+    requestFlush();
+  }
+
+  @Override
+  public IndexStatistics getStatistics() {
+    IndexEngine.Statistics stored = engine.getStatistics();
+    return new IndexStatistics(
+        cache.getActiveDirtyBytes() + (runningFlush == null ? 0 : runningFlush.dirtyBytes()),
+        cache.getMemoryBytes(),
+        stored.metadataBytes(),
+        stored.diskBytes(),
+        missCount,
+        stored.blockReadCount(),
+        flushCount,
+        stored.flushedBytes(),
+        stored.mergedBytes());
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    readQueue.close();
+    engine.close();
+  }
+
+  RowCache getCache() {
+    return cache;
+  }
+
+  AccessBatch getBatch() {
+    return batch;
+  }
+
+  ReadQueue getReadQueue() {
+    return readQueue;
+  }
+
+  void countMiss() {
+    missCount++;
+  }
+
+  void logCorruption(long groupId, Throwable cause) {
+    LOG.error("Discarding the index of bucket {}: {}", GroupIds.format(groupId), cause.toString());
+  }
+
+  /** Runs {@code task} on the loop unless the index is closed by then. Thread-safe. */
+  void executeOnLoop(Runnable task) {
+    if (!isClosed) {
+      loop.execute(skipIfClosed(task));
+    }
+  }
+
+  void executeScan(Runnable task) {
+    scanExecutor.execute(skipIfClosed(task));
+  }
+
+  /** Returns an empty partition, and deletes {@code oldPartition} with the next flush. */
+  IndexEngine.Partition replacePartition(long groupId, IndexEngine.Partition oldPartition) {
+    droppedPartitions.add(oldPartition);
+    return engine.createPartition(groupId);
+  }
+
+  void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      executeOnLoop(this::startFlushIfRequested);
+    }
+  }
+
+  private Runnable skipIfClosed(Runnable task) {
+    return () -> {
+      if (!isClosed) {
+        task.run();
+      }
+    };
+  }
+
+  private void flushIfBufferIsFull() {
+    if (cache.getActiveDirtyBytes() >= writeBufferBytes
+        || batch.getTotalPutBytes() - putBytesAtLastFlush
+            >= MAX_COALESCING_FACTOR * writeBufferBytes) {
+      requestFlush();
+    }
+  }
+
+  private void startFlushIfRequested() {
+    if (runningFlush != null || !isFlushRequested) {
+      return;
+    }
+    batch.drain();
+    isFlushRequested = false;
+    Flush flush =
+        new Flush(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            takeAll(droppedPartitions),
+            takeAll(flushCallbacks),
+            cache.getActiveDirtyBytes());
+    for (CachedBucketIndex bucket : buckets.values()) {
+      IndexEngine.Update update = bucket.beginFlush();
+      if (update != null) {
+        flush.buckets().add(bucket);
+        flush.updates().add(update);
+      }
+    }
+    cache.freezeGeneration();
+    putBytesAtLastFlush = batch.getTotalPutBytes();
+    runningFlush = flush;
+    submitCommit(flush);
+  }
+
+  private void submitCommit(Flush flush) {
+    flushExecutor.execute(skipIfClosed(() -> commitFlush(flush)));
+  }
+
+  private void commitFlush(Flush flush) {
+    try {
+      if (!flush.updates().isEmpty() || !flush.droppedPartitions().isEmpty()) {
+        engine.commit(flush.updates(), flush.droppedPartitions());
+      }
+      executeOnLoop(() -> endFlush(flush));
+    } catch (IOException e) {
+      executeOnLoop(
+          () -> {
+            LOG.warn("An index flush failed and will be retried: {}", e.toString());
+            loop.schedule(RETRY_DELAY_NANOS, skipIfClosed(() -> submitCommit(flush)));
+          });
+    }
+  }
+
+  private void endFlush(Flush flush) {
+    for (int i = 0; i < flush.buckets().size(); i++) {
+      flush.buckets().get(i).endFlush(flush.updates().get(i));
+    }
+    cache.getLog().markFrozenGenerationDurable();
+    runningFlush = null;
+    flushCount++;
+    for (int i = 0; i < flush.buckets().size() && !isClosed; i++) {
+      flush.buckets().get(i).notifyDurable(flush.updates().get(i));
+    }
+    flush.callbacks().forEach(callback -> skipIfClosed(callback).run());
+    executeOnLoop(this::startFlushIfRequested);
+    executeOnLoop(this::notifyIfNotFull);
+  }
+
+  private void notifyIfNotFull() {
+    if (!isFull()) {
+      takeAll(notFullCallbacks).forEach(callback -> skipIfClosed(callback).run());
+    } else if (engine.isBacklogged() && !isBacklogPollScheduled) {
+      isBacklogPollScheduled = true;
+      engine.resumeMerges();
+      loop.schedule(
+          BACKLOG_POLL_NANOS,
+          skipIfClosed(
+              () -> {
+                isBacklogPollScheduled = false;
+                notifyIfNotFull();
+              }));
+    }
+  }
+
+  private void onEngineCorruption(IndexEngine.Partition partition, Throwable cause) {
+    executeOnLoop(
+        () -> {
+          List<CachedBucketIndex> candidates;
+          synchronized (buckets) {
+            candidates = List.copyOf(buckets.values());
+          }
+          candidates.forEach(bucket -> bucket.reportCorruption(partition, cause));
+        });
+  }
+
+  private static <T> List<T> takeAll(List<T> list) {
+    List<T> elements = List.copyOf(list);
+    list.clear();
+    return elements;
+  }
+}

@@ -1,0 +1,75 @@
+package io.lodestar.storage.index;
+
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.rocks.RocksEngine;
+import io.lodestar.storage.index.runs.RunEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+
+/** Opens the indexes of a node's shards, which share the threads that read from disk. */
+public final class IndexFactory {
+  /** The queue depth at which an SSD reaches most of its random-read rate. */
+  private static final int READ_THREAD_COUNT = 32;
+
+  private static final int SCAN_THREAD_COUNT = 4;
+
+  private final Environment environment;
+  private final Disk disk;
+  private final IndexOptions options;
+  private final Executor readExecutor;
+  private final Executor scanExecutor;
+
+  public IndexFactory(Environment environment, Disk disk, IndexOptions options) {
+    this.environment = environment;
+    this.disk = disk;
+    this.options = options;
+    readExecutor = environment.newBlockingExecutor("index-read", READ_THREAD_COUNT);
+    scanExecutor = environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT);
+  }
+
+  /**
+   * Opens or creates the index of the shard that runs on {@code loop}. Blocks. A bucket whose files
+   * are damaged is left out, and so opens empty and without a state.
+   */
+  public ShardIndex open(EventLoop loop, Path directory) throws IOException {
+    IndexEngine engine = createEngine(directory);
+    try {
+      return new CachedShardIndex(
+          loop,
+          engine,
+          options,
+          new ReadQueue(loop, readExecutor, READ_THREAD_COUNT),
+          scanExecutor,
+          environment.newBlockingExecutor("index-flush", 1));
+    } catch (IOException | RuntimeException e) {
+      engine.close();
+      throw e;
+    }
+  }
+
+  private IndexEngine createEngine(Path directory) throws IOException {
+    disk.createDirectories(directory);
+    String name = formatEngine(options.engine());
+    for (IndexOptions.Engine other : IndexOptions.Engine.values()) {
+      if (other != options.engine() && disk.exists(directory.resolve(formatEngine(other)))) {
+        throw new IOException(
+            "index.engine is '%s', but %s was written by '%s'; delete that directory to rebuild the index"
+                .formatted(name, directory, formatEngine(other)));
+      }
+    }
+    Path path = directory.resolve(name);
+    return switch (options.engine()) {
+      case RUNS -> new RunEngine(environment, disk, path, options.getEngineBytes());
+      case ROCKSDB -> new RocksEngine(path, options.getEngineBytes());
+    };
+  }
+
+  private static String formatEngine(IndexOptions.Engine engine) {
+    return engine.name().toLowerCase(Locale.ROOT);
+  }
+}

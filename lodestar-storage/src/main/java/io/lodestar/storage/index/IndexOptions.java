@@ -1,0 +1,53 @@
+package io.lodestar.storage.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The configuration of one shard's index.
+ *
+ * @param memoryBytes the budget for the write buffer, the row cache and the filters
+ */
+public record IndexOptions(Engine engine, long memoryBytes) {
+  public static final long MIN_MEMORY_BYTES = 256 << 10;
+
+  /** Bounds the WAL that a restart replays. */
+  private static final long MAX_WRITE_BUFFER_BYTES = 512 << 20;
+
+  /** The row cache addresses 64 GiB, part of which is slack for writes beyond the budget. */
+  private static final long MAX_CACHE_BYTES = 48L << 30;
+
+  /** The on-disk engine. */
+  public enum Engine {
+    /** Immutable hash-ordered runs with tiered merging. */
+    RUNS,
+    /**
+     * RocksDB, which bypasses the disk interface and so cannot be simulated. It is not the default
+     * because flushes, merges and misses cost more CPU; use it where disk space matters more. See
+     * journal/index-engine.md.
+     */
+    ROCKSDB
+  }
+
+  public IndexOptions {
+    checkArgument(
+        memoryBytes >= MIN_MEMORY_BYTES,
+        "memoryBytes=%s is below the minimum of %s per shard",
+        memoryBytes,
+        MIN_MEMORY_BYTES);
+  }
+
+  /** Returns the memory for the write buffers and the row cache. */
+  long getCacheBytes() {
+    return Math.min(memoryBytes - memoryBytes / 8, MAX_CACHE_BYTES);
+  }
+
+  /** Returns the memory for the engine's filters or block cache. */
+  long getEngineBytes() {
+    return memoryBytes - getCacheBytes();
+  }
+
+  /** Returns the dirty bytes that start a flush. As many again may accumulate during it. */
+  long getWriteBufferBytes() {
+    return Math.min(getCacheBytes() / 3, MAX_WRITE_BUFFER_BYTES);
+  }
+}

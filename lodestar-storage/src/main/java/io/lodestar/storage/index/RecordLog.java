@@ -1,0 +1,179 @@
+package io.lodestar.storage.index;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.TreeMultiset;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates cache records by appending to large chunks, which are freed oldest first. Dirty records
+ * belong to a generation, the writes between two flushes. Their chunks become evictable once that
+ * generation is durable.
+ */
+final class RecordLog {
+  /** A chunk and the length of its records. */
+  static final class Chunk {
+    final int id;
+    final byte[] array;
+    int length;
+
+    /** The generation of the newest dirty record. */
+    long generation = -1;
+
+    Chunk(int id, byte[] array) {
+      this.id = id;
+      this.array = array;
+    }
+  }
+
+  private static final int MIN_CHUNK_SIZE = 4 << 10;
+  private static final int MAX_CHUNK_SIZE = 16 << 20;
+  private static final int MIN_CHUNK_COUNT = 64;
+
+  /** With its object header, a chunk then fills whole regions of the garbage collector. */
+  private static final int ARRAY_HEADER_ALLOWANCE = 64;
+
+  /** Zeroing a larger chunk would stall the loop, so the next one is allocated in advance. */
+  private static final int MIN_PREALLOCATED_LENGTH = 1 << 20;
+
+  private static final byte[] NO_ARRAY = new byte[0];
+
+  private final Executor executor;
+  private final int chunkLength;
+  private final BitSet usedChunkIds = new BitSet();
+  private final ArrayDeque<Chunk> dirtyChunks = new ArrayDeque<>();
+  private final ArrayDeque<Chunk> evictableChunks = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> recycledArrays = new ArrayDeque<>();
+  private final AtomicReference<byte @Nullable []> preallocatedArray = new AtomicReference<>();
+
+  /** The oldest generation that each cursor is still copying. */
+  private final TreeMultiset<Long> pinnedGenerations = TreeMultiset.create();
+
+  private RecordMemory memory;
+  private Chunk dirtyTail = new Chunk(0, NO_ARRAY);
+  private Chunk cleanTail = dirtyTail;
+  private long usedBytes;
+  private long activeGeneration = 1;
+  private long durableGeneration;
+
+  RecordLog(long capacityBytes, Executor executor) {
+    this.executor = executor;
+    int chunkSize =
+        Integer.highestOneBit(
+            Math.clamp(capacityBytes / MIN_CHUNK_COUNT, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE));
+    chunkLength = chunkSize - ARRAY_HEADER_ALLOWANCE;
+    int offsetBitCount = Integer.numberOfTrailingZeros(chunkSize) - RecordLayout.ALIGNMENT_SHIFT;
+    // Chunk 0 stays empty, so that no address is zero.
+    memory = new RecordMemory(new byte[][] {NO_ARRAY}, offsetBitCount);
+    usedChunkIds.set(0);
+  }
+
+  RecordMemory getMemory() {
+    return memory;
+  }
+
+  int getChunkLength() {
+    return chunkLength;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  int allocateDirty(int length) {
+    if (length > dirtyTail.array.length - dirtyTail.length) {
+      if (dirtyTail.length > 0) {
+        (dirtyTail.generation > durableGeneration ? dirtyChunks : evictableChunks).add(dirtyTail);
+      }
+      dirtyTail = createChunk(length);
+    }
+    dirtyTail.generation = activeGeneration;
+    return allocate(dirtyTail, length);
+  }
+
+  int allocateClean(int length) {
+    if (length > cleanTail.array.length - cleanTail.length) {
+      if (cleanTail.length > 0) {
+        evictableChunks.add(cleanTail);
+      }
+      cleanTail = createChunk(length);
+    }
+    return allocate(cleanTail, length);
+  }
+
+  /** Starts a new generation. The previous one must be durable. */
+  void freezeGeneration() {
+    activeGeneration++;
+  }
+
+  void markFrozenGenerationDurable() {
+    durableGeneration = activeGeneration - 1;
+    while (!dirtyChunks.isEmpty() && dirtyChunks.getFirst().generation <= durableGeneration) {
+      evictableChunks.add(dirtyChunks.removeFirst());
+    }
+  }
+
+  /** Keeps the arrays of the dirty records from being reused until {@link #unpinGeneration}. */
+  long pinDirtyGenerations() {
+    pinnedGenerations.add(durableGeneration + 1);
+    return durableGeneration + 1;
+  }
+
+  void unpinGeneration(long generation) {
+    pinnedGenerations.remove(generation);
+  }
+
+  @Nullable Chunk getOldestEvictableChunk() {
+    return evictableChunks.peekFirst();
+  }
+
+  /** Frees the oldest evictable chunk, none of whose records may be in the address table. */
+  void freeOldestChunk() {
+    Chunk chunk = evictableChunks.removeFirst();
+    memory = memory.withChunk(chunk.id, NO_ARRAY);
+    usedChunkIds.clear(chunk.id);
+    usedBytes -= chunk.array.length;
+
+    if (chunk.array.length == chunkLength
+        && recycledArrays.size() < 3
+        && (pinnedGenerations.isEmpty()
+            || chunk.generation < pinnedGenerations.elementSet().first())) {
+      recycledArrays.add(chunk.array);
+    }
+  }
+
+  private int allocate(Chunk chunk, int length) {
+    int address = memory.getAddress(chunk.id, chunk.length);
+    chunk.length += length;
+    return address;
+  }
+
+  private Chunk createChunk(int recordLength) {
+    int id = usedChunkIds.nextClearBit(0);
+    checkState(
+        id < 1L << (Integer.SIZE - memory.offsetBitCount()),
+        "the row cache has exhausted its addresses at usedBytes=%s",
+        usedBytes);
+    usedChunkIds.set(id);
+    Chunk chunk = new Chunk(id, recordLength > chunkLength ? new byte[recordLength] : takeArray());
+    memory = memory.withChunk(id, chunk.array);
+    usedBytes += chunk.array.length;
+    return chunk;
+  }
+
+  private byte[] takeArray() {
+    if (!recycledArrays.isEmpty()) {
+      return recycledArrays.removeFirst();
+    }
+    byte[] array = preallocatedArray.getAndSet(null);
+    // A shard that has not filled its first chunk may never need another.
+    if (chunkLength >= MIN_PREALLOCATED_LENGTH && usedBytes > 0) {
+      executor.execute(() -> preallocatedArray.set(new byte[chunkLength]));
+    }
+    return array == null ? new byte[chunkLength] : array;
+  }
+}

@@ -1,0 +1,204 @@
+package io.lodestar.storage.index;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.MergingIterator;
+import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.RowLayout;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a bucket's dirty rows with its stored ones. It first copies the dirty rows, so that a slow
+ * reader does not pin the write buffer. At most one of its tasks is on the executor at a time.
+ */
+final class SnapshotCursor implements IndexCursor {
+  private static final int COPY_SEGMENT_LENGTH = 1 << 20;
+
+  private final CachedShardIndex shard;
+  private final CachedBucketIndex bucket;
+  private final IndexEngine.Partition partition;
+  private final long minSortKey;
+  private final long maxSortKey;
+  private final byte[] prefix;
+
+  /** Used by one task at a time. */
+  private RowIterator rows;
+
+  /** Whether the current row of {@link #rows} belongs to the next batch. */
+  private boolean hasPendingRow;
+
+  private boolean isTaskRunning;
+  private boolean isClosed;
+  private @Nullable Callback callback;
+  private int targetLength;
+
+  SnapshotCursor(
+      CachedShardIndex shard,
+      CachedBucketIndex bucket,
+      long minSortKey,
+      long maxSortKey,
+      byte[] prefix) {
+    this.shard = shard;
+    this.bucket = bucket;
+    this.minSortKey = minSortKey;
+    this.maxSortKey = maxSortKey;
+    this.prefix = prefix;
+    partition = bucket.getPartition();
+    rows = partition.openIterator(minSortKey, maxSortKey);
+  }
+
+  void start(List<DirtyRows.Snapshot> newestFirst) {
+    RecordLog log = shard.getCache().getLog();
+    long pinnedGeneration = log.pinDirtyGenerations();
+    runTask(
+        () -> {
+          List<RowIterator> sources = new ArrayList<>();
+          newestFirst.forEach(each -> sources.add(copyRows(each.sortRows(minSortKey, maxSortKey))));
+          sources.add(rows);
+          rows = new MergingIterator(sources);
+          return () -> {
+            log.unpinGeneration(pinnedGeneration);
+            if (callback != null && !isClosed) {
+              startRead();
+            }
+          };
+        });
+  }
+
+  @Override
+  public void readBatch(int newTargetLength, Callback newCallback) {
+    checkState(callback == null && !isClosed, "the cursor is closed or has a pending read");
+    callback = newCallback;
+    targetLength = newTargetLength;
+    if (!isTaskRunning) {
+      startRead();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      if (!isTaskRunning) {
+        releaseRows();
+      }
+    }
+  }
+
+  /** Runs {@code task} on the executor, and the continuation that it returns on the loop. */
+  private void runTask(Supplier<Runnable> task) {
+    isTaskRunning = true;
+    shard.executeScan(
+        () -> {
+          Runnable continuation = task.get();
+          shard.executeOnLoop(
+              () -> {
+                isTaskRunning = false;
+                if (isClosed) {
+                  releaseRows();
+                }
+                continuation.run();
+              });
+        });
+  }
+
+  private void releaseRows() {
+    // Releasing the last reference to a run deletes its file, which blocks.
+    shard.executeScan(rows::close);
+  }
+
+  private void startRead() {
+    if (bucket.findFailure(partition) != null) {
+      runTask(() -> () -> deliverBatch(new ByteWriter(0)));
+      return;
+    }
+    runTask(
+        () -> {
+          ByteWriter output = new ByteWriter();
+          try {
+            fillBatch(output);
+            return () -> deliverBatch(output);
+          } catch (IOException e) {
+            return () -> {
+              bucket.reportCorruption(partition, e);
+              deliverBatch(output);
+            };
+          }
+        });
+  }
+
+  private void fillBatch(ByteWriter output) throws IOException {
+    long lastSortKey = 0;
+    while (hasPendingRow || rows.advance()) {
+      hasPendingRow =
+          output.getLength() > 0
+              && output.getLength() >= targetLength
+              && rows.getSortKey() != lastSortKey;
+      if (hasPendingRow) {
+        return;
+      }
+      if (!rows.isTombstone() && hasPrefix()) {
+        output.writeBytes(rows.getArray(), rows.getOffset(), rows.getLength());
+        lastSortKey = rows.getSortKey();
+      }
+    }
+  }
+
+  private boolean hasPrefix() {
+    int start = rows.getOffset() + RowLayout.HEADER_LENGTH;
+    return RowLayout.getKeyLength(rows.getArray(), rows.getOffset()) >= prefix.length
+        && Arrays.equals(rows.getArray(), start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
+  private void deliverBatch(ByteWriter output) {
+    if (isClosed) {
+      return;
+    }
+    Callback receiver = requireNonNull(callback);
+    callback = null;
+    Throwable failure = bucket.findFailure(partition);
+    if (failure == null) {
+      receiver.onBatch(new RowBatch(output.getArray(), 0, output.getLength()), !hasPendingRow);
+    } else {
+      receiver.onFailure(failure);
+    }
+  }
+
+  private static RowIterator copyRows(DirtyRowIterator source) {
+    ArrayDeque<ByteWriter> segments = new ArrayDeque<>();
+    while (source.advance()) {
+      if (segments.isEmpty()) {
+        segments.add(new ByteWriter());
+      } else if (segments.getLast().getLength() + source.getLength() > COPY_SEGMENT_LENGTH) {
+        segments.add(new ByteWriter(COPY_SEGMENT_LENGTH));
+      }
+      segments.getLast().writeBytes(source.getArray(), source.getOffset(), source.getLength());
+    }
+    return new RowIterator() {
+      private int nextOffset;
+
+      @Override
+      public boolean advance() {
+        if (!segments.isEmpty() && nextOffset == segments.getFirst().getLength()) {
+          segments.removeFirst();
+          nextOffset = 0;
+        }
+        if (segments.isEmpty()) {
+          return false;
+        }
+        setRow(segments.getFirst().getArray(), nextOffset);
+        nextOffset += getLength();
+        return true;
+      }
+    };
+  }
+}

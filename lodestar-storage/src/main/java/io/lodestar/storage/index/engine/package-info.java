@@ -1,0 +1,2 @@
+/** The interface between the row cache and the engines that store rows on disk. */
+package io.lodestar.storage.index.engine;

@@ -1,0 +1,2 @@
+/** The alternative index engine, on RocksDB. */
+package io.lodestar.storage.index.rocks;

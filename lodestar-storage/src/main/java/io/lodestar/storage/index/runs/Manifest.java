@@ -1,0 +1,70 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.index.engine.CorruptIndexException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/** The encoding of the file that lists each bucket's runs, newest first. */
+final class Manifest {
+  /** "LIDX" in little-endian order. */
+  private static final int MAGIC = 0x5844494c;
+
+  /** Also the version of the run files. */
+  private static final int FORMAT_VERSION = 1;
+
+  private Manifest() {}
+
+  static byte[] encode(Map<RunPartition, List<Run>> runsByPartition) {
+    ByteWriter output = new ByteWriter();
+    output.writeInt(MAGIC);
+    output.writeInt(FORMAT_VERSION);
+    output.writeVarInt(runsByPartition.size());
+    runsByPartition.forEach(
+        (partition, runs) -> {
+          output.writeLong(partition.getGroupId());
+          output.writeVarInt(runs.size());
+          runs.forEach(run -> run.getDescriptor().writeTo(output));
+        });
+    output.writeInt(computeChecksum(output.getArray(), output.getLength()));
+    return output.toByteArray();
+  }
+
+  /** Returns the runs by group id. Throws a plain {@link IOException} for an unknown version. */
+  static Map<Long, List<RunDescriptor>> decode(Path path, byte[] content) throws IOException {
+    int length = content.length - Integer.BYTES;
+    if (length < 2 * Integer.BYTES
+        || Bytes.getInt(content, 0) != MAGIC
+        || Bytes.getInt(content, length) != computeChecksum(content, length)) {
+      throw new CorruptIndexException("checksum mismatch in " + path);
+    }
+    ByteReader input = new ByteReader(content, Integer.BYTES, length - Integer.BYTES);
+    int version = input.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
+    }
+    Map<Long, List<RunDescriptor>> runsByGroupId = new LinkedHashMap<>();
+    for (int bucketCount = input.readCount(); bucketCount > 0; bucketCount--) {
+      List<RunDescriptor> runs = new ArrayList<>();
+      runsByGroupId.put(input.readLong(), runs);
+      for (int runCount = input.readCount(); runCount > 0; runCount--) {
+        runs.add(RunDescriptor.readFrom(input));
+      }
+    }
+    return runsByGroupId;
+  }
+
+  private static int computeChecksum(byte[] array, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, 0, length);
+    return (int) checksum.getValue();
+  }
+}

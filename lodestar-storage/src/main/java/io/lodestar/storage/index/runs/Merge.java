@@ -1,0 +1,77 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.storage.index.engine.RowIterator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** One merge of consecutive runs of a bucket into one run, which advances in bounded steps. */
+final class Merge implements AutoCloseable {
+  private final RunPartition partition;
+  private final List<Run> inputs;
+  private final RowIterator rows;
+
+  /** Whether the oldest run is an input, so that no tombstone has anything left to hide. */
+  private final boolean includesBase;
+
+  private boolean isStarted;
+
+  /** Claims {@code inputs}, whose merged rows are {@code rows}. */
+  Merge(RunPartition partition, List<Run> inputs, RowIterator rows, boolean includesBase) {
+    this.partition = partition;
+    this.inputs = inputs;
+    this.rows = rows;
+    this.includesBase = includesBase;
+    inputs.forEach(run -> run.isMerging = true);
+  }
+
+  RunPartition getPartition() {
+    return partition;
+  }
+
+  static long getLength(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.getDescriptor().getTotalLength()).sum();
+  }
+
+  /** Merges about {@code stepLength} bytes, and returns whether the output run is complete. */
+  boolean runStep(RunWriter writer, FilterCache filters, long stepLength) throws IOException {
+    if (!isStarted) {
+      isStarted = true;
+      writer.beginRun(getLength(inputs), filters.getFilterWordCount(estimateRowCount()));
+    }
+    for (long length = 0; length < stepLength; length += rows.getLength()) {
+      if (!rows.advance()) {
+        writer.endRun(inputs.getFirst().readState());
+        return true;
+      }
+      if (!includesBase || !rows.isTombstone()) {
+        writer.addRow(rows);
+      }
+    }
+    return false;
+  }
+
+  /** Replaces the inputs with {@code output}, unless the partition was dropped meanwhile. */
+  void replaceInputs(Map<RunPartition, List<Run>> runsByPartition, Run output) {
+    List<Run> runs = runsByPartition.get(partition);
+    if (runs != null) {
+      int start = runs.indexOf(inputs.getFirst());
+      runs.subList(start, start + inputs.size()).clear();
+      runs.add(start, output);
+    }
+  }
+
+  @Override
+  public void close() {
+    inputs.forEach(run -> run.isMerging = false);
+    rows.close();
+  }
+
+  private long estimateRowCount() {
+    long rowCount = inputs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
+    // Assume that half of the newer rows replace a row of the base.
+    return includesBase
+        ? (rowCount + inputs.getLast().getDescriptor().rowCount() + 1) / 2
+        : rowCount;
+  }
+}

@@ -1,0 +1,84 @@
+package io.lodestar.storage.index.runs;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+
+/**
+ * Chooses consecutive runs of a bucket to merge. The oldest run is the base. Newer runs merge in
+ * tiers of similar size, and into the base once they reach a fraction of it, which bounds the space
+ * of overwritten rows and the memory of filters.
+ */
+final class MergePolicy {
+  private static final int TIER_RUN_COUNT = 8;
+
+  /** All runs below this length are in one tier. */
+  private static final long MIN_TIER_LENGTH = 64 << 10;
+
+  /** A small base trades space for fewer rewrites; a large one does the opposite. */
+  private static final long LARGE_BASE_LENGTH = 1L << 30;
+
+  private static final double SMALL_BASE_GROWTH = 1.0;
+  private static final double LARGE_BASE_GROWTH = 0.25;
+
+  /** A file above this length is vacated when less than a quarter of it is live. */
+  private static final long MIN_SPARSE_FILE_LENGTH = 256 << 10;
+
+  private MergePolicy() {}
+
+  /** Returns the runs to merge, none of which is being merged, or an empty list. */
+  static List<Run> chooseRuns(long groupId, List<Run> newestFirst) {
+    int idleCount = 0;
+    while (idleCount < newestFirst.size() && !newestFirst.get(idleCount).isMerging) {
+      idleCount++;
+    }
+    if (idleCount == newestFirst.size() && hasOutgrownBase(groupId, newestFirst)) {
+      return newestFirst;
+    }
+    List<Run> idleRuns = newestFirst.subList(0, idleCount);
+    for (int start = 0; start + TIER_RUN_COUNT <= idleCount; start++) {
+      int end = findTierEnd(idleRuns, start);
+      if (end - start >= TIER_RUN_COUNT) {
+        return idleRuns.subList(start, end);
+      }
+    }
+    for (Run run : idleRuns) {
+      RunFile file = run.getFile();
+      if (file.getLength() > MIN_SPARSE_FILE_LENGTH
+          && 4 * file.getLiveLength() < file.getLength()) {
+        return List.of(run);
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean hasOutgrownBase(long groupId, List<Run> newestFirst) {
+    if (newestFirst.size() < 2) {
+      return false;
+    }
+    RunDescriptor base = newestFirst.getLast().getDescriptor();
+    long newerLength = 0;
+    long newerRowCount = 0;
+    for (Run run : newestFirst.subList(0, newestFirst.size() - 1)) {
+      newerLength += run.getDescriptor().dataLength();
+      newerRowCount += run.getDescriptor().rowCount();
+    }
+    if (base.dataLength() + newerLength < MIN_TIER_LENGTH) {
+      return false;
+    }
+    // Buckets grow at the same rate. The jitter keeps them from all merging after the same flush.
+    double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + base.fileId()) & 0xff) / 255;
+    double growth =
+        jitter * (base.dataLength() < LARGE_BASE_LENGTH ? SMALL_BASE_GROWTH : LARGE_BASE_GROWTH);
+    // Tombstones are short, so the row count is what reveals mass deletion.
+    return newerLength >= growth * base.dataLength() || newerRowCount >= growth * base.rowCount();
+  }
+
+  private static int findTierEnd(List<Run> runs, int start) {
+    long maxLength = Math.max(runs.get(start).getDescriptor().dataLength(), MIN_TIER_LENGTH);
+    int end = start + 1;
+    while (end < runs.size() && runs.get(end).getDescriptor().dataLength() <= 2 * maxLength) {
+      end++;
+    }
+    return end;
+  }
+}

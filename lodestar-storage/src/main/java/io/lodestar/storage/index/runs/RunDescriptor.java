@@ -1,0 +1,66 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+
+/**
+ * The location of a run, as the manifest stores it. A run consists of row blocks, the block index,
+ * the filter and the bucket's state, each followed by a checksum.
+ *
+ * @param dataLength the length of the row blocks with their checksums
+ * @param filterWordCount zero if the run has no filter
+ */
+record RunDescriptor(
+    long fileId,
+    long position,
+    long dataLength,
+    long rowCount,
+    int blockCount,
+    int filterWordCount,
+    int stateLength) {
+
+  long getSortKeysPosition() {
+    return position + dataLength;
+  }
+
+  long getBlockEndsPosition() {
+    return getSortKeysPosition() + getSectionLength(blockCount);
+  }
+
+  long getFilterPosition() {
+    return getBlockEndsPosition() + getSectionLength(blockCount);
+  }
+
+  long getStatePosition() {
+    return getFilterPosition() + getSectionLength(filterWordCount);
+  }
+
+  long getTotalLength() {
+    return getStatePosition() + stateLength + RunFile.CHECKSUM_LENGTH - position;
+  }
+
+  void writeTo(ByteWriter output) {
+    output.writeVarLong(fileId);
+    output.writeVarLong(position);
+    output.writeVarLong(dataLength);
+    output.writeVarLong(rowCount);
+    output.writeVarInt(blockCount);
+    output.writeVarInt(filterWordCount);
+    output.writeVarInt(stateLength);
+  }
+
+  static RunDescriptor readFrom(ByteReader input) {
+    return new RunDescriptor(
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarInt(),
+        input.readVarInt(),
+        input.readVarInt());
+  }
+
+  private static long getSectionLength(int wordCount) {
+    return (long) wordCount * Long.BYTES + RunFile.CHECKSUM_LENGTH;
+  }
+}

@@ -1,0 +1,107 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.index.engine.CorruptIndexException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, opens and deletes the run files of one engine. It changes nothing once it is closed. */
+final class RunDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
+  private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.run");
+
+  private final Disk disk;
+  private final Path path;
+  private final Map<Long, RunFile> openFiles = new ConcurrentSkipListMap<>();
+  private long nextFileId = 1;
+  private boolean isClosed;
+
+  RunDirectory(Disk disk, Path path) {
+    this.disk = disk;
+    this.path = path;
+  }
+
+  Path getPath(long fileId) {
+    return path.resolve(String.format(Locale.ROOT, "%012d.run", fileId));
+  }
+
+  long getTotalLength() {
+    return openFiles.values().stream().mapToLong(RunFile::getLength).sum();
+  }
+
+  long getFreeBytes() throws IOException {
+    return disk.getFreeBytes(path);
+  }
+
+  /** Returns a file during recovery, and keeps its first reference until {@link #endRecovery}. */
+  synchronized RunFile openFile(long fileId) throws IOException {
+    nextFileId = Math.max(nextFileId, fileId + 1);
+    RunFile file = openFiles.get(fileId);
+    if (file == null) {
+      try {
+        DiskFile diskFile = disk.openFile(getPath(fileId));
+        file = new RunFile(this, fileId, diskFile, diskFile.getSize());
+      } catch (NoSuchFileException e) {
+        throw new CorruptIndexException(getPath(fileId) + " is missing", e);
+      }
+      openFiles.put(fileId, file);
+    }
+    return file;
+  }
+
+  /** Deletes the files that hold no recovered run. */
+  synchronized void endRecovery() throws IOException {
+    for (String name : disk.listDirectory(path)) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches()) {
+        openFile(Long.parseLong(matcher.group(1))).release();
+      }
+    }
+  }
+
+  synchronized RunFile createFile() throws IOException {
+    if (isClosed) {
+      throw new IOException("index " + path + " is closed");
+    }
+    long fileId = nextFileId++;
+    RunFile file = new RunFile(this, fileId, disk.createFile(getPath(fileId)), 0);
+    openFiles.put(fileId, file);
+    return file;
+  }
+
+  void deleteFile(RunFile file) {
+    try {
+      synchronized (this) {
+        if (isClosed) {
+          return;
+        }
+        openFiles.remove(file.getId());
+        disk.deleteFile(getPath(file.getId()));
+      }
+      // Closing the last descriptor frees the extents, which is too slow to do under the lock.
+      file.getDiskFile().close();
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}; the next start deletes it", file, e);
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    for (RunFile file : openFiles.values()) {
+      try {
+        file.getDiskFile().close();
+      } catch (IOException e) {
+        LOG.warn("Cannot close {}", file, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.index.engine.CorruptIndexException;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+
+/** A file with one large run or many small ones. It is deleted when its last reference goes. */
+final class RunFile {
+  static final int CHECKSUM_LENGTH = Integer.BYTES;
+
+  private static final int MAX_TRANSFER_WORD_COUNT = 128 << 10;
+
+  private final RunDirectory directory;
+  private final long id;
+  private final DiskFile file;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** The total length of the runs that still exist. */
+  private final AtomicLong liveLength = new AtomicLong();
+
+  private volatile long length;
+
+  /** The caller holds the first reference. */
+  RunFile(RunDirectory directory, long id, DiskFile file, long length) {
+    this.directory = directory;
+    this.id = id;
+    this.file = file;
+    this.length = length;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  long getLiveLength() {
+    return liveLength.get();
+  }
+
+  DiskFile getDiskFile() {
+    return file;
+  }
+
+  void addRun(RunDescriptor run) {
+    referenceCount.incrementAndGet();
+    liveLength.addAndGet(run.getTotalLength());
+  }
+
+  void removeRun(RunDescriptor run) {
+    liveLength.addAndGet(-run.getTotalLength());
+    release();
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      directory.deleteFile(this);
+    }
+  }
+
+  void append(byte[] source, int count) throws IOException {
+    long position = length;
+    file.write(position, source, 0, count);
+    length = position + count;
+  }
+
+  void read(long position, byte[] target, int count) throws CorruptIndexException {
+    try {
+      file.read(position, target, 0, count);
+    } catch (IOException e) {
+      throw new CorruptIndexException(
+          "cannot read " + count + " bytes at position " + position + " of " + this, e);
+    }
+  }
+
+  /** Reads and verifies a section of {@code wordCount} longs. */
+  long[] readWords(long position, int wordCount) throws CorruptIndexException {
+    long[] words = new long[wordCount];
+    byte[] buffer =
+        new byte[Math.min(wordCount, MAX_TRANSFER_WORD_COUNT) * Long.BYTES + CHECKSUM_LENGTH];
+    CRC32C checksum = new CRC32C();
+    int start = 0;
+    int count;
+    do {
+      count = Math.min(wordCount - start, MAX_TRANSFER_WORD_COUNT);
+      read(position + (long) start * Long.BYTES, buffer, count * Long.BYTES + CHECKSUM_LENGTH);
+      checksum.update(buffer, 0, count * Long.BYTES);
+      for (int i = 0; i < count; i++) {
+        words[start++] = Bytes.getLong(buffer, i * Long.BYTES);
+      }
+    } while (start < wordCount);
+    verifyChecksum(checksum, position, Bytes.getInt(buffer, count * Long.BYTES));
+    return words;
+  }
+
+  /** Verifies the section that was read from {@code position}, and is followed by its checksum. */
+  void verifySection(long position, byte[] array, int offset, int count)
+      throws CorruptIndexException {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, offset, count);
+    verifyChecksum(checksum, position, Bytes.getInt(array, offset + count));
+  }
+
+  /** Binds a checksum to its section's location, so that intact but misplaced bytes fail it. */
+  int finishChecksum(CRC32C checksum, long position) {
+    return (int) (checksum.getValue() ^ HashCommon.murmurHash3((id << 40) + position));
+  }
+
+  private void verifyChecksum(CRC32C checksum, long position, int expected)
+      throws CorruptIndexException {
+    if (finishChecksum(checksum, position) != expected) {
+      throw new CorruptIndexException("checksum mismatch at position " + position + " of " + this);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory.getPath(id).toString();
+  }
+}

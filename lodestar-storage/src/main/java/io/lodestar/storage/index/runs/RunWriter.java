@@ -1,0 +1,192 @@
+package io.lodestar.storage.index.runs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.engine.RowIterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the runs of one flush or merge job. Small runs share a file and so an fsync; a large run
+ * gets a file of its own, whose space is freed as soon as the run is merged.
+ */
+final class RunWriter implements AutoCloseable {
+  private static final long MAX_SHARED_FILE_LENGTH = 4 << 20;
+  private static final int WRITE_LENGTH = 256 << 10;
+
+  /** Bounds the dirty pages, whose writeback would delay the WAL's fsync. */
+  private static final long SYNC_LENGTH = 16 << 20;
+
+  private static final int BLOCK_LENGTH = 4 << 10;
+
+  /** Larger blocks keep the block index of a large run at 0.2 bytes per 200-byte row. */
+  private static final int LARGE_RUN_BLOCK_LENGTH = 16 << 10;
+
+  private static final long LARGE_RUN_LENGTH = 2L << 30;
+
+  private final RunDirectory directory;
+  private final ByteWriter buffer = new ByteWriter(4096);
+  private final CRC32C checksum = new CRC32C();
+  private final LongArrayList lastSortKeys = new LongArrayList();
+  private final LongArrayList blockEnds = new LongArrayList();
+  private final List<Run> runs = new ArrayList<>();
+  private @Nullable RunFile file;
+  private long syncedLength;
+  private long writtenLength;
+
+  private long runPosition;
+  private int targetBlockLength;
+  private long rowCount;
+  private long[] filter = new long[0];
+  private int blockOffset;
+  private long lastSortKey;
+
+  RunWriter(RunDirectory directory) {
+    this.directory = directory;
+  }
+
+  long getWrittenLength() {
+    return writtenLength;
+  }
+
+  /** Starts a run, with a filter of {@code filterWordCount} words unless that is zero. */
+  void beginRun(long expectedLength, int filterWordCount) throws IOException {
+    if (file != null && getPosition() + expectedLength > MAX_SHARED_FILE_LENGTH) {
+      finishFile();
+    }
+    if (file == null) {
+      file = directory.createFile();
+      syncedLength = 0;
+    }
+    runPosition = getPosition();
+    targetBlockLength = expectedLength < LARGE_RUN_LENGTH ? BLOCK_LENGTH : LARGE_RUN_BLOCK_LENGTH;
+    rowCount = 0;
+    filter = new long[filterWordCount];
+    blockOffset = buffer.getLength();
+    lastSortKeys.clear();
+    blockEnds.clear();
+  }
+
+  /** Appends the current row of {@code source}. */
+  void addRow(RowIterator source) throws IOException {
+    long sortKey = source.getSortKey();
+    int length = source.getLength();
+    if (buffer.getLength() - blockOffset + length > targetBlockLength && sortKey != lastSortKey) {
+      endBlock();
+    }
+    buffer.writeBytes(source.getArray(), source.getOffset(), length);
+    lastSortKey = sortKey;
+    rowCount++;
+    if (filter.length > 0) {
+      BloomFilter.addHash(filter, BloomFilter.hashSortKey(sortKey));
+    }
+  }
+
+  void endRun(byte[] state) throws IOException {
+    endBlock();
+    long dataLength = getPosition() - runPosition;
+    writeWords(lastSortKeys.elements(), lastSortKeys.size());
+    writeWords(blockEnds.elements(), blockEnds.size());
+    writeWords(filter, filter.length);
+    int stateOffset = buffer.getLength();
+    buffer.writeBytes(state);
+    endSection(stateOffset);
+    RunFile runFile = requireNonNull(file);
+    RunDescriptor descriptor =
+        new RunDescriptor(
+            runFile.getId(),
+            runPosition,
+            dataLength,
+            rowCount,
+            blockEnds.size(),
+            filter.length,
+            state.length);
+    Run run = new Run(runFile, descriptor, lastSortKeys.toLongArray(), blockEnds.toLongArray());
+    run.setFilter(filter.length > 0 ? filter : null);
+    runs.add(run);
+  }
+
+  /** Syncs the runs and returns them in order. The caller takes over their references. */
+  List<Run> finish() throws IOException {
+    if (file != null) {
+      finishFile();
+    }
+    List<Run> finishedRuns = List.copyOf(runs);
+    runs.clear();
+    return finishedRuns;
+  }
+
+  /** Deletes what {@link #finish} has not returned. */
+  @Override
+  public void close() {
+    runs.forEach(Run::release);
+    runs.clear();
+    if (file != null) {
+      file.release();
+      file = null;
+    }
+  }
+
+  private long getPosition() {
+    return requireNonNull(file).getLength() + buffer.getLength();
+  }
+
+  private void endBlock() throws IOException {
+    if (buffer.getLength() > blockOffset) {
+      endSection(blockOffset);
+      lastSortKeys.add(lastSortKey);
+      blockEnds.add(getPosition());
+      blockOffset = buffer.getLength();
+    }
+  }
+
+  private void endSection(int offset) throws IOException {
+    RunFile runFile = requireNonNull(file);
+    checksum.reset();
+    checksum.update(buffer.getArray(), offset, buffer.getLength() - offset);
+    buffer.writeInt(runFile.finishChecksum(checksum, runFile.getLength() + offset));
+    if (buffer.getLength() >= WRITE_LENGTH) {
+      writeBuffer();
+    }
+  }
+
+  private void writeWords(long[] words, int wordCount) throws IOException {
+    long position = getPosition();
+    checksum.reset();
+    for (int i = 0; i < wordCount; ) {
+      if (buffer.getLength() >= WRITE_LENGTH) {
+        writeBuffer();
+      }
+      int offset = buffer.getLength();
+      while (i < wordCount && buffer.getLength() < WRITE_LENGTH) {
+        buffer.writeLong(words[i++]);
+      }
+      checksum.update(buffer.getArray(), offset, buffer.getLength() - offset);
+    }
+    buffer.writeInt(requireNonNull(file).finishChecksum(checksum, position));
+  }
+
+  private void writeBuffer() throws IOException {
+    RunFile runFile = requireNonNull(file);
+    runFile.append(buffer.getArray(), buffer.getLength());
+    writtenLength += buffer.getLength();
+    buffer.clear();
+    if (runFile.getLength() - syncedLength >= SYNC_LENGTH) {
+      runFile.getDiskFile().sync();
+      syncedLength = runFile.getLength();
+    }
+  }
+
+  private void finishFile() throws IOException {
+    RunFile runFile = requireNonNull(file);
+    writeBuffer();
+    runFile.getDiskFile().sync();
+    file = null;
+    runFile.release();
+  }
+}

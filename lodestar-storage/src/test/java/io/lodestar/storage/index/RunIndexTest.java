@@ -1,0 +1,183 @@
+package io.lodestar.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.index.ModelBucket.RowKey;
+import io.lodestar.storage.wal.SteppedEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RunIndexTest extends IndexContract {
+  private final MemoryDisk disk = new MemoryDisk();
+
+  @Override
+  IndexOptions.Engine getEngine() {
+    return IndexOptions.Engine.RUNS;
+  }
+
+  @Override
+  Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  void crash(IndexHarness harness, RandomGenerator random) {
+    if (random.nextInt(4) > 0) {
+      disk.losePower(random);
+    }
+  }
+
+  @Override
+  List<Path> listDataFiles() {
+    return disk.listAllFiles();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void survivesPowerLossAtAnyDiskOperation(long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    IndexHarness harness = openHarness(MEMORY_BYTES, random);
+    List<ModelBucket> buckets = openBuckets(harness, 3);
+    for (int round = 0; round < 60; round++) {
+      int[] remainingOperationCount = {random.nextInt(50)};
+      disk.setFaultInjector(
+          (operation, path) -> {
+            if (operation != MemoryDisk.Operation.READ && remainingOperationCount[0]-- <= 0) {
+              throw new PowerLoss();
+            }
+          });
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  runRandomOperation(harness, buckets, random);
+                }
+              })
+          .isInstanceOf(PowerLoss.class);
+      disk.setFaultInjector((operation, path) -> {});
+      crash(harness, random);
+      harness.open();
+      buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+      buckets.forEach(bucket -> bucket.checkSnapshot(1 << 20));
+      harness.getEnvironment().runUntilIdle();
+      buckets.forEach(bucket -> assertThat(bucket.corruption).isNull());
+    }
+  }
+
+  @Test
+  void detectsFlipOfAnyStoredByte() throws IOException {
+    IndexHarness harness = openHarness(MEMORY_BYTES, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 1);
+    buckets.getFirst().putRow(new RowKey(1, 1), 20);
+    harness.flush();
+    harness.close();
+    for (Path file : disk.listAllFiles()) {
+      for (int position = 0; position < disk.readFile(file).length; position++) {
+        MemoryDisk damagedDisk = disk.copy();
+        damagedDisk.flipBit(file, 8L * position + position % 8);
+        IndexOptions options = new IndexOptions(getEngine(), MEMORY_BYTES);
+        IndexHarness damaged =
+            new IndexHarness(damagedDisk, directory, options, new SplittableRandom(1));
+        ModelBucket bucket = openBuckets(damaged, 1).getFirst();
+        if (bucket.index.getDurableState() != null) {
+          bucket.checkSnapshot(1000);
+          damaged.getEnvironment().runUntilIdle();
+          assertThat(bucket.corruption)
+              .as("corruption at byte %s of %s", position, file)
+              .isNotNull();
+        }
+      }
+    }
+  }
+
+  @Test
+  void resumesFlushAfterDiskWasFull() throws IOException {
+    IndexHarness harness = openHarness(MEMORY_BYTES, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    disk.setCapacityBytes(10_000);
+    for (int id = 0; !harness.getIndex().isFull(); id++) {
+      buckets.get(id % 2).putRow(new RowKey(id, id), 200);
+      harness.runTasks(1);
+    }
+    harness.getEnvironment().runOneSecond();
+    assertThat(disk.getUsedBytes()).as("bytes left by failed flushes").isZero();
+    checkAllRows(harness, buckets);
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    harness.flush();
+    assertThat(harness.getIndex().isFull()).isFalse();
+    disk.losePower(new SplittableRandom(1), 0);
+    harness.open();
+    buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
+  void haltsWhenManifestMayBeReplaced() throws IOException {
+    IndexHarness harness = openHarness(MEMORY_BYTES, new SplittableRandom(1));
+    openBuckets(harness, 1).getFirst().putRow(new RowKey(1, 1), 20);
+    disk.setFaultInjector(
+        (operation, path) -> {
+          if (operation == MemoryDisk.Operation.SYNC_DIRECTORY) {
+            throw new IOException("injected failure");
+          }
+        });
+    assertThatThrownBy(harness::flush).isInstanceOf(SteppedEnvironment.HaltError.class);
+  }
+
+  @Test
+  void boundsSpaceAndReadsPerMiss() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(1 << 20, random);
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    int rowCount = 10_000;
+    fillBuckets(harness, buckets, rowCount);
+    long loadedBytes = disk.getUsedBytes();
+    for (int i = 0; i < 6 * rowCount; i++) {
+      int id = random.nextInt(rowCount);
+      buckets.get(i % 2).putRow(new RowKey(id, id), 200);
+      harness.runTasks(1);
+    }
+    harness.flush();
+    assertThat(disk.getUsedBytes()).isLessThan(3 * loadedBytes);
+
+    checkAllRows(harness, buckets);
+    IndexStatistics statistics = harness.getIndex().getStatistics();
+    assertThat(statistics.missCount()).isGreaterThan(rowCount);
+    assertThat((double) statistics.blockReadCount() / statistics.missCount()).isBetween(1.0, 1.1);
+
+    for (int id = 0; id < rowCount; id++) {
+      buckets.get(0).deleteRow(new RowKey(id, id));
+      harness.runTasks(1);
+    }
+    harness.getIndex().dropBucket(buckets.get(1).groupId);
+    harness.flush();
+    assertThat(disk.getUsedBytes()).isLessThan(loadedBytes);
+    harness.getIndex().dropBucket(buckets.get(0).groupId);
+    harness.flush();
+    assertThat(disk.listAllFiles()).hasSize(1);
+  }
+
+  @Test
+  void flushesThousandsOfBucketsIntoFewFiles() throws IOException {
+    IndexHarness harness = openHarness(16 << 20, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 4000);
+    for (int round = 0; round < 10; round++) {
+      fillBuckets(harness, buckets, 1);
+    }
+    assertThat(disk.listAllFiles()).hasSizeLessThan(30);
+    checkAllRows(harness, buckets);
+  }
+
+  private static final class PowerLoss extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+}
