@@ -12,7 +12,7 @@ import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;
 import io.lodestar.storage.index.IndexRow;
 import io.lodestar.storage.index.RowBatch;
-import io.lodestar.storage.index.RowLayout;
+import io.lodestar.storage.index.engine.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -11,11 +11,12 @@ import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.ReplicationOptions;
 import io.lodestar.server.replication.ShardIdentity;
 import io.lodestar.server.shard.ShardOptions;
+import io.lodestar.storage.index.IndexFactory;
+import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.SharedWal;
 import io.lodestar.storage.wal.Wal;
 import io.lodestar.storage.wal.WalConfig;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,12 +41,19 @@ final class StorageOpener {
   private final NodeResources resources;
   private final ServerConfig config;
   private final Executor executor;
+  private final IndexFactory indexFactory;
 
   StorageOpener(NodeContext node, NodeResources resources) {
     this.node = node;
     this.resources = resources;
     config = node.config();
     executor = resources.environment().newBlockingExecutor("startup", node.self().shardCount());
+    long indexBytes = config.get(Settings.INDEX_MEMORY) / node.self().shardCount();
+    indexFactory =
+        new IndexFactory(
+            resources.environment(),
+            resources.disk(),
+            new IndexOptions(config.get(Settings.INDEX_ENGINE), indexBytes));
   }
 
   /** Completes on the control loop. */
@@ -74,7 +82,8 @@ final class StorageOpener {
             options.maxWalBytes(),
             Math.min(MAX_WAL_CACHE_BYTES, config.getMachine().heapBytes() / 16 / shardCount));
 
-    return Futures.callBlocking(executor, loop, () -> openIndex(loop, directory.resolve("index")))
+    return Futures.callBlocking(
+            executor, loop, () -> indexFactory.open(loop, directory.resolve("index")))
         .thenComposeAsync(
             index ->
                 openLog(loop, shardIndex, walConfig)
@@ -110,9 +119,5 @@ final class StorageOpener {
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
                         ReplicationOptions.DEFAULT)));
-  }
-
-  private ShardIndex openIndex(EventLoop loop, Path directory) throws IOException {
-    throw new IOException("no index engine is connected for " + directory + " on " + loop);
   }
 }
