@@ -4,17 +4,26 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Manages tables and nodes. The client retries each call, and it takes effect at most once. */
 public final class Admin {
+  private static final long RESTORE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final ClientContext context;
 
   Admin(ClientContext context) {
@@ -43,6 +52,27 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> dropTableAsync(String table) {
     return context.callMutation(AdminRpcs.DROP_TABLE, id -> new AdminRpcs.DropTable(id, table));
+  }
+
+  /**
+   * Creates {@code table} from a copy of a history in the cluster's blob store, and waits for the
+   * copy, however long it takes.
+   *
+   * @param source the name or the UUID of the table to copy, which need not exist in this cluster
+   * @param asOf the time of the last change to restore, or null for all that are tiered
+   * @param replicaCount 0 for that of the source
+   */
+  @CanIgnoreReturnValue
+  public TableInfo restoreTable(
+      String table, String source, @Nullable Instant asOf, int replicaCount) {
+    return context.await(() -> restoreTableAsync(table, source, asOf, replicaCount));
+  }
+
+  public CompletableFuture<TableInfo> restoreTableAsync(
+      String table, String source, @Nullable Instant asOf, int replicaCount) {
+    long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
+    return pollRestore(
+        id -> new HistoryRpcs.RestoreTable(id, table, source, maxTimestamp, replicaCount));
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */
@@ -99,6 +129,29 @@ public final class Admin {
   /** Declares that a node and its disk will never return. Writes that only it held are lost. */
   public void removeLostNode(int nodeId) {
     applyChange(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, true));
+  }
+
+  /** Repeats the first request, with its id, until it reports the table. */
+  private CompletableFuture<TableInfo> pollRestore(
+      Function<UUID, HistoryRpcs.RestoreTable> newRequest) {
+    var request = new CompletableFuture<HistoryRpcs.RestoreTable>();
+    return context
+        .callMutation(
+            HistoryRpcs.RESTORE_TABLE,
+            id -> {
+              request.complete(newRequest.apply(id));
+              return request.join();
+            })
+        .thenComposeAsync(
+            status -> {
+              if (status.table() != null) {
+                return CompletableFuture.completedFuture(status.table());
+              }
+              var delay = new CompletableFuture<Empty>();
+              context.getLoop().schedule(RESTORE_POLL_NANOS, () -> delay.complete(Empty.INSTANCE));
+              return delay.thenCompose(unused -> pollRestore(id -> request.join()));
+            },
+            context.getLoop());
   }
 
   private <Q> void applyChange(RpcMethod<Q, Empty> method, Q request) {

@@ -135,7 +135,8 @@ public final class TestTable {
 
   public void commitUpdate(HistoryUpdate update) {
     var context =
-        new Commit.Context(store, options, info, pinnedIndexes, nowMicros, random.nextLong());
+        new Commit.Context(
+            store, options.baseMinChanges(), info, pinnedIndexes, nowMicros, random.nextLong());
     commit = Commit.write(getHead(), update, context);
     store.writeMarker(commit.createMarker());
   }

@@ -9,6 +9,7 @@ import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Parameters;
       TableCommand.Describe.class,
       TableCommand.AddColumn.class,
       TableCommand.SetOptions.class,
+      TableCommand.Restore.class,
       TableCommand.Drop.class
     })
 public final class TableCommand {
@@ -181,6 +183,39 @@ public final class TableCommand {
     @Override
     List<TableInfo> execute(Lodestar client) {
       return List.of(client.getAdmin().setTableOptions(name, options));
+    }
+  }
+
+  @Command(name = "restore", description = "Creates a table from history in the blob store.")
+  static final class Restore extends NamedSubcommand {
+    @Option(
+        names = "--from",
+        paramLabel = "SOURCE",
+        description = "The name or UUID of the table to copy. Default: NAME.")
+    String source = "";
+
+    @Option(
+        names = "--as-of",
+        paramLabel = "TIME",
+        description = "Leaves out later changes. Default: restore all that are tiered.")
+    String asOf = "";
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "The copies of each bucket. Default: those of the source.")
+    int replicaCount;
+
+    @Override
+    List<TableInfo> execute(Lodestar client) {
+      return List.of(
+          client
+              .getAdmin()
+              .restoreTable(
+                  name,
+                  source.isEmpty() ? name : source,
+                  asOf.isEmpty() ? null : Timestamps.parse(asOf),
+                  replicaCount));
     }
   }
 

@@ -5,6 +5,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history calls of every node's control endpoint. A node answers them from the blob store, so
@@ -55,6 +56,24 @@ public final class HistoryRpcs {
    */
   public static final RpcMethod<TimeRequest, HistoryPlan> PLAN_TIME =
       declare("history.planTime", TimeRequest.class, HistoryPlan.class);
+
+  /**
+   * Asks for a new table {@code table} with a copy of another's history.
+   *
+   * @param source the UUID or the name of a table in the cluster's blob store
+   * @param maxTimestampMicros the greatest timestamp of the changes to restore
+   * @param replicaCount 0 for that of the source
+   */
+  public record RestoreTable(
+      UUID requestId, String table, String source, long maxTimestampMicros, int replicaCount) {}
+
+  /** The restored table, or null while its history is being copied. */
+  public record RestoreStatus(@Nullable TableInfo table) {}
+
+  /** Starts a restore, or reports on it. Unlike the other calls, it needs the controller. */
+  public static final RpcMethod<RestoreTable, RestoreStatus> RESTORE_TABLE =
+      RpcMethod.of(
+          "history.restoreTable", RestoreTable.class, RestoreStatus.class, Permission.ADMIN);
 
   private HistoryRpcs() {}
 

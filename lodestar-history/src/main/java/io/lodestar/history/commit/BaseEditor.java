@@ -105,7 +105,7 @@ final class BaseEditor {
       for (int index = earliestOffset > 0 ? 1 : 0; index < bases.size() - 1; index++) {
         Base next = bases.get(index + 1);
         long gap = next.endOffset() - (index == 0 ? 0 : bases.get(index - 1).endOffset());
-        long weight = Math.max(next.countRows(), context.options().baseMinChanges());
+        long weight = Math.max(next.countRows(), context.baseMinChanges());
         boolean neededForExpiry =
             !retention.equals(Retention.FOREVER)
                 && (index == 0

@@ -20,13 +20,14 @@ public record Commit(String headName, Head head) {
   /**
    * The inputs of a commit besides its update.
    *
+   * @param baseMinChanges see {@link HistoryOptions}
    * @param table the current definition
    * @param pinnedIndexes the segments that a compaction is rewriting, which must not be merged
    * @param seed a random number, for object names
    */
   public record Context(
       TableStore store,
-      HistoryOptions options,
+      long baseMinChanges,
       TableInfo table,
       Set<String> pinnedIndexes,
       long nowMicros,

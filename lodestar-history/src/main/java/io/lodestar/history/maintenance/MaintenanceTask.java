@@ -7,6 +7,7 @@ import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Work that any node can do with the blob store alone. A task changes no metadata and writes only
@@ -17,13 +18,18 @@ import java.util.List;
   @JsonSubTypes.Type(value = CompactionTask.class, name = "compact"),
   @JsonSubTypes.Type(value = BaseTask.class, name = "writeBases"),
   @JsonSubTypes.Type(value = CollectionTask.class, name = "collect"),
-  @JsonSubTypes.Type(value = PurgeTask.class, name = "purge")
+  @JsonSubTypes.Type(value = PurgeTask.class, name = "purge"),
+  @JsonSubTypes.Type(value = RestoreTask.class, name = "restore")
 })
 public sealed interface MaintenanceTask
-    permits CompactionTask, BaseTask, CollectionTask, PurgeTask {
+    permits CompactionTask, BaseTask, CollectionTask, PurgeTask, RestoreTask {
   /** The files that a task wrote, for the controller to commit. */
-  record Result(List<ChangelogFile> files, List<Base> bases) {
+  record Result(List<ChangelogFile> files, List<Base> bases, RestoreTask.@Nullable Copy copy) {
     public static final Result EMPTY = new Result(List.of(), List.of());
+
+    public Result(List<ChangelogFile> files, List<Base> bases) {
+      this(files, bases, null);
+    }
   }
 
   /** Runs the task, blocking. {@code seed} is a random number, for object names. */

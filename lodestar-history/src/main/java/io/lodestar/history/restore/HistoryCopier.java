@@ -7,7 +7,6 @@ import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.history.ChangelogFileWriter;
-import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.metadata.Base;
@@ -41,7 +40,7 @@ public final class HistoryCopier {
   private final Head sourceHead;
   private final TableStore target;
   private final TableInfo table;
-  private final HistoryOptions options;
+  private final long baseMinChanges;
   private final long nowMicros;
   private final RandomGenerator random;
   private final ObjectNames names;
@@ -52,13 +51,13 @@ public final class HistoryCopier {
       RangeIndex source,
       TableStore target,
       TableInfo table,
-      HistoryOptions options,
+      long baseMinChanges,
       long nowMicros,
       long seed) {
     this.source = source;
     this.target = target;
     this.table = table;
-    this.options = options;
+    this.baseMinChanges = baseMinChanges;
     this.nowMicros = nowMicros;
     sourceHead = source.getHead();
     random = new SplittableRandom(seed);
@@ -186,7 +185,7 @@ public final class HistoryCopier {
 
   private Head commitUpdate(Head parent, HistoryUpdate update) {
     var context =
-        new Commit.Context(target, options, table, Set.of(), nowMicros, random.nextLong());
+        new Commit.Context(target, baseMinChanges, table, Set.of(), nowMicros, random.nextLong());
     Commit commit = Commit.write(parent, update, context);
     target.writeMarker(commit.createMarker());
     return commit.head();

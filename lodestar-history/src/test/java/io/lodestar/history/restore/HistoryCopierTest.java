@@ -70,7 +70,8 @@ class HistoryCopierTest {
         new TableInfo(
             2, new UUID(source.random.nextLong(), 2), "copy", TestTable.SCHEMA, 4, 3, Map.of());
     TableStore target = source.reader.getStore().getTable(copy.uuid());
-    new HistoryCopier(source.openIndex(), target, copy, source.options, source.nowMicros, 1)
+    new HistoryCopier(
+            source.openIndex(), target, copy, source.options.baseMinChanges(), source.nowMicros, 1)
         .copyHistory(maxTimestamp);
     return copy;
   }

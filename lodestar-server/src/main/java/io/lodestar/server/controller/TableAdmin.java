@@ -11,6 +11,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.placement.TablePlanner;
 import java.util.Collection;
 import java.util.List;
@@ -81,6 +82,10 @@ final class TableAdmin {
 
   CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {
     Map<String, String> changes = checkOptions(request.options());
+    checkArgument(
+        !changes.containsKey(HistoryFence.RESTORED_OPTION),
+        "table option '%s' cannot be changed",
+        HistoryFence.RESTORED_OPTION);
     return updateTable(
         request.requestId(),
         request.table(),

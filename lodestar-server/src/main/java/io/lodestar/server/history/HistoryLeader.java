@@ -21,6 +21,7 @@ final class HistoryLeader {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TablePurger purger;
+  private final TableRestorer restorer;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
 
@@ -28,6 +29,7 @@ final class HistoryLeader {
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
     purger = new TablePurger(context, dispatcher);
+    restorer = new TableRestorer(context, dispatcher);
     timer = context.getLoop().schedule(0, this::tick);
   }
 
@@ -37,6 +39,10 @@ final class HistoryLeader {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return getWork(table.info()).publisher();
+  }
+
+  TableRestorer getRestorer() {
+    return restorer;
   }
 
   void close() {

@@ -1,16 +1,20 @@
 package io.lodestar.server.history;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.Retention;
+import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,8 @@ final class HistoryModule implements ControllerModule {
     context.registerLeaderRpc(
         TieringRpcs.FENCE_BUCKET,
         (request, _) -> getPublisher(request.tableId()).fenceBucket(request));
+    context.registerLeaderRpc(
+        HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
   }
 
   @Override
@@ -78,13 +84,22 @@ final class HistoryModule implements ControllerModule {
 
   @Override
   public Map<String, Consumer<String>> getTableOptions() {
-    return Map.of(Retention.OPTION, Retention::parse);
+    return Map.of(
+        Retention.OPTION, Retention::parse, HistoryFence.RESTORED_OPTION, HistoryModule::checkUuid);
+  }
+
+  private static void checkUuid(String text) {
+    checkArgument(UUID.fromString(text).toString().equals(text), "'%s' is not a UUID", text);
   }
 
   private TablePublisher getPublisher(int tableId) {
+    return getLeader().getPublisher(tableId);
+  }
+
+  private HistoryLeader getLeader() {
     if (leader == null) {
       throw new RpcException(RpcError.NOT_LEADER, "this node does not lead the controller");
     }
-    return leader.getPublisher(tableId);
+    return leader;
   }
 }

@@ -263,7 +263,7 @@ final class TablePublisher {
     var commitContext =
         new Commit.Context(
             store,
-            context.getOptions(),
+            context.getOptions().baseMinChanges(),
             table,
             Set.copyOf(pinnedIndexes),
             context.getLoop().getCurrentTimeMicros(),

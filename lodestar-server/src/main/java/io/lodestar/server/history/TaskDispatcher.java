@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
-import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import java.util.ArrayDeque;
@@ -109,8 +108,12 @@ final class TaskDispatcher {
       job.result().complete(result);
     } else {
       excludedNodes.add(nodeId);
-      boolean hasRun = RpcException.from(failure).getError() != RpcError.UNAVAILABLE;
-      int failureCount = job.failureCount() + (hasRun ? 1 : 0);
+      int failureCount =
+          switch (RpcException.from(failure).getError()) {
+            case UNAVAILABLE -> job.failureCount();
+            case INVALID_ARGUMENT -> MAX_ATTEMPT_COUNT;
+            default -> job.failureCount() + 1;
+          };
       if (failureCount < MAX_ATTEMPT_COUNT) {
         queue.addFirst(new Job(job.task(), job.result(), failureCount));
       } else {

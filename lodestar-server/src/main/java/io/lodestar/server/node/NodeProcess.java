@@ -3,8 +3,10 @@ package io.lodestar.server.node;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.history.blob.BlobStore;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.wal.Witness;
@@ -36,11 +38,14 @@ final class NodeProcess implements NodeListener {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
     TransportConfig transport = TransportConfig.DEFAULT;
+    BlobStore blobs = openBlobStore(config);
     http = openHttp(config, transport);
     environment = NettyEnvironment.forServer(transport);
     node =
         new Node(
-            config, new NodeResources(environment, new LocalDisk(), Witness::openDefault), this);
+            config,
+            new NodeResources(environment, new LocalDisk(), Witness::openDefault, blobs),
+            this);
   }
 
   /** Starts the node, and returns the reason why it cannot go on. */
@@ -88,6 +93,15 @@ final class NodeProcess implements NodeListener {
       LOG.info("Stopped");
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       LOG.error("The node did not stop cleanly; it will recover from its WAL", e);
+    }
+  }
+
+  private static BlobStore openBlobStore(ServerConfig config) throws IOException {
+    try {
+      return HistoryService.openBlobStore(config);
+    } catch (RuntimeException e) {
+      throw new IOException(
+          "cannot open the blob store (setting 'blob.location'): " + e.getMessage(), e);
     }
   }
 

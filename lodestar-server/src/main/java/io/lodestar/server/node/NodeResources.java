@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.core.runtime.Environment;
+import io.lodestar.history.blob.BlobStore;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.wal.Witness;
 import java.nio.file.Path;
@@ -12,4 +13,4 @@ import java.util.function.Function;
  * @param witnesses gives the witness of a WAL directory; called on a blocking executor
  */
 public record NodeResources(
-    Environment environment, Disk disk, Function<Path, Witness> witnesses) {}
+    Environment environment, Disk disk, Function<Path, Witness> witnesses, BlobStore blobs) {}

@@ -1,22 +1,36 @@
 package io.lodestar.server.node;
 
 import io.lodestar.server.controller.Controller;
+import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.server.stream.StreamService;
+import io.lodestar.server.tiering.ShardTiering;
+import io.lodestar.server.tiering.TieringService;
 
 /** Connects the services that are built on buckets: streams, tiering, history and rebuilds. */
 final class Services {
   private final NodeContext node;
   private final StreamService streams;
+  private final HistoryService history;
+  private final TieringService tiering;
 
   /** Runs on the control loop, before the controller's replica opens. */
   Services(NodeContext node, NodeResources resources, Controller controller) {
     this.node = node;
     streams = new StreamService(node.environment(), node.self().shardCount());
+    history = new HistoryService(node, resources.blobs());
+    controller.addModule(history.getControllerModule());
+    tiering = new TieringService(node, history);
+    tiering.start();
+  }
+
+  HistoryService getHistory() {
+    return history;
   }
 
   /** Runs on the shard's loop, before any bucket opens. */
   Shard createShard(StorageOpener.ShardStorage storage) {
+    ShardTiering shardTiering = tiering.addShard(storage.loop());
     var shard =
         new Shard(
             storage.loop(),
@@ -28,16 +42,18 @@ final class Services {
             target -> {
               throw new UnsupportedOperationException("no index recovery is connected");
             },
-            (changelog, epoch, callback) -> {
-              throw new UnsupportedOperationException("no history service is connected");
-            },
+            shardTiering,
             storage.options());
+    shard.addChangelogListener(shardTiering);
     streams.attachShard(shard);
     return shard;
   }
 
   /** Runs on the control loop, after the node has handed over leadership. */
-  void close() {}
+  void close() {
+    tiering.close();
+    history.close();
+  }
 
   /** May be called on any thread. */
   StreamService getStreams() {

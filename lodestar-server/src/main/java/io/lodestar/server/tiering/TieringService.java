@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,9 +31,10 @@ public final class TieringService {
   private final HistoryService history;
   private final TieringContext context;
   private final long tickNanos;
-  private final List<ShardTiering> shards = new ArrayList<>();
+  private final List<ShardTiering> shards = new CopyOnWriteArrayList<>();
   private final SortedMap<Integer, TableTiering> tables = new TreeMap<>();
   private final List<ShardTiering.Survey> surveys = new ArrayList<>();
+  private int expectedSurveyCount;
   private boolean closed;
 
   public TieringService(NodeContext node, HistoryService history) {
@@ -53,7 +55,7 @@ public final class TieringService {
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
   }
 
-  /** Returns the listener and the fence for the shard on {@code shardLoop}. Call before start. */
+  /** Returns the listener and the fence for the shard on {@code shardLoop}. Thread-safe. */
   public ShardTiering addShard(EventLoop shardLoop) {
     var shard = new ShardTiering(shardLoop, node.controller());
     shards.add(shard);
@@ -61,9 +63,7 @@ public final class TieringService {
   }
 
   public void start() {
-    if (!shards.isEmpty()) {
-      node.controlLoop().execute(this::surveyShards);
-    }
+    node.controlLoop().schedule(tickNanos, this::surveyShards);
   }
 
   /** Starts no more rounds. A file in progress is left to the collector. */
@@ -72,16 +72,19 @@ public final class TieringService {
   }
 
   private void surveyShards() {
-    if (!closed) {
-      for (ShardTiering shard : shards) {
-        shard.surveyReplicas(survey -> node.controlLoop().execute(() -> addSurvey(survey)));
-      }
+    List<ShardTiering> surveyed = List.copyOf(shards);
+    expectedSurveyCount = surveyed.size();
+    if (surveyed.isEmpty() && !closed) {
+      start();
+    }
+    for (ShardTiering shard : surveyed) {
+      shard.surveyReplicas(survey -> node.controlLoop().execute(() -> addSurvey(survey)));
     }
   }
 
   private void addSurvey(ShardTiering.Survey survey) {
     surveys.add(survey);
-    if (surveys.size() < shards.size() || closed) {
+    if (surveys.size() < expectedSurveyCount || closed) {
       return;
     }
     SortedMap<Integer, List<Backlog>> backlogsByTable = new TreeMap<>();

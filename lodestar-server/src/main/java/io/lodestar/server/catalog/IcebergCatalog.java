@@ -1,0 +1,223 @@
+package io.lodestar.server.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.iceberg.CurrentRowsView;
+import io.lodestar.history.iceberg.IcebergTables;
+import io.lodestar.history.iceberg.TableKind;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpHandler;
+import io.lodestar.server.node.NodeContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
+ * each table NAME, the tables {@code NAME_changelog} and {@code NAME_snapshot} and the view {@code
+ * NAME}. A caller sees only the tables that it may read.
+ */
+public final class IcebergCatalog implements HttpHandler {
+  public static final String PATH = "/iceberg";
+
+  private static final String NAMESPACE = "default";
+  private static final List<String> ENDPOINTS =
+      List.of(
+          "GET /v1/{prefix}/namespaces",
+          "GET /v1/{prefix}/namespaces/{namespace}",
+          "HEAD /v1/{prefix}/namespaces/{namespace}",
+          "GET /v1/{prefix}/namespaces/{namespace}/tables",
+          "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "GET /v1/{prefix}/namespaces/{namespace}/views",
+          "GET /v1/{prefix}/namespaces/{namespace}/views/{view}",
+          "HEAD /v1/{prefix}/namespaces/{namespace}/views/{view}");
+
+  /** An error whose {@code type} Iceberg clients map to an exception class. */
+  private static final class CatalogException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final int status;
+    private final String type;
+
+    CatalogException(int status, String type, String message) {
+      super(message);
+      this.status = status;
+      this.type = type;
+    }
+  }
+
+  private final NodeContext node;
+  private final HistoryService history;
+
+  public IcebergCatalog(NodeContext node, HistoryService history) {
+    this.node = node;
+    this.history = history;
+  }
+
+  @Override
+  public void handle(HttpCall call) throws IOException {
+    try {
+      if (!call.getMethod().equals("GET") && !call.getMethod().equals("HEAD")) {
+        throw new CatalogException(403, "ForbiddenException", "the catalog is read-only");
+      }
+      Object response = routeCall(call);
+      call.sendJson(call.getMethod().equals("HEAD") ? 204 : 200, response);
+    } catch (CatalogException e) {
+      var error =
+          Map.of("code", e.status, "type", e.type, "message", String.valueOf(e.getMessage()));
+      call.sendJson(e.status, Map.of("error", error));
+    }
+  }
+
+  private Object routeCall(HttpCall call) {
+    List<String> path = call.getPathSegments();
+    if (path.equals(List.of("v1", "config"))) {
+      return Map.of("defaults", createDefaults(), "overrides", Map.of(), "endpoints", ENDPOINTS);
+    }
+    if (path.equals(List.of("v1", "namespaces"))) {
+      Optional<String> parent = call.getQueryParameter("parent").filter(name -> !name.isEmpty());
+      parent.ifPresent(IcebergCatalog::checkNamespace);
+      return Map.of("namespaces", parent.isPresent() ? List.of() : List.of(List.of(NAMESPACE)));
+    }
+    if (path.size() >= 3 && path.subList(0, 2).equals(List.of("v1", "namespaces"))) {
+      checkNamespace(path.get(2));
+      List<String> rest = path.subList(3, path.size());
+      if (rest.isEmpty()) {
+        return Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
+      }
+      if (rest.size() <= 2 && rest.getFirst().equals("tables")) {
+        return rest.size() == 1
+            ? listIdentifiers(
+                call, Arrays.stream(TableKind.values()).map(TableKind::getSuffix).toList())
+            : loadTable(call, rest.getLast());
+      }
+      if (rest.size() <= 2 && rest.getFirst().equals("views")) {
+        return rest.size() == 1
+            ? listIdentifiers(call, List.of(""))
+            : loadView(call, rest.getLast());
+      }
+    }
+    throw new CatalogException(404, "NotFoundException", "unknown path /" + String.join("/", path));
+  }
+
+  /** Tells readers where the S3 service is. They bring their own credentials. */
+  private Map<String, String> createDefaults() {
+    Map<String, String> defaults = new TreeMap<>();
+    String endpoint = node.config().get(Settings.S3_ENDPOINT);
+    if (!endpoint.isEmpty()) {
+      defaults.put("s3.endpoint", endpoint);
+      defaults.put("s3.path-style-access", "true");
+    }
+    return defaults;
+  }
+
+  private Object listIdentifiers(HttpCall call, List<String> suffixes) {
+    List<Object> identifiers = new ArrayList<>();
+    for (TableMetadata table : node.metadata().get().tables().values()) {
+      String name = table.info().name();
+      if (call.getCaller().hasPermission(Permission.READ, name)) {
+        suffixes.forEach(
+            suffix ->
+                identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name + suffix)));
+      }
+    }
+    return Map.of("identifiers", identifiers);
+  }
+
+  private Object loadTable(HttpCall call, String name) {
+    for (TableKind kind : TableKind.values()) {
+      if (name.endsWith(kind.getSuffix())) {
+        TableInfo table =
+            findTable(call, name.substring(0, name.length() - kind.getSuffix().length()));
+        if (table != null) {
+          RangeIndex index = openIndex(table);
+          long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
+          return createResponse(
+              index,
+              kind,
+              IcebergTables.createMetadata(
+                  index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis));
+        }
+      }
+    }
+    throw new CatalogException(404, "NoSuchTableException", "Table does not exist: " + name);
+  }
+
+  private Object loadView(HttpCall call, String name) {
+    TableInfo table = findTable(call, name);
+    if (table == null) {
+      throw new CatalogException(404, "NoSuchViewException", "View does not exist: " + name);
+    }
+    RangeIndex index = openIndex(table);
+    return createResponse(
+        index,
+        TableKind.CHANGELOG,
+        CurrentRowsView.createMetadata(
+            index.getStore(),
+            index.getHead(),
+            table.withSchema(getSchema(table, index)),
+            NAMESPACE,
+            getNowMillis()));
+  }
+
+  /** The location only identifies the version: readers take the metadata from the response. */
+  private static Object createResponse(RangeIndex index, TableKind kind, JsonNode metadata) {
+    String file =
+        Objects.requireNonNullElse(kind.getState(index.getHead()).metadataFile(), "metadata/empty");
+    return Map.of(
+        "metadata-location",
+        index.getStore().getLocation(file),
+        "metadata",
+        metadata,
+        "config",
+        Map.of());
+  }
+
+  private @Nullable TableInfo findTable(HttpCall call, String name) {
+    TableMetadata table = node.metadata().get().findTable(name);
+    return table != null && call.getCaller().hasPermission(Permission.READ, name)
+        ? table.info()
+        : null;
+  }
+
+  private RangeIndex openIndex(TableInfo table) {
+    try {
+      return history.getReader().openIndex(table);
+    } catch (RuntimeException e) {
+      throw new CatalogException(
+          503, "ServiceUnavailableException", "cannot read the blob store: " + e.getMessage());
+    }
+  }
+
+  /** Either this node's metadata or the head can be the first to have an added column. */
+  private static Schema getSchema(TableInfo table, RangeIndex index) {
+    Schema committed = index.getHead().table().schema();
+    return committed.getColumnCount() > table.schema().getColumnCount()
+        ? committed
+        : table.schema();
+  }
+
+  private long getNowMillis() {
+    return node.controlLoop().getCurrentTimeMicros() / 1000;
+  }
+
+  private static void checkNamespace(String namespace) {
+    if (!namespace.equals(NAMESPACE)) {
+      throw new CatalogException(
+          404, "NoSuchNamespaceException", "Namespace does not exist: " + namespace);
+    }
+  }
+}
