@@ -6,6 +6,7 @@ import io.lodestar.client.dispatch.KeyLookup;
 import io.lodestar.client.dispatch.PageLookup;
 import io.lodestar.client.dispatch.Request;
 import io.lodestar.client.dispatch.WriteRequest;
+import io.lodestar.client.history.TableScan;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
@@ -185,6 +186,11 @@ public final class Table {
               afterKey == null ? new byte[0] : bindKey(schema, afterKey).toKey(),
               future);
         });
+  }
+
+  /** Starts the description of a scan of the rows, now or at an earlier position. */
+  public TableScan newScan() {
+    return new TableScan(this);
   }
 
   /** Returns a buffer for one thread that submits encoded requests with callbacks. */

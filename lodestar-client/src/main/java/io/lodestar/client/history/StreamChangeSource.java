@@ -1,0 +1,75 @@
+package io.lodestar.client.history;
+
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.ChangeSource;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a scan the changes that its plan lacks. A stream reads them, whether they are still hot or
+ * were tiered meanwhile.
+ */
+final class StreamChangeSource implements ChangeSource {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ChangeStream stream;
+  private Iterator<ChangeBatch> batches = Collections.emptyIterator();
+  private long remainingCount;
+
+  StreamChangeSource(TableContext table, List<OffsetRange> ranges, @Nullable BitSet columns) {
+    Schema schema = table.getInfo().schema();
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withStart(
+                new StreamStart.AtOffsets(
+                    ranges.stream()
+                        .collect(Collectors.toMap(OffsetRange::bucket, OffsetRange::startOffset))))
+            .withEnd(
+                new StreamEnd.AtOffsets(
+                    ranges.stream()
+                        .collect(Collectors.toMap(OffsetRange::bucket, OffsetRange::endOffset))))
+            .withColumns(
+                columns == null
+                    ? null
+                    : columns.stream()
+                        .mapToObj(column -> schema.getColumn(column).name())
+                        .toList());
+    stream = table.getClient().await(() -> ChangeStream.open(table, options));
+    remainingCount = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
+  }
+
+  @Override
+  public @Nullable ChangeBatch readBatch() {
+    while (!batches.hasNext()) {
+      if (remainingCount == 0) {
+        return null;
+      }
+      // A closed stream is finished too, and must not pass for a complete one.
+      if (stream.isFinished()) {
+        throw ClientContext.newClosedException();
+      }
+      batches = stream.pollBatches(POLL_TIMEOUT).iterator();
+    }
+    ChangeBatch batch = batches.next();
+    remainingCount -= batch.changeCount();
+    return batch;
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+  }
+}

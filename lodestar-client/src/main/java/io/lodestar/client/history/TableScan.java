@@ -1,0 +1,215 @@
+package io.lodestar.client.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.ComparisonParser;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Schema;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable description of a scan, by default of all rows and columns as they are now. It reads
+ * cold history from the blob store and the rest from the hot log, never from an index.
+ *
+ * <pre>{@code
+ * table.newScan().selectColumns("sku").filter("stock < 5").asOfTime(midnight).forEachRow(System.out::println);
+ * }</pre>
+ */
+public final class TableScan {
+  private final Table table;
+  private final @Nullable List<String> columnNames;
+  private final List<Function<Schema, List<Comparison>>> filters;
+  private final Function<TableContext, Map<Integer, Long>> position;
+
+  /** Use {@link Table#newScan}. */
+  public TableScan(Table table) {
+    this(table, null, List.of(), context -> fetchEndOffsets(context, listBuckets(context)));
+  }
+
+  private TableScan(
+      Table table,
+      @Nullable List<String> columnNames,
+      List<Function<Schema, List<Comparison>>> filters,
+      Function<TableContext, Map<Integer, Long>> position) {
+    this.table = table;
+    this.columnNames = columnNames;
+    this.filters = filters;
+    this.position = position;
+  }
+
+  public TableScan selectColumns(String... names) {
+    return selectColumns(List.of(names));
+  }
+
+  /** Reads only these columns, which may be none. */
+  public TableScan selectColumns(List<String> names) {
+    checkArgument(
+        Set.copyOf(names).size() == names.size(), "the columns %s have a duplicate", names);
+    return new TableScan(table, List.copyOf(names), filters, position);
+  }
+
+  /** Adds conditions such as {@code stock < 5 AND state = 'open'}. All conditions must hold. */
+  public TableScan filter(String expression) {
+    return addFilter(schema -> ComparisonParser.parse(schema, expression));
+  }
+
+  /** Adds one condition. {@code value} is null exactly for the two null tests. */
+  public TableScan filter(String column, Comparison.Operator operator, @Nullable Object value) {
+    return addFilter(schema -> List.of(Comparison.of(schema, column, operator, value)));
+  }
+
+  /** Reads only {@code bucket}, as it was just after the change at {@code offset}. */
+  public TableScan asOfOffset(int bucket, long offset) {
+    return asOfOffsets(Map.of(bucket, offset));
+  }
+
+  /** Reads only the given buckets, each as it was just after the change at its offset. */
+  public TableScan asOfOffsets(Map<Integer, Long> offsets) {
+    Map<Integer, Long> endOffsets = new TreeMap<>();
+    offsets.forEach(
+        (bucket, offset) -> {
+          checkArgument(
+              offset >= 0 && offset < Long.MAX_VALUE,
+              "offset %s of bucket %s is out of range",
+              offset,
+              bucket);
+          endOffsets.put(bucket, offset + 1);
+        });
+    return asOfEndOffsets(endOffsets);
+  }
+
+  /**
+   * Like {@link #asOfOffsets} with exclusive offsets, such as a stream's position or {@link
+   * ScanPlan#getEndOffsets}.
+   */
+  public TableScan asOfEndOffsets(Map<Integer, Long> endOffsets) {
+    Map<Integer, Long> copy = new TreeMap<>(endOffsets);
+    return new TableScan(table, columnNames, filters, context -> checkEndOffsets(context, copy));
+  }
+
+  /**
+   * Reads the rows after every change whose timestamp is at most {@code time}, which must have
+   * passed.
+   */
+  public TableScan asOfTime(Instant time) {
+    long timestampMicros = Timestamps.toMicros(time);
+    return new TableScan(
+        table,
+        columnNames,
+        filters,
+        context ->
+            context
+                .getClient()
+                .await(
+                    () ->
+                        new OffsetFinder(context)
+                            .findOffsetsAsOf(listBuckets(context), timestampMicros)));
+  }
+
+  /**
+   * Fixes the scan's position. By default it covers every write that was acknowledged before this
+   * call.
+   *
+   * @throws IllegalArgumentException for an invalid column, filter or bucket, or a position in the
+   *     future
+   */
+  public ScanPlan plan() {
+    if (columnNames == null) {
+      table.refreshInfo();
+    }
+    return table.applyWithSchema(
+        schema -> {
+          List<Integer> columns =
+              columnNames == null
+                  ? IntStream.range(0, schema.getColumnCount()).boxed().toList()
+                  : columnNames.stream().map(schema::getColumnIndex).toList();
+          List<Comparison> filter =
+              filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
+          return new ScanPlan(table, schema, columns, filter, position.apply(table.getContext()));
+        });
+  }
+
+  /** Plans the scan and passes every row to {@code action}, on the calling thread. */
+  public void forEachRow(Consumer<Row> action) {
+    plan().forEachRow(action);
+  }
+
+  private TableScan addFilter(Function<Schema, List<Comparison>> filter) {
+    return new TableScan(
+        table,
+        columnNames,
+        ImmutableList.<Function<Schema, List<Comparison>>>builder()
+            .addAll(filters)
+            .add(filter)
+            .build(),
+        position);
+  }
+
+  private static Map<Integer, Long> fetchEndOffsets(TableContext table, List<Integer> buckets) {
+    return buckets.isEmpty()
+        ? Map.of()
+        : table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
+  }
+
+  private static List<Integer> listBuckets(TableContext table) {
+    return IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
+  }
+
+  /**
+   * Asks the leaders only about offsets beyond cold history, so a scan of old data needs none of
+   * them.
+   */
+  private static Map<Integer, Long> checkEndOffsets(
+      TableContext table, Map<Integer, Long> endOffsets) {
+    TableInfo info = table.getInfo();
+    endOffsets.forEach(
+        (bucket, endOffset) -> {
+          checkArgument(
+              bucket >= 0 && bucket < info.bucketCount(),
+              "bucket %s is outside 0..%s",
+              bucket,
+              info.bucketCount() - 1);
+          checkArgument(
+              endOffset >= 0, "end offset %s of bucket %s is negative", endOffset, bucket);
+        });
+    ClientContext client = table.getClient();
+    long[] tieredOffsets =
+        client
+            .await(() -> client.call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(info)))
+            .tieredOffsets();
+    List<Integer> hotBuckets =
+        endOffsets.keySet().stream()
+            .filter(bucket -> requireNonNull(endOffsets.get(bucket)) > tieredOffsets[bucket])
+            .toList();
+    fetchEndOffsets(table, hotBuckets)
+        .forEach(
+            (bucket, changeCount) -> {
+              long endOffset = requireNonNull(endOffsets.get(bucket));
+              checkArgument(
+                  endOffset <= changeCount,
+                  "bucket %s has no change at offset %s; its end offset is %s",
+                  bucket,
+                  endOffset - 1,
+                  changeCount);
+            });
+    return endOffsets;
+  }
+}
