@@ -8,8 +8,10 @@ import io.lodestar.cli.cluster.ServerCommand;
 import io.lodestar.cli.data.GetCommand;
 import io.lodestar.cli.data.TableCommand;
 import io.lodestar.cli.data.WriteCommand;
+import io.lodestar.cli.load.ImportCommand;
 import io.lodestar.cli.output.OutputClosedException;
 import io.lodestar.cli.security.CertsCommand;
+import io.lodestar.cli.sql.SqlCommand;
 import io.lodestar.core.runtime.Address;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -41,6 +43,8 @@ public final class Main {
           TableCommand.class,
           WriteCommand.class,
           GetCommand.class,
+          ImportCommand.class,
+          SqlCommand.class,
           CertsCommand.class,
           ClusterCommand.class,
           ServerCommand.class,

@@ -1,0 +1,54 @@
+package io.lodestar.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits CSV into records. An empty field without quotes is null. */
+final class CsvRecords {
+  /** As many as a spreadsheet has columns. */
+  private static final int MAX_FIELD_COUNT = 16_384;
+
+  private final CsvParser parser;
+  private final List<@Nullable String> fields = new ArrayList<>();
+  private long line = 1;
+
+  CsvRecords(Reader reader, char delimiter, boolean trimsSpaces) throws IOException {
+    parser =
+        new CsvFactory()
+            .configure(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL, true)
+            .configure(CsvParser.Feature.TRIM_SPACES, trimsSpaces)
+            .createParser(reader);
+    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+  }
+
+  /** Returns the fields of the next record in a reused list, or null after the last. */
+  @Nullable List<@Nullable String> readRecord() throws IOException {
+    fields.clear();
+    line = parser.currentLocation().getLineNr();
+    if (parser.nextToken() == null) {
+      return null;
+    }
+    for (JsonToken token = parser.nextToken();
+        token != JsonToken.END_ARRAY;
+        token = parser.nextToken()) {
+      checkArgument(
+          fields.size() < MAX_FIELD_COUNT, "the record has more than %s fields", MAX_FIELD_COUNT);
+      fields.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
+    }
+    return fields;
+  }
+
+  /** Returns the line on which the current record starts, counted from where the reader stood. */
+  long getLine() {
+    return line;
+  }
+}

@@ -1,0 +1,141 @@
+package io.lodestar.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a CSV file with a header. It skips empty rows and repetitions of the header. */
+final class CsvSource implements RowSource {
+  private final TextInput input;
+  private final Schema schema;
+  private final InputOptions options;
+  private final CsvHeader header;
+  private final int[] columns;
+
+  /** The number of fields up to the last named one. */
+  private final int requiredFieldCount;
+
+  private final TextConverter converter;
+  private final CsvRecords records;
+
+  CsvSource(TextInput input, Schema schema, InputOptions options, Consumer<String> notes)
+      throws IOException {
+    this.input = input;
+    this.schema = schema;
+    this.options = options;
+    ColumnMatcher matcher = new ColumnMatcher(schema, options);
+    header = CsvHeader.find(input, schema, matcher);
+    try {
+      columns = matcher.resolveHeader(header.names(), notes);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "line " + (header.lineIndex() + 1) + ": " + e.getMessage(), e);
+    }
+    requiredFieldCount =
+        IntStream.range(0, columns.length)
+                .filter(field -> !header.names().get(field).isBlank())
+                .max()
+                .orElseThrow()
+            + 1;
+    converter = new TextConverter(options, /* suspectsDecimalComma= */ header.delimiter() == ';');
+    for (int line = 0; line <= header.lineIndex(); line++) {
+      input.getReader().readLine();
+    }
+    if (header.lineIndex() > 0) {
+      notes.accept(
+          "the header is on line " + (header.lineIndex() + 1) + "; the lines above it are skipped");
+    }
+    records = new CsvRecords(input.getReader(), header.delimiter(), header.isPadded());
+  }
+
+  @Override
+  public boolean readRow(RowBuilder row) throws IOException {
+    List<@Nullable String> fields;
+    do {
+      fields = records.readRecord();
+      if (fields == null) {
+        return false;
+      }
+    } while (isEmptyRecord(fields) || isHeaderRecord(fields));
+    checkArgument(
+        fields.size() >= requiredFieldCount,
+        "the row has %s fields; the header has %s",
+        fields.size(),
+        requiredFieldCount);
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
+      if (index < columns.length && columns[index] != ColumnMatcher.NO_COLUMN) {
+        row.set(columns[index], convertField(columns[index], field));
+      } else if (field != null && !field.isBlank()) {
+        checkArgument(
+            index < columns.length,
+            "the row has %s fields; the header has %s. A value that contains the delimiter needs quotes",
+            fields.size(),
+            requiredFieldCount);
+        checkArgument(
+            options.ignoresUnknownColumns,
+            "field %s has a value, but no name in the header; pass --ignore-unknown-columns to skip it",
+            index + 1);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long getPosition() {
+    return header.lineIndex() + 1 + records.getLine();
+  }
+
+  @Override
+  public double getProgress() {
+    return input.getProgress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  private @Nullable Object convertField(int index, @Nullable String field) {
+    Column column = schema.getColumn(index);
+    if (field == null || (field.isEmpty() && header.isQuoted())) {
+      boolean needsText =
+          !column.nullable() && !schema.isKeyColumn(index) && column.type().equals(DataType.STRING);
+      return needsText ? "" : null;
+    }
+    return field.equals(options.nullText) ? null : converter.convert(column, field);
+  }
+
+  private static boolean isEmptyRecord(List<@Nullable String> fields) {
+    for (String field : fields) {
+      if (field != null && !field.isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Joined files repeat their header. With one column, a value that equals its name is more likely.
+   */
+  private boolean isHeaderRecord(List<@Nullable String> fields) {
+    if (fields.size() != columns.length || requiredFieldCount == 1) {
+      return false;
+    }
+    for (int index = 0; index < columns.length; index++) {
+      String field = com.google.common.base.Strings.nullToEmpty(fields.get(index));
+      if (!field.replace("\ufeff", "").strip().equals(header.names().get(index).strip())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

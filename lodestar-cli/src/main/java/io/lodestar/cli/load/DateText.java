@@ -1,0 +1,147 @@
+package io.lodestar.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses dates and times as people and spreadsheets write them, and refuses those with two
+ * readings.
+ */
+final class DateText {
+  private static final String TIME =
+      "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
+          + " ?(?<half>[AP]M)? ?(?:Z|UTC|(?<zone>[+-]\\d\\d(?::?\\d\\d)?))?)?";
+  private static final Pattern YEAR_FIRST =
+      compileSyntax("(?<year>\\d{4})[-/.](?<month>\\d{1,2})[-/.](?<day>\\d{1,2})");
+  private static final Pattern YEAR_LAST =
+      compileSyntax(
+          "(?<day>\\d{1,2})(?<separator>[-/.])(?<month>\\d{1,2})\\k<separator>(?<year>\\d{4})");
+  private static final List<Pattern> SYNTAXES =
+      List.of(
+          YEAR_FIRST,
+          YEAR_LAST,
+          compileSyntax("(?<day>\\d{1,2})[ -](?<month>[a-z]{3,9})[ -](?<year>\\d{4})"),
+          compileSyntax("(?<month>[a-z]{3,9}) (?<day>\\d{1,2}),? (?<year>\\d{4})"));
+  private static final int MONTH_COUNT = 12;
+  private static final int NANOSECOND_DIGIT_COUNT = 9;
+
+  private final InputOptions.@Nullable DateOrder order;
+
+  DateText(InputOptions options) {
+    order = options.dateOrder;
+  }
+
+  /** Returns the value of a DATE or TIMESTAMP column. A time without an offset is UTC. */
+  Object parse(Column column, String text) {
+    for (Pattern syntax : SYNTAXES) {
+      Matcher fields = syntax.matcher(text);
+      if (fields.matches()) {
+        try {
+          return convertFields(column, text, fields);
+        } catch (DateTimeException e) {
+          throw new IllegalArgumentException(
+              "column '"
+                  + column.name()
+                  + "' has the invalid "
+                  + column.type()
+                  + " '"
+                  + text
+                  + "': "
+                  + e.getMessage(),
+              e);
+        }
+      }
+    }
+    return Values.parse(column, text);
+  }
+
+  private Object convertFields(Column column, String text, Matcher fields) {
+    int day = Integer.parseInt(fields.group("day"));
+    int month = parseMonth(fields.group("month"));
+    boolean swapsFields = false;
+    if (fields.pattern().equals(YEAR_LAST)) {
+      // Dates with points put the day first wherever they are customary.
+      boolean isDecided =
+          order != null
+              || day == month
+              || Math.max(day, month) > MONTH_COUNT
+              || fields.group("separator").equals(".");
+      checkArgument(
+          isDecided,
+          "column '%s' has the ambiguous date '%s'; pass --date-order dmy or --date-order mdy",
+          column.name(),
+          text);
+      swapsFields =
+          order == null
+              ? month > MONTH_COUNT && !fields.group("separator").equals(".")
+              : order == InputOptions.DateOrder.MDY;
+    }
+    LocalDate date =
+        LocalDate.of(
+            Integer.parseInt(fields.group("year")),
+            swapsFields ? day : month,
+            swapsFields ? month : day);
+    LocalTime time = fields.group("hour") == null ? LocalTime.MIDNIGHT : convertTime(fields);
+    if (column.type().equals(DataType.DATE)) {
+      checkArgument(
+          time.equals(LocalTime.MIDNIGHT),
+          "column '%s' has type DATE and cannot hold the time in '%s'",
+          column.name(),
+          text);
+      return date;
+    }
+    String zone = fields.group("zone");
+    return LocalDateTime.of(date, time)
+        .toInstant(zone == null ? ZoneOffset.UTC : ZoneOffset.of(zone));
+  }
+
+  private static LocalTime convertTime(Matcher fields) {
+    int hour = Integer.parseInt(fields.group("hour"));
+    String half = fields.group("half");
+    if (half != null) {
+      hour =
+          java.time.temporal.ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+              + (half.equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    String second = fields.group("second");
+    String fraction = fields.group("fraction");
+    return LocalTime.of(
+        hour,
+        Integer.parseInt(fields.group("minute")),
+        second == null ? 0 : Integer.parseInt(second),
+        fraction == null
+            ? 0
+            : Integer.parseInt(
+                com.google.common.base.Strings.padEnd(fraction, NANOSECOND_DIGIT_COUNT, '0')));
+  }
+
+  private static int parseMonth(String text) {
+    if (Character.isDigit(text.charAt(0))) {
+      return Integer.parseInt(text);
+    }
+    return Arrays.stream(Month.values())
+        .filter(month -> month.name().startsWith(text.toUpperCase(Locale.ROOT)))
+        .findFirst()
+        .orElseThrow(() -> new DateTimeException("no month has that English name"))
+        .getValue();
+  }
+
+  private static Pattern compileSyntax(String date) {
+    return Pattern.compile(date + TIME, Pattern.CASE_INSENSITIVE);
+  }
+}

@@ -1,0 +1,133 @@
+package io.lodestar.cli.load;
+
+import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.CommandException;
+import io.lodestar.cli.ExitCodes;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Upserts the rows of a file, and stops at the first one that is invalid or fails. */
+@Command(name = "import", description = "Upserts the rows of a CSV, JSON Lines or Parquet file.")
+public final class ImportCommand implements Callable<Integer> {
+  private static final int ROWS_PER_PROGRESS_UPDATE = 256;
+
+  @Parameters(index = "0", paramLabel = "NAME", description = "The table.")
+  private String tableName = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "The file. Its content determines the format.")
+  private Path file = Path.of("");
+
+  @Option(names = "--dry-run", description = "Checks every row and writes nothing.")
+  private boolean dryRun;
+
+  @Mixin private final InputOptions inputOptions = new InputOptions();
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  private long readCount;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Lodestar client = clientOptions.connect()) {
+      Table table = client.openTable(tableName);
+      Schema schema = table.getSchema();
+      RowUploader uploader = new RowUploader(table);
+      try (RowSource source = openSource(schema)) {
+        importRows(source, schema, uploader);
+      }
+      try (ResultPrinter printer = output.openPrinter("table", "rows_read", "rows_written")) {
+        printer.print(tableName, readCount, uploader.getWrittenCount());
+      }
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private RowSource openSource(Schema schema) throws IOException {
+    try {
+      return RowSources.open(
+          file, schema, inputOptions, note -> output.getStreams().err().println("note: " + note));
+    } catch (IOException | IllegalArgumentException e) {
+      String problem = RowSources.describeInvalidInput(e);
+      if (problem == null) {
+        throw e;
+      }
+      throw new IllegalArgumentException(file + ": " + problem + ". Nothing was written.", e);
+    }
+  }
+
+  private void importRows(RowSource source, Schema schema, RowUploader uploader) {
+    Exception readFailure = null;
+    try (ProgressBar progress = new ProgressBar(output.getStreams())) {
+      RowBuilder row = new RowBuilder(schema);
+      ByteWriter operation = new ByteWriter();
+      while (uploader.getFailure() == null && source.readRow(row.clear())) {
+        operation.clear();
+        OperationWriter.writeUpsert(operation, row, List.of());
+        if (!dryRun) {
+          uploader.addWrite(operation, source.getPosition());
+        }
+        if (++readCount % ROWS_PER_PROGRESS_UPDATE == 0) {
+          progress.update(source.getProgress(), readCount);
+        }
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      readFailure = e;
+    }
+    uploader.awaitResults();
+    String unit = source.getPositionUnit();
+    RowUploader.Failure failure = uploader.getFailure();
+    if (failure != null) {
+      throw new LodestarException(
+          failure.cause().getCode(),
+          String.format(
+              "%s: %s %d: %s. %d rows were written, among them all before that %s; %d more may have been. Importing the file again is safe.",
+              file,
+              unit,
+              failure.position(),
+              failure.cause().getMessage(),
+              uploader.getWrittenCount(),
+              unit,
+              uploader.getUnknownCount()),
+          failure.cause());
+    }
+    if (readFailure != null) {
+      String problem = RowSources.describeInvalidInput(readFailure);
+      long count = uploader.getWrittenCount();
+      String message =
+          String.format(
+              "%s: %s %d: %s. %s",
+              file,
+              unit,
+              source.getPosition(),
+              Objects.requireNonNullElse(problem, readFailure.getMessage()),
+              count == 0
+                  ? "Nothing was written."
+                  : (count == 1
+                          ? "The 1 row before it was"
+                          : "The " + count + " rows before it were")
+                      + " written; importing the corrected file again is safe.");
+      throw problem == null
+          ? new CommandException(message, readFailure)
+          : new IllegalArgumentException(message, readFailure);
+    }
+  }
+}

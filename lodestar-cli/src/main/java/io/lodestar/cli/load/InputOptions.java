@@ -1,0 +1,48 @@
+package io.lodestar.cli.load;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The picocli mixin with the options that resolve what an input file leaves ambiguous. */
+final class InputOptions {
+  enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  enum DecimalSeparator {
+    POINT,
+    COMMA
+  }
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "CHARSET",
+      description = "Encoding of a text file without a byte-order mark. Default: UTF-8.")
+  Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = "point|comma",
+      description = "Decides numbers such as 1,234 and 1.000.")
+  @Nullable DecimalSeparator decimalSeparator;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "Decides dates such as 01/02/2027.")
+  @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "A CSV field that means null, besides an empty one.")
+  @Nullable String nullText;
+
+  @Option(
+      names = "--ignore-unknown-columns",
+      description = "Skips columns that the table does not have, instead of failing.")
+  boolean ignoresUnknownColumns;
+}

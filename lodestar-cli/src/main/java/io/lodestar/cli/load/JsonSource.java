@@ -1,0 +1,76 @@
+package io.lodestar.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+
+/** The rows of JSON Lines, or of one JSON array of objects. */
+final class JsonSource implements RowSource {
+  private final TextInput input;
+  private final Schema schema;
+  private final ColumnMatcher matcher;
+  private final TextConverter converter;
+  private final JsonParser parser;
+  private long line = 1;
+
+  JsonSource(TextInput input, Schema schema, InputOptions options) throws IOException {
+    this.input = input;
+    this.schema = schema;
+    matcher = new ColumnMatcher(schema, options);
+    converter = new TextConverter(options, /* suspectsDecimalComma= */ false);
+    parser = new JsonFactory().createParser(input.getReader());
+  }
+
+  @Override
+  public boolean readRow(RowBuilder row) throws IOException {
+    JsonToken token;
+    try {
+      do {
+        token = parser.nextToken();
+      } while (token == JsonToken.END_ARRAY
+          || (token == JsonToken.START_ARRAY && parser.getParsingContext().getNestingDepth() == 1));
+    } finally {
+      line = parser.currentLocation().getLineNr();
+    }
+    if (token == null) {
+      return false;
+    }
+    checkArgument(token == JsonToken.START_OBJECT, "expected a JSON object with the row's columns");
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      int index = matcher.resolveColumn(name);
+      boolean isText = parser.nextToken() == JsonToken.VALUE_STRING;
+      if (index == ColumnMatcher.NO_COLUMN) {
+        parser.skipChildren();
+        continue;
+      }
+      Column column = schema.getColumn(index);
+      checkArgument(!row.isAssigned(index), "column '%s' appears twice", column.name());
+      row.set(
+          index,
+          isText ? converter.convert(column, parser.getText()) : JsonValues.read(parser, column));
+    }
+    return true;
+  }
+
+  @Override
+  public long getPosition() {
+    return line;
+  }
+
+  @Override
+  public double getProgress() {
+    return input.getProgress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+}

@@ -1,0 +1,56 @@
+package io.lodestar.cli.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the text of a field to a value of its column. */
+final class TextConverter {
+  private static final Set<String> NULL_WORDS =
+      Set.of("", "NULL", "null", "\\N", "NA", "N/A", "n/a");
+
+  private final NumberText numbers;
+  private final DateText dates;
+
+  TextConverter(InputOptions options, boolean suspectsDecimalComma) {
+    numbers = new NumberText(options, suspectsDecimalComma);
+    dates = new DateText(options);
+  }
+
+  /**
+   * Keeps a string as it is. For the other types, ignores padding and takes the usual words for
+   * null.
+   */
+  @Nullable Object convert(Column column, String field) {
+    if (column.type().equals(DataType.STRING)) {
+      return field;
+    }
+    String text = CharMatcher.whitespace().trimFrom(field);
+    if (column.type().equals(DataType.BYTES)) {
+      return Values.parse(column, text);
+    }
+    if (text.length() <= "NULL".length() && NULL_WORDS.contains(text)) {
+      return null;
+    }
+    return switch (column.type().kind()) {
+      case BOOLEAN ->
+          switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> Values.parse(column, text);
+          };
+      case INT, BIGINT -> {
+        Long plain = Longs.tryParse(text);
+        yield plain != null ? plain : Values.parse(column, numbers.normalize(column, text));
+      }
+      case FLOAT, DOUBLE, DECIMAL -> Values.parse(column, numbers.normalize(column, text));
+      case DATE, TIMESTAMP -> dates.parse(column, text);
+      default -> Values.parse(column, text);
+    };
+  }
+}

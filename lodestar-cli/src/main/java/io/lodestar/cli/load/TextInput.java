@@ -1,0 +1,62 @@
+package io.lodestar.cli.load;
+
+import com.google.common.io.CountingInputStream;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/** A text file or pipe, decoded strictly and without its byte-order mark. */
+final class TextInput implements Closeable {
+  private static final int BUFFER_SIZE = 64 << 10;
+
+  private final long length;
+  private final CountingInputStream bytes;
+  private final BufferedReader reader;
+
+  TextInput(InputStream input, long length, Charset defaultCharset) throws IOException {
+    this.length = length;
+    bytes = new CountingInputStream(new BufferedInputStream(input, BUFFER_SIZE));
+    bytes.mark(3);
+    String start = HexFormat.of().formatHex(bytes.readNBytes(3));
+    bytes.reset();
+    Charset charset =
+        start.startsWith("fffe") || start.startsWith("feff")
+            ? StandardCharsets.UTF_16
+            : start.equals("efbbbf") ? StandardCharsets.UTF_8 : defaultCharset;
+    reader = new BufferedReader(new InputStreamReader(bytes, charset.newDecoder()), BUFFER_SIZE);
+    if (start.equals("efbbbf")) {
+      bytes.skipNBytes(3);
+    }
+  }
+
+  BufferedReader getReader() {
+    return reader;
+  }
+
+  /** Returns the first characters, which remain to be read. */
+  String peekText(int maxLength) throws IOException {
+    reader.mark(maxLength + 1);
+    char[] text = new char[maxLength];
+    int textLength = 0;
+    for (int count = 0; count >= 0 && textLength < maxLength; textLength += Math.max(count, 0)) {
+      count = reader.read(text, textLength, maxLength - textLength);
+    }
+    reader.reset();
+    return new String(text, 0, textLength);
+  }
+
+  double getProgress() {
+    return length == 0 ? Double.NaN : (double) bytes.getCount() / length;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+}

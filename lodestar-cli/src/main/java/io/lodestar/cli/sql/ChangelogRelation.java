@@ -1,0 +1,161 @@
+package io.lodestar.cli.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.ChangeCursor;
+import io.lodestar.parquet.FileField;
+import io.lodestar.parquet.FileLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of a table from {@code start} to an offset vector, with the columns of a changelog
+ * file.
+ */
+record ChangelogRelation(
+    Table table, Schema schema, StreamStart start, Supplier<Map<Integer, Long>> endOffsets)
+    implements Relation {
+  /** Each stream has its own connections, and decodes cold history on several threads. */
+  private static final int MAX_STREAM_COUNT = 8;
+
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  @Override
+  public List<FileField> getFields() {
+    return FileLayout.getChangelogFields(schema);
+  }
+
+  @Override
+  public List<Supplier<Cursor>> planPartitions(int[] fields, int count) {
+    Set<String> columns = new java.util.LinkedHashSet<>();
+    List<Function<ChangeCursor, @Nullable Object>> getters = new ArrayList<>();
+    List<FileField> allFields = getFields();
+    for (int index = 0; index < allFields.size(); index++) {
+      int field = index;
+      boolean isRequested = Arrays.stream(fields).anyMatch(requested -> requested == field);
+      getters.add(newGetter(allFields.get(field), isRequested ? columns : new HashSet<>()));
+    }
+    Map<Integer, Long> ends = endOffsets.get();
+    int partitionSize = Math.ceilDiv(ends.size(), Math.min(count, MAX_STREAM_COUNT));
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withStart(start)
+            .withColumns(List.copyOf(columns))
+            .withPreferHistory(true);
+    return Lists.partition(List.copyOf(ends.keySet()), partitionSize).stream()
+        .map(
+            buckets ->
+                options
+                    .withBuckets(buckets)
+                    .withEnd(
+                        new StreamEnd.AtOffsets(
+                            com.google.common.collect.Maps.toMap(
+                                buckets, bucket -> requireNonNull(ends.get(bucket))))))
+        .<Supplier<Cursor>>map(
+            partition -> () -> new StreamCursor(table.openStream(partition), getters))
+        .toList();
+  }
+
+  /**
+   * Returns the function that computes {@code field}, and adds the table columns that it reads to
+   * {@code columns}.
+   */
+  private Function<ChangeCursor, @Nullable Object> newGetter(FileField field, Set<String> columns) {
+    if (field.equals(FileLayout.BUCKET)) {
+      return ChangeCursor::getBucket;
+    } else if (field.equals(FileLayout.OFFSET)) {
+      return ChangeCursor::getOffset;
+    } else if (field.equals(FileLayout.TIMESTAMP)) {
+      return change -> Timestamps.toInstant(change.getTimestampMicros());
+    } else if (field.equals(FileLayout.OPERATION)) {
+      return change -> change.getType().getLabel();
+    } else if (field.equals(FileLayout.PREVIOUS_OFFSET)) {
+      return change -> change.getType() == ChangeType.INSERT ? null : change.getPreviousOffset();
+    } else if (field.equals(FileLayout.CHANGED)) {
+      IntStream.range(0, schema.getValueColumnCount())
+          .forEach(slot -> columns.add(schema.getColumn(schema.getValueColumn(slot)).name()));
+      return change ->
+          change.getType() == ChangeType.UPDATE
+              ? computeMask(change.getBefore(), change.getAfter())
+              : null;
+    }
+    boolean isOldValue = field.name().startsWith(FileLayout.OLD_VALUE_PREFIX);
+    String name =
+        isOldValue ? field.name().substring(FileLayout.OLD_VALUE_PREFIX.length()) : field.name();
+    int column = schema.getColumnIndex(name);
+    columns.add(name);
+    if (isOldValue) {
+      return change ->
+          change.getType() != ChangeType.UPDATE
+                  || change.getBefore().hasSameCell(column, change.getAfter())
+              ? null
+              : change.getBefore().getObject(column);
+    }
+    return change ->
+        (change.getType() == ChangeType.DELETE ? change.getBefore() : change.getAfter())
+            .getObject(column);
+  }
+
+  private byte[] computeMask(RowReader before, RowReader after) {
+    byte[] mask = new byte[Bytes.getBitmapLength(schema.getValueColumnCount())];
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      if (!before.hasSameCell(schema.getValueColumn(slot), after)) {
+        Bytes.setBit(mask, 0, slot);
+      }
+    }
+    return mask;
+  }
+
+  private static final class StreamCursor implements Cursor {
+    private final ChangeStream stream;
+    private final List<Function<ChangeCursor, @Nullable Object>> getters;
+    private ChangeCursor change;
+
+    StreamCursor(ChangeStream stream, List<Function<ChangeCursor, @Nullable Object>> getters) {
+      this.stream = stream;
+      this.getters = getters;
+      change = stream.poll(Duration.ZERO);
+    }
+
+    @Override
+    public boolean next() {
+      while (!change.next()) {
+        if (stream.isFinished()) {
+          return false;
+        }
+        change = stream.poll(POLL_TIMEOUT);
+      }
+      return true;
+    }
+
+    @Override
+    public @Nullable Object getValue(int field) {
+      return getters.get(field).apply(change);
+    }
+
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.lodestar.cli.sql;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Array;
+import java.sql.Blob;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBStruct;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory DuckDB that downloads nothing, works in UTC, streams its results and spills to a
+ * temporary directory.
+ */
+public final class EmbeddedDatabase implements AutoCloseable {
+  private final Path spillDirectory;
+  private final Connection connection;
+
+  public EmbeddedDatabase() throws IOException, SQLException {
+    spillDirectory = Files.createTempDirectory("lodestar-sql");
+    Properties settings = new Properties();
+    settings.setProperty("autoinstall_known_extensions", "false");
+    settings.setProperty("autoload_known_extensions", "false");
+    settings.setProperty("temp_directory", spillDirectory.toString());
+    settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+    connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+    execute("SET TimeZone = 'UTC'");
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /**
+   * Reads a result column, numbered from 1, as a column value, a list, a map or another object with
+   * a text form.
+   */
+  public static @Nullable Object readValue(ResultSet results, int column) throws SQLException {
+    Object value = results.getObject(column);
+    // A java.sql.Timestamp depends on the JVM's time zone, in which the time may not exist.
+    return value instanceof Timestamp
+        ? results.getObject(column, LocalDateTime.class).toInstant(java.time.ZoneOffset.UTC)
+        : convertValue(value);
+  }
+
+  /** Returns DuckDB's own message, without the driver's wrapping of it. */
+  public static String getMessage(SQLException failure) {
+    String message = String.valueOf(failure.getMessage());
+    String marker = "pending query result\nError: ";
+    return message.contains(marker)
+        ? message.substring(message.indexOf(marker) + marker.length())
+        : message;
+  }
+
+  @Override
+  public void close() throws IOException, SQLException {
+    try {
+      connection.close();
+    } finally {
+      MoreFiles.deleteRecursively(spillDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static @Nullable Object convertValue(@Nullable Object value) throws SQLException {
+    return switch (value) {
+      case null -> null;
+      case OffsetDateTime time -> time.toInstant();
+      case Timestamp time -> time.toLocalDateTime().toInstant(java.time.ZoneOffset.UTC);
+      case Blob blob -> blob.length() == 0 ? new byte[0] : blob.getBytes(1, (int) blob.length());
+      case DuckDBStruct struct -> convertValue(struct.getMap());
+      case Array array -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (Object element : (Object[]) array.getArray()) {
+          elements.add(convertValue(element));
+        }
+        yield elements;
+      }
+      case Map<?, ?> map -> {
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+          entries.put(convertValue(entry.getKey()), convertValue(entry.getValue()));
+        }
+        yield entries;
+      }
+      default -> value;
+    };
+  }
+}

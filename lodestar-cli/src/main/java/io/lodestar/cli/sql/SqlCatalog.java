@@ -1,0 +1,158 @@
+package io.lodestar.cli.sql;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBTableFunctionBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines {@code NAME}, {@code NAME_changelog}, {@code NAME_as_of(time)} and {@code
+ * NAME_changelog_since(time)} for the tables of a cluster. A table's schema and end offsets are
+ * fixed at first use, so all references to it agree.
+ */
+final class SqlCatalog {
+  private static final String CHANGELOG_SUFFIX = "_changelog";
+
+  private record OpenTable(Table table, Schema schema, Supplier<Map<Integer, Long>> endOffsets) {}
+
+  private final Lodestar client;
+  private final EmbeddedDatabase database;
+  private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
+  private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+
+  SqlCatalog(Lodestar client, EmbeddedDatabase database) throws SQLException {
+    this.client = client;
+    this.database = database;
+    registerFunction("lodestar_rows", this::getRows);
+    registerFunction("lodestar_changes", this::getChanges);
+  }
+
+  /**
+   * Defines the tables that {@code query} mentions, or all if it mentions none, as {@code SHOW
+   * TABLES} does not.
+   */
+  void defineTables(String query) throws SQLException {
+    List<String> allNames = client.getAdmin().listTables().stream().map(TableInfo::name).toList();
+    List<String> mentioned =
+        allNames.stream().filter(name -> foldCase(query).contains(foldCase(name))).toList();
+    List<String> names = mentioned.isEmpty() ? allNames : mentioned;
+    Map<String, List<String>> spellings =
+        names.stream().collect(Collectors.groupingBy(SqlCatalog::foldCase));
+    for (String name : names) {
+      List<String> equalNames = requireNonNull(spellings.get(foldCase(name)));
+      if (equalNames.size() > 1) {
+        // SQL ignores letter case, so only the exact spelling in the query can tell them apart.
+        List<String> spelled = equalNames.stream().filter(query::contains).toList();
+        checkArgument(
+            mentioned.isEmpty() || spelled.size() == 1,
+            "the tables %s differ only in letter case; spell exactly one of them",
+            equalNames);
+        if (!spelled.contains(name)) {
+          continue;
+        }
+      }
+      defineRelation(name, name + "_as_of", "lodestar_rows", name, getRows(name, null));
+      // A table that is itself named NAME_changelog takes precedence.
+      if (!spellings.containsKey(foldCase(name) + CHANGELOG_SUFFIX)) {
+        defineRelation(
+            name + CHANGELOG_SUFFIX,
+            name + CHANGELOG_SUFFIX + "_since",
+            "lodestar_changes",
+            name,
+            getChanges(name, null));
+      }
+    }
+  }
+
+  /** Returns the first exception that reading a table threw, if any. */
+  @Nullable RuntimeException getFirstFailure() {
+    return firstFailure.get();
+  }
+
+  /** Table and column names are plain identifiers, so they need no escaping. */
+  private void defineRelation(
+      String view, String macro, String function, String table, Relation relation)
+      throws SQLException {
+    String select =
+        "SELECT "
+            + RelationFunction.getSelectList(relation.getFields())
+            + " FROM "
+            + function
+            + "('"
+            + table
+            + "', ";
+    database.execute("CREATE VIEW \"" + view + "\" AS " + select + "NULL)");
+    database.execute(
+        "CREATE MACRO \""
+            + macro
+            + "\"(_time) AS TABLE "
+            + select
+            + "coalesce(epoch_us(_time::TIMESTAMPTZ), error('the time is NULL')))");
+  }
+
+  private void registerFunction(
+      String name, BiFunction<String, @Nullable Instant, Relation> relations) throws SQLException {
+    try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
+      builder
+          .withName(name)
+          .withParameters(String.class, Long.class)
+          .withProjectionPushdown()
+          .withFunction(
+              new RelationFunction(relations, failure -> firstFailure.compareAndSet(null, failure)))
+          .register(database.getConnection());
+    }
+  }
+
+  private Relation getRows(String name, @Nullable Instant time) {
+    OpenTable open = openTable(name);
+    return new RowsRelation(
+        open.table(),
+        open.schema(),
+        time == null
+            ? open.endOffsets()
+            : () -> open.table().newScan().selectColumns().asOfTime(time).plan().getEndOffsets());
+  }
+
+  private Relation getChanges(String name, @Nullable Instant time) {
+    OpenTable open = openTable(name);
+    return new ChangelogRelation(
+        open.table(),
+        open.schema(),
+        time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time),
+        open.endOffsets());
+  }
+
+  private OpenTable openTable(String name) {
+    return tables.computeIfAbsent(
+        name,
+        _ -> {
+          Table table = client.openTable(name);
+          return new OpenTable(
+              table,
+              table.getSchema(),
+              com.google.common.base.Suppliers.memoize(
+                  () -> table.newScan().selectColumns().plan().getEndOffsets()));
+        });
+  }
+
+  private static String foldCase(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

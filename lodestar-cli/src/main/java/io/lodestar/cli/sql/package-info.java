@@ -1,0 +1,2 @@
+/** SQL over tables and their changelogs, on embedded DuckDB. */
+package io.lodestar.cli.sql;
