@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
       <artifactId>lodestar-raft</artifactId>
     </dependency>
     <dependency>

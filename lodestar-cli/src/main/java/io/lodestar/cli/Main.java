@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.cli.cluster.ClusterCommand;
 import io.lodestar.cli.cluster.NodeCommand;
 import io.lodestar.cli.cluster.ServerCommand;
+import io.lodestar.cli.data.ChangesCommand;
 import io.lodestar.cli.data.GetCommand;
+import io.lodestar.cli.data.ScanCommand;
 import io.lodestar.cli.data.TableCommand;
 import io.lodestar.cli.data.WriteCommand;
 import io.lodestar.cli.load.ImportCommand;
@@ -43,13 +45,14 @@ public final class Main {
           TableCommand.class,
           WriteCommand.class,
           GetCommand.class,
+          ChangesCommand.class,
+          ScanCommand.class,
           ImportCommand.class,
           SqlCommand.class,
           CertsCommand.class,
           ClusterCommand.class,
           ServerCommand.class,
-          NodeCommand.class,
-          CommandLine.HelpCommand.class);
+          NodeCommand.class);
 
   private final StandardStreams streams;
 
@@ -90,7 +93,7 @@ public final class Main {
 
   /** Registers only the command that runs, because introspecting all of them slows the start. */
   private static List<Class<?>> selectCommands(String[] args) {
-    if (args.length == 0 || args[0].equals("help")) {
+    if (args.length == 0) {
       return COMMANDS;
     }
     List<Class<?>> named =

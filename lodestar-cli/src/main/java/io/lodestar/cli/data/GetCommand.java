@@ -115,7 +115,8 @@ public final class GetCommand implements Callable<Integer> {
           new LookupCallback() {
             @Override
             public void onRow(RowReader row, int bucket, long version) {
-              updateEstimate(measureRow(row));
+              updateEstimate(
+                  row.sumCellLengths() + BYTES_PER_COLUMN * row.getSchema().getColumnCount());
               result.complete(new Object[] {Row.copyOf(row).toMap(), bucket, version, ABSENT});
             }
 
@@ -145,14 +146,6 @@ public final class GetCommand implements Callable<Integer> {
     private void updateEstimate(int rowBytes) {
       int previous = estimatedBytes;
       estimatedBytes = Math.max(rowBytes, previous - previous / 64);
-    }
-
-    private static int measureRow(RowReader row) {
-      int byteCount = 0;
-      for (int column = 0; column < row.getSchema().getColumnCount(); column++) {
-        byteCount += BYTES_PER_COLUMN + (row.isNull(column) ? 0 : row.getCellLength(column));
-      }
-      return byteCount;
     }
   }
 }

@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       TableCommand.Create.class,
       TableCommand.ListTables.class,
       TableCommand.Describe.class,
+      BucketsCommand.class,
       TableCommand.AddColumn.class,
       TableCommand.SetOptions.class,
       TableCommand.Restore.class,

@@ -1,9 +1,6 @@
 package io.lodestar.cli.output;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
-import io.lodestar.core.json.JsonValues;
-import java.io.BufferedOutputStream;
+import io.lodestar.core.json.JsonLinesWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,30 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One JSON object per line. */
 final class JsonLinesPrinter extends ResultPrinter {
-  private final JsonGenerator generator;
-  private final SerializedString[] fieldNames;
+  private final JsonLinesWriter writer;
 
   JsonLinesPrinter(OutputStream out, List<String> fieldNames) {
-    generator = JsonValues.newGenerator(new BufferedOutputStream(out, 64 << 10));
-    this.fieldNames =
-        fieldNames.stream().map(SerializedString::new).toArray(SerializedString[]::new);
+    writer = new JsonLinesWriter(out, fieldNames);
   }
 
   @Override
   void writeResult(@Nullable Object[] values) throws IOException {
-    generator.writeStartObject();
-    for (int i = 0; i < fieldNames.length; i++) {
-      if (!ABSENT.equals(values[i])) {
-        generator.writeFieldName(fieldNames[i]);
-        JsonValues.write(generator, values[i]);
-      }
-    }
-    generator.writeEndObject();
-    generator.writeRaw('\n');
+    writer.writeFields(values);
   }
 
   @Override
   void flushResults() throws IOException {
-    generator.flush();
+    writer.flush();
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.cli.output;
 
+import io.lodestar.core.json.JsonLinesWriter;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.row.Values;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints results that have the same fields. Not thread-safe. */
 public abstract class ResultPrinter implements AutoCloseable {
   /** A value whose field is left out of a JSON line, and is empty in the other formats. */
-  public static final Object ABSENT = new Object();
+  public static final Object ABSENT = JsonLinesWriter.ABSENT;
 
   ResultPrinter() {}
 

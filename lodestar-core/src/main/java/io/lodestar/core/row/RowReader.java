@@ -133,6 +133,15 @@ public final class RowReader {
     return ends[column] - starts[column];
   }
 
+  /** Returns the total length of the non-null cells. */
+  public int sumCellLengths() {
+    int length = 0;
+    for (int column = 0; column < starts.length; column++) {
+      length += isNull(column) ? 0 : getCellLength(column);
+    }
+    return length;
+  }
+
   /** Returns the start of the content of a string or bytes cell. */
   public int getContentOffset(int column) {
     return ends[column] - getContentLength(column);

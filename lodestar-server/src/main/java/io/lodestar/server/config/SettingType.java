@@ -26,6 +26,10 @@ public record SettingType<T>(String name, Function<String, T> parser) {
   public static final SettingType<Boolean> BOOLEAN =
       new SettingType<>("true or false", SettingType::parseBoolean);
   public static final SettingType<Path> PATH = new SettingType<>("path", SettingType::parsePath);
+  public static final SettingType<Set<String>> NAMES =
+      new SettingType<>(
+          "NAME,...",
+          text -> Set.copyOf(Splitter.on(',').omitEmptyStrings().trimResults().splitToList(text)));
   public static final SettingType<Address> ADDRESS = new SettingType<>("HOST:PORT", Address::parse);
   public static final SettingType<List<Address>> ADDRESSES =
       new SettingType<>("HOST:PORT,...", SettingType::parseAddresses);

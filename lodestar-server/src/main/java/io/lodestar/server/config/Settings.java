@@ -6,12 +6,15 @@ import static io.lodestar.server.config.SettingType.ofInteger;
 import static io.lodestar.server.config.SettingType.ofSize;
 
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.storage.index.IndexOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -115,6 +118,36 @@ public final class Settings {
           ofDuration("1s"),
           "10m",
           "How long a bucket keeps the results of an idle client's writes, to answer its retries.");
+
+  // Security
+
+  public static final Setting<Optional<Path>> CREDENTIALS =
+      define(
+          "security.credentials",
+          SettingType.PATH.toOptional(),
+          "",
+          "The directory with the node's `ca.crt`, `tls.crt` and `tls.key`. It turns on TLS and permissions on every port.");
+
+  public static final Setting<Boolean> INSECURE =
+      define(
+          "security.insecure",
+          SettingType.BOOLEAN,
+          "false",
+          "Whether the node may listen beyond loopback without credentials. `--insecure` sets it.");
+
+  public static final Setting<Set<String>> REVOKED_CALLERS =
+      define(
+          "security.revoked",
+          SettingType.NAMES,
+          "",
+          "The callers whose certificates and tokens are refused.");
+
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      define(
+          "max-connections",
+          ofInteger(1, 1_000_000),
+          String.valueOf(TransportConfig.DEFAULT.maxConnections()),
+          "The limit on client connections. Those of other nodes do not count.");
 
   // Controller
 

@@ -70,6 +70,18 @@ public final class HttpCall {
         .findFirst();
   }
 
+  /** Throws status 400 for any other query parameter, so that a misspelled one is not ignored. */
+  public void checkQueryParameters(String... allowedNames) {
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    for (String pair : Splitter.on('&').omitEmptyStrings().split(query)) {
+      String name = pair.split("=", 2)[0];
+      if (!List.of(allowedNames).contains(name)) {
+        throw new HttpException(
+            400, "unknown parameter '" + name + "'; expected one of " + List.of(allowedNames));
+      }
+    }
+  }
+
   public Optional<String> getHeader(String name) {
     return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
   }

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import io.lodestar.server.api.TableApi;
 import io.lodestar.server.catalog.IcebergCatalog;
 import io.lodestar.server.http.HttpEndpoint;
 
@@ -10,5 +11,6 @@ final class HttpServices {
   /** Runs on the control loop, once the node has started. */
   static void addHandlers(HttpEndpoint http, NodeContext node, Services services) {
     http.addHandler(IcebergCatalog.PATH, new IcebergCatalog(node, services.getHistory()));
+    TableApi.addHandlers(http, node);
   }
 }

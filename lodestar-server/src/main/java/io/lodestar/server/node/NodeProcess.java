@@ -37,7 +37,7 @@ final class NodeProcess implements NodeListener {
   NodeProcess(ServerConfig config, Consumer<StartupPhase> phaseConsumer) throws IOException {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
-    TransportConfig transport = TransportConfig.DEFAULT;
+    TransportConfig transport = TransportSettings.load(config);
     BlobStore blobs = openBlobStore(config);
     http = openHttp(config, transport);
     environment = NettyEnvironment.forServer(transport);

@@ -1,0 +1,53 @@
+package io.lodestar.cli.data;
+
+import io.lodestar.cli.ClientOptions;
+import io.lodestar.cli.ExitCodes;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.query.ChangeQuery;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lodestar changes}. */
+@Command(name = "changes", description = "Prints a table's changes, each bucket's in offset order.")
+public final class ChangesCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "NAME", description = "The table.")
+  private String tableName = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "START",
+      description =
+          "earliest (the default), latest, snapshot, an ISO 8601 time, or BUCKET:OFFSET,... to read those buckets from those offsets.")
+  private String from = "earliest";
+
+  @Option(
+      names = "--columns",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "COLUMN",
+      description = "The columns of the before and after images. Default: all.")
+  private @Nullable List<String> columns;
+
+  @Option(
+      names = "--follow",
+      description = "Waits for new changes instead of stopping at the current end.")
+  private boolean follow;
+
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
+  @Mixin private OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    try (Lodestar client = clientOptions.connect();
+        var sink = new PrinterSink(output)) {
+      new ChangeQuery(from, columns, follow).run(client.openTable(tableName), sink);
+    }
+    return ExitCodes.SUCCESS;
+  }
+}

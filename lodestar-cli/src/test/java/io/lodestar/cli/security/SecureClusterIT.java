@@ -1,0 +1,255 @@
+package io.lodestar.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.net.TlsContexts;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Credentials;
+import io.lodestar.core.security.Permission;
+import io.lodestar.testkit.process.LocalNode;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.Ports;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three server processes with TLS, and callers with different permissions on every path. */
+@Timeout(180)
+class SecureClusterIT {
+  private static final String UPSERT = "{\"op\":\"upsert\",\"row\":{\"id\":1}}";
+  private static final String KEY = "{\"id\":1}";
+
+  @TempDir static Path directory;
+  private static Path certificates;
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    certificates = directory.resolve("certificates");
+    for (String command :
+        List.of(
+            "init",
+            "issue reader --grant read:orders --token",
+            "issue writer --grant write:orders",
+            "issue outsider --grant admin:scratch_*",
+            "issue former --grant admin:* --token")) {
+      CliRun.run("", append(("certs " + command).split(" ", -1), "--dir=" + certificates))
+          .expectExitCode(0);
+    }
+    cluster =
+        ProcessCluster.start(
+            directory.resolve("cluster"),
+            ProcessCluster.createTestSpec(3)
+                .withSettings(
+                    Map.of(
+                        "security.credentials",
+                        certificates.resolve("node").toString(),
+                        "security.revoked",
+                        "former",
+                        "wal.retained-size",
+                        "0")));
+    run(
+            "admin",
+            "",
+            "table",
+            "create",
+            "orders",
+            "--columns",
+            "id INT",
+            "--primary-key",
+            "id",
+            "--buckets",
+            "1")
+        .expectExitCode(0);
+    run("writer", UPSERT, "write", "orders").expectExitCode(0);
+    Polling.waitUntil(
+        "the change to leave the hot log",
+        Duration.ofSeconds(60),
+        () ->
+            run("admin", "", "table", "buckets", "orders")
+                .getField("hot_start_offset")
+                .equals(List.of("1")));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readerReadsEveryViewButCannotWrite() {
+    assertThat(run("reader", KEY, "get", "orders").getField("version")).containsExactly("0");
+    assertThat(run("reader", "", "changes", "orders").getField("op")).containsExactly("insert");
+    assertThat(run("reader", "", "scan", "orders").getField("id")).containsExactly("1");
+    assertThat(run("reader", UPSERT, "write", "orders").expectExitCode(1).out())
+        .contains("rejected", "caller 'reader' lacks the write permission on table 'orders'");
+    assertDenied(run("reader", "", "table", "add-column", "orders", "note STRING"), "admin");
+  }
+
+  @Test
+  void writerCannotReadAnyView() {
+    assertDenied(run("writer", KEY, "get", "orders"), "read");
+    assertDenied(run("writer", "", "changes", "orders"), "read");
+    assertDenied(run("writer", "", "scan", "orders"), "read");
+    try (Lodestar client = connect("writer")) {
+      var reference = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
+      assertThatThrownBy(() -> client.getContext().call(HistoryRpcs.GET_OFFSETS, reference).join())
+          .hasMessageContaining("lacks the read permission");
+    }
+  }
+
+  @Test
+  void adminOfPrefixHasNoOtherTableAndNoClusterOperation() {
+    run(
+            "outsider",
+            "",
+            "table",
+            "create",
+            "scratch_1",
+            "--columns",
+            "id INT",
+            "--primary-key",
+            "id",
+            "--buckets",
+            "1")
+        .expectExitCode(0);
+    assertThat(run("outsider", "", "table", "list").getField("name")).containsExactly("scratch_1");
+    assertDenied(run("outsider", "", "table", "describe", "orders"), "read");
+    assertDenied(run("outsider", "", "table", "drop", "orders", "--yes"), "admin");
+    assertDenied(run("outsider", "", "node", "drain", "1"), "admin");
+  }
+
+  @Test
+  void administratorIsNoNode() {
+    try (Lodestar client = connect("admin")) {
+      var method =
+          RpcMethod.of("node.getReport", Empty.class, Empty.class, Permission.AUTHENTICATED);
+      assertThatThrownBy(() -> client.getContext().call(method, Empty.INSTANCE).join())
+          .hasMessageContaining("lacks the node permission");
+    }
+  }
+
+  @Test
+  void refusesCallersWithoutValidCredentials() throws IOException {
+    assertThat(
+            CliRun.run("", "table", "list", "--server", cluster.getServers())
+                .expectExitCode(1)
+                .err())
+        .contains("requires TLS");
+    assertThat(run("former", "", "table", "list").expectExitCode(1).err()).contains("revoked");
+    for (LocalNode node : cluster.getNodes()) {
+      assertThat(Files.readString(node.getLogFile()))
+          .doesNotContain(loadCredentials("former").token());
+    }
+  }
+
+  @Test
+  void httpEnforcesSamePermissions() {
+    assertThat(sendHttp("reader", "orders/lookup", KEY)).startsWith("200 {\"row\":{\"id\":1}");
+    assertThat(sendHttp("reader", "orders/changes", null)).startsWith("200").contains("insert");
+    assertThat(sendHttp("reader", "orders/write", UPSERT)).startsWith("403");
+    assertThat(sendHttp("writer", "orders/write", "{\"op\":\"delete\",\"key\":{\"id\":2}}"))
+        .startsWith("200")
+        .contains("not_found");
+    assertThat(
+            List.of(
+                sendHttp("writer", "orders/lookup", KEY),
+                sendHttp("writer", "orders/multi-get", "[]"),
+                sendHttp("writer", "orders/scan", null),
+                sendHttp("writer", "orders/changes", null),
+                sendHttp("outsider", "orders", null)))
+        .allMatch(response -> response.startsWith("403"));
+    assertThat(sendHttp("outsider", "", null)).startsWith("200").doesNotContain("orders");
+    assertThat(sendHttp("former", "orders/lookup", KEY)).startsWith("401");
+  }
+
+  @Test
+  void serverRefusesUnsafeSettingsBeforeItListens() {
+    String[] server = {
+      "server",
+      "--set=data-dir=" + directory.resolve("refused"),
+      "--set=blob.location=" + directory.resolve("blob"),
+      "--set=address=127.0.0.1:" + Ports.allocatePort()
+    };
+    assertThat(
+            CliRun.run("", append(server, "--set=listen-address=0.0.0.0:" + Ports.allocatePort()))
+                .expectExitCode(2)
+                .err())
+        .contains("without TLS", "--insecure");
+    assertThat(
+            CliRun.run(
+                    "",
+                    append(server, "--set=security.credentials=" + certificates.resolve("admin")))
+                .expectExitCode(2)
+                .err())
+        .contains("not the certificate of a node");
+  }
+
+  private static String sendHttp(String caller, String path, String body) {
+    Credentials credentials = loadCredentials(caller);
+    var request =
+        HttpRequest.newBuilder(
+            URI.create("https://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/" + path));
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    if (!credentials.token().isEmpty()) {
+      request.header("Authorization", "Bearer " + credentials.token());
+    }
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(TlsContexts.createClientContext(credentials).context())
+            .build()) {
+      HttpResponse<String> response =
+          http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+      return response.statusCode() + " " + response.body();
+    }
+  }
+
+  private static Credentials loadCredentials(String caller) {
+    return Credentials.load(certificates.resolve(caller));
+  }
+
+  private static Lodestar connect(String caller) {
+    return Lodestar.connectToCluster(
+        ClientConfig.of(cluster.getServers())
+            .withCredentialsDirectory(certificates.resolve(caller)));
+  }
+
+  private static CliRun run(String caller, String input, String... args) {
+    return CliRun.run(
+        input,
+        append(
+            args,
+            "--server=" + cluster.getServers(),
+            "--credentials=" + certificates.resolve(caller)));
+  }
+
+  private static void assertDenied(CliRun run, String permission) {
+    assertThat(run.expectExitCode(1).err()).contains("lacks the " + permission + " permission");
+  }
+
+  private static String[] append(String[] args, String... added) {
+    return Stream.concat(Stream.of(args), Stream.of(added)).toArray(String[]::new);
+  }
+}

@@ -1,0 +1,151 @@
+package io.lodestar.client.query;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.json.JsonValues.Projection;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.stream.ChangeCursor;
+import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of a table, with the fields {@link #FIELD_NAMES}.
+ *
+ * @param from {@code earliest}, {@code latest}, a time, or the first offset of each bucket to read;
+ *     or {@code snapshot}, for the current rows as inserts and then every later change
+ * @param columns null for all
+ * @param follow whether to wait for new changes, instead of stopping at the current end
+ */
+public record ChangeQuery(String from, @Nullable List<String> columns, boolean follow) {
+  public static final List<String> FIELD_NAMES =
+      List.of("bucket", "offset", "timestamp", "op", "before", "after");
+
+  /** With all six fraction digits, timestamps sort as text. */
+  private static final DateTimeFormatter FIXED_WIDTH_TIME =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
+
+  public void run(Table table, ResultSink sink) {
+    checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
+    boolean fromSnapshot = from.equalsIgnoreCase("snapshot");
+    var formatter = new ChangeFormatter(sink);
+    StreamStart start = fromSnapshot ? emitSnapshot(table, sink, formatter) : parseStart();
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withStart(start)
+            .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
+            .withColumns(columns);
+    try (ChangeStream stream = table.openStream(options)) {
+      if (!fromSnapshot) {
+        sink.begin(FIELD_NAMES);
+      }
+      emitStream(stream, table.getContext().getClient().getLoop(), sink, formatter);
+    }
+  }
+
+  private StreamStart parseStart() {
+    if (from.equalsIgnoreCase("earliest")) {
+      return StreamStart.EARLIEST;
+    }
+    if (from.equalsIgnoreCase("latest")) {
+      return StreamStart.LATEST;
+    }
+    return Positions.isTime(from)
+        ? new StreamStart.AtTime(Positions.parseTime(from))
+        : new StreamStart.AtOffsets(
+            Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time"));
+  }
+
+  private StreamStart emitSnapshot(Table table, ResultSink sink, ChangeFormatter formatter) {
+    ScanPlan plan = new ScanQuery(null, columns, null).plan(table);
+    int[] indexes =
+        plan.getColumns().stream()
+            .map(Column::name)
+            .mapToInt(table.getSchema()::getColumnIndex)
+            .toArray();
+    sink.begin(FIELD_NAMES);
+    ScanQuery.forEachRow(
+        table,
+        plan,
+        reader ->
+            formatter.emit(
+                reader.getBucket(),
+                reader.getVersion(),
+                reader.getTimestampMicros(),
+                ChangeType.INSERT,
+                null,
+                new Projection(reader.getRowReader(), indexes)));
+    return new StreamStart.AtOffsets(plan.getEndOffsets());
+  }
+
+  private static void emitStream(
+      ChangeStream stream, EventLoop clock, ResultSink sink, ChangeFormatter formatter) {
+    Supplier<String> position = () -> Positions.formatOffsets(stream.getPositions());
+    sink.checkpoint(position);
+    long checkpointNanos = clock.getNanoTime();
+    Duration timeout = CHECKPOINT_INTERVAL;
+    while (!stream.isFinished()) {
+      ChangeCursor cursor = stream.poll(timeout);
+      int[] indexes = stream.getColumns();
+      boolean idle = true;
+      while (cursor.next()) {
+        idle = false;
+        ChangeType type = cursor.getType();
+        formatter.emit(
+            cursor.getBucket(),
+            cursor.getOffset(),
+            cursor.getTimestampMicros(),
+            type,
+            type == ChangeType.INSERT ? null : new Projection(cursor.getBefore(), indexes),
+            type == ChangeType.DELETE ? null : new Projection(cursor.getAfter(), indexes));
+      }
+      timeout = idle ? CHECKPOINT_INTERVAL : Duration.ZERO;
+      if (idle
+          || stream.isFinished()
+          || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
+        sink.checkpoint(position);
+        checkpointNanos = clock.getNanoTime();
+      }
+    }
+  }
+
+  /** Formats a timestamp once for the consecutive changes that share it. */
+  private static final class ChangeFormatter {
+    private final ResultSink sink;
+    private long lastMicros = Long.MIN_VALUE;
+    private String lastTimestamp = "";
+
+    ChangeFormatter(ResultSink sink) {
+      this.sink = sink;
+    }
+
+    void emit(
+        int bucket,
+        long offset,
+        long timestampMicros,
+        ChangeType type,
+        @Nullable Projection before,
+        @Nullable Projection after) {
+      if (timestampMicros != lastMicros) {
+        lastMicros = timestampMicros;
+        lastTimestamp = FIXED_WIDTH_TIME.format(Timestamps.toInstant(timestampMicros));
+      }
+      sink.accept(new Object[] {bucket, offset, lastTimestamp, type.getLabel(), before, after});
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.lodestar.client.query;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.history.ScanReader;
+import io.lodestar.client.history.ScanSplit;
+import io.lodestar.client.history.TableScan;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a table, with one field per column.
+ *
+ * @param asOf a time, or the last offset to include of each bucket to read; null for now
+ * @param columns null for all
+ * @param where a conjunction such as {@code stock < 5}; null for all rows
+ */
+public record ScanQuery(
+    @Nullable String asOf, @Nullable List<String> columns, @Nullable String where) {
+  public void run(Table table, ResultSink sink) {
+    ScanPlan plan = plan(table);
+    List<String> names = plan.getColumns().stream().map(Column::name).toList();
+    int[] indexes = names.stream().mapToInt(table.getSchema()::getColumnIndex).toArray();
+    @Nullable Object[] values = new Object[indexes.length];
+    sink.begin(names);
+    forEachRow(
+        table,
+        plan,
+        reader -> {
+          RowReader row = reader.getRowReader();
+          for (int i = 0; i < indexes.length; i++) {
+            values[i] = row.getObject(indexes[i]);
+          }
+          sink.accept(values);
+        });
+  }
+
+  ScanPlan plan(Table table) {
+    TableScan scan = table.newScan();
+    if (columns != null) {
+      checkArgument(!columns.isEmpty(), "the column list is empty");
+      scan = scan.selectColumns(columns);
+    }
+    if (where != null) {
+      scan = scan.filter(where);
+    }
+    if (asOf == null) {
+      return scan.plan();
+    }
+    if (Positions.isTime(asOf)) {
+      return scan.asOfTime(Positions.parseTime(asOf)).plan();
+    }
+    Map<Integer, Long> endOffsets = Positions.parseOffsets(asOf, "an ISO 8601 time");
+    endOffsets.replaceAll((bucket, offset) -> offset + 1);
+    return scan.asOfEndOffsets(endOffsets).plan();
+  }
+
+  static void forEachRow(Table table, ScanPlan plan, Consumer<ScanReader> action) {
+    for (ScanSplit split : plan.getSplits(1)) {
+      try (var reader = new ScanReader(table, split)) {
+        while (reader.next()) {
+          action.accept(reader);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.lodestar.server.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import io.lodestar.client.Table;
+import io.lodestar.client.query.ChangeQuery;
+import io.lodestar.client.query.ResultSink;
+import io.lodestar.client.query.ScanQuery;
+import io.lodestar.core.json.JsonLinesWriter;
+import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves scans and change streams as JSON Lines. */
+final class QueryRoutes {
+  private static final int MAX_QUERY_COUNT = 64;
+
+  /** A position names every bucket, so it is not repeated after each few changes. */
+  private static final long POSITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Semaphore freeQueries = new Semaphore(MAX_QUERY_COUNT);
+
+  void scan(HttpCall call, Table table) {
+    call.checkQueryParameters("as_of", "columns", "where");
+    var query =
+        new ScanQuery(
+            call.getQueryParameter("as_of").orElse(null),
+            getColumns(call),
+            call.getQueryParameter("where").orElse(null));
+    runQuery(call, sink -> query.run(table, sink));
+  }
+
+  void readChanges(HttpCall call, Table table) {
+    call.checkQueryParameters("from", "columns", "follow");
+    String follow = call.getQueryParameter("follow").orElse("false");
+    checkArgument(
+        follow.equals("true") || follow.equals("false"),
+        "follow=%s is invalid; expected true or false",
+        follow);
+    var query =
+        new ChangeQuery(
+            call.getQueryParameter("from").orElse("earliest"),
+            getColumns(call),
+            follow.equals("true"));
+    runQuery(call, sink -> query.run(table, sink));
+  }
+
+  private void runQuery(HttpCall call, Consumer<ResultSink> query) {
+    if (!freeQueries.tryAcquire()) {
+      throw new HttpException(
+          503, "the node is at its limit of " + MAX_QUERY_COUNT + " scans and streams");
+    }
+    try {
+      var sink = new ResponseSink(call);
+      query.accept(sink);
+      sink.finish();
+    } finally {
+      freeQueries.release();
+    }
+  }
+
+  private static @Nullable List<String> getColumns(HttpCall call) {
+    return call.getQueryParameter("columns")
+        .map(Splitter.on(',').trimResults()::splitToList)
+        .orElse(null);
+  }
+
+  private static final class ResponseSink implements ResultSink {
+    private final HttpCall call;
+    private @Nullable JsonLinesWriter writer;
+    private @Nullable Supplier<String> unwrittenPosition;
+    private long nextPositionNanos = System.nanoTime();
+
+    ResponseSink(HttpCall call) {
+      this.call = call;
+    }
+
+    @Override
+    public void begin(List<String> fieldNames) {
+      try {
+        writer = new JsonLinesWriter(call.openStream(200, "application/x-ndjson"), fieldNames);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void accept(@Nullable Object[] values) {
+      try {
+        requireNonNull(writer).writeFields(values);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** On an idle stream, the position lines also reveal a client that has gone. */
+    @Override
+    public void checkpoint(Supplier<String> position) {
+      unwrittenPosition = position;
+      flush(System.nanoTime() - nextPositionNanos >= 0);
+    }
+
+    void finish() {
+      flush(true);
+    }
+
+    private void flush(boolean withPosition) {
+      try {
+        if (withPosition && unwrittenPosition != null) {
+          requireNonNull(writer).writeLine(Map.of("position", unwrittenPosition.get()));
+          unwrittenPosition = null;
+          nextPositionNanos = System.nanoTime() + POSITION_INTERVAL_NANOS;
+        }
+        requireNonNull(writer).flush();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.lodestar.server.api;
+
+import com.google.common.base.Suppliers;
+import com.google.common.io.Resources;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.json.JsonValues;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.security.Permission;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.server.http.HttpException;
+import io.lodestar.server.node.NodeContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Routes {@code /v1/tables}; {@code openapi.yaml} describes it. The gateway's client holds the
+ * node's credentials, so each route checks the caller's permission before it touches a table.
+ */
+public final class TableApi {
+  private interface Route {
+    void serve(HttpCall call, Table table) throws IOException;
+  }
+
+  private final NodeContext node;
+  private final Supplier<Lodestar> client;
+  private final Map<String, Table> tables = new ConcurrentHashMap<>();
+  private final RowRoutes rows = new RowRoutes();
+  private final QueryRoutes queries = new QueryRoutes();
+
+  private TableApi(NodeContext node) {
+    this.node = node;
+    ClientConfig config =
+        ClientConfig.of(List.of(node.self().address()))
+            .withCredentialsDirectory(node.config().get(Settings.CREDENTIALS).orElse(null));
+    // In an environment of its own, a failure of the gateway does not halt the node.
+    client = Suppliers.memoize(() -> Lodestar.connectToCluster(config));
+  }
+
+  public static void addHandlers(HttpEndpoint http, NodeContext node) {
+    http.addHandler("/v1/tables", new TableApi(node)::handle);
+    http.addAnonymousHandler(
+        "/v1/openapi.yaml",
+        call -> {
+          call.checkMethod("GET", "HEAD");
+          call.sendBytes(
+              200,
+              "application/yaml",
+              Resources.toByteArray(Resources.getResource(TableApi.class, "openapi.yaml")));
+        });
+  }
+
+  static void sendValue(HttpCall call, Object value) throws IOException {
+    call.sendBytes(
+        200,
+        "application/json",
+        (JsonValues.format(value) + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void handle(HttpCall call) throws IOException {
+    List<String> path = call.getPathSegments();
+    try {
+      if (path.isEmpty()) {
+        call.checkMethod("GET");
+        sendValue(
+            call,
+            Map.of(
+                "tables",
+                client.get().getAdmin().listTables().stream()
+                    .filter(table -> call.getCaller().canDescribe(table.name()))
+                    .map(TableApi::describeTable)
+                    .toList()));
+      } else {
+        routeTableRequest(call, path.getFirst(), String.join("/", path.subList(1, path.size())));
+      }
+    } catch (LodestarException e) {
+      throw new HttpException(getStatus(e.getCode()), e.getMessage());
+    }
+  }
+
+  private void routeTableRequest(HttpCall call, String name, String action) throws IOException {
+    switch (action) {
+      case "" ->
+          serve(
+              call,
+              "GET",
+              call.getCaller().canDescribe(name) ? Permission.AUTHENTICATED : Permission.READ,
+              name,
+              (_, table) -> sendValue(call, describeTable(table.refreshInfo())));
+      case "write" -> serve(call, "POST", Permission.WRITE, name, rows::write);
+      case "lookup" -> serve(call, "POST", Permission.READ, name, rows::lookUp);
+      case "multi-get" -> serve(call, "POST", Permission.READ, name, rows::lookUpMany);
+      case "scan" -> serve(call, "GET", Permission.READ, name, queries::scan);
+      case "changes" -> serve(call, "GET", Permission.READ, name, queries::readChanges);
+      default ->
+          throw new HttpException(
+              404,
+              "unknown action '"
+                  + action
+                  + "'; expected write, lookup, multi-get, scan or changes");
+    }
+  }
+
+  private void serve(HttpCall call, String method, Permission permission, String name, Route route)
+      throws IOException {
+    call.checkMethod(method);
+    call.checkPermission(permission, name);
+    route.serve(call, openTable(name));
+  }
+
+  /** Reuses a handle while the node's metadata has the same table under that name. */
+  private Table openTable(String name) {
+    Table cached = tables.get(name);
+    ClusterMetadata metadata = node.metadata().get();
+    if (cached != null && metadata.findTable(cached.getInfo().id()) != null) {
+      return cached;
+    }
+    tables.values().removeIf(table -> metadata.isTableDropped(table.getInfo().id()));
+    Table opened = client.get().openTable(name);
+    tables.put(name, opened);
+    return opened;
+  }
+
+  private static Map<String, Object> describeTable(TableInfo table) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", table.name());
+    fields.put("buckets", table.bucketCount());
+    fields.put("replicas", table.replicaCount());
+    fields.put("primary_key", table.schema().getPrimaryKey());
+    fields.put("bucket_key", table.schema().getBucketKey());
+    fields.put("columns", table.schema().getColumns());
+    fields.put("options", table.options());
+    fields.put("uuid", table.uuid());
+    return fields;
+  }
+
+  private static int getStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT -> 400;
+      case PERMISSION_DENIED -> 403;
+      case NOT_FOUND -> 404;
+      case ALREADY_EXISTS, FAILED_PRECONDITION -> 409;
+      case INTERNAL -> 500;
+      case UNAVAILABLE -> 503;
+      case OUTCOME_UNKNOWN -> 504;
+    };
+  }
+}

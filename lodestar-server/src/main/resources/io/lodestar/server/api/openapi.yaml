@@ -1,0 +1,249 @@
+openapi: 3.1.0
+info:
+  title: Lodestar
+  version: "1"
+  description: >
+    Writes, lookups, scans and change streams, on the HTTP port of any node. Decimals, dates,
+    timestamps (ISO 8601) and UUIDs are strings, and bytes are base64.
+servers:
+  - url: http://127.0.0.1:7480
+security:
+  - token: []
+  - certificate: []
+  - {}
+paths:
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: Lists the tables that the caller may read or write.
+      responses:
+        "200":
+          description: The tables, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: describeTable
+      summary: Returns a table's definition.
+      responses:
+        "200":
+          description: The definition.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/write:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: write
+      summary: Applies one operation or atomic batch. Needs the write permission.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: >
+            Identifies one write of this caller. A repetition, on any node, has no effect and gets
+            the original result, even if its body differs. The key is remembered by the row's bucket
+            until it has been unused for the server's session.timeout.
+          schema: {type: string, minLength: 1, maxLength: 255}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Operation"
+                - $ref: "#/components/schemas/Batch"
+      responses:
+        "200":
+          description: The outcome is durable on a majority of the bucket's replicas.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, bucket, offset]
+                properties:
+                  status: {enum: [applied, condition_failed, not_found]}
+                  bucket: {type: integer}
+                  offset: {type: [integer, "null"], format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/lookup:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: lookup
+      summary: Returns the row of one primary key. Needs the read permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Row"}
+      responses:
+        "200":
+          description: The row, which reflects every acknowledged write to its key.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LookupResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/multi-get:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: multiGet
+      summary: Returns the rows of many primary keys. Needs the read permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Row"}}
+      responses:
+        "200":
+          description: One result per key, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/scan:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: scan
+      summary: Streams the rows, now or at an earlier position. Needs the read permission.
+      parameters:
+        - name: as_of
+          in: query
+          description: A time, or BUCKET:OFFSET,... for only those buckets, just after those changes.
+          schema: {type: string}
+        - name: where
+          in: query
+          schema: {type: string, examples: ["stock < 5 AND state = 'open'"]}
+        - $ref: "#/components/parameters/columns"
+      responses:
+        "200":
+          description: One row per line. A failure cuts the connection before the final chunk.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Row"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/changes:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: readChanges
+      summary: Streams the changes, each bucket's in offset order. Needs the read permission.
+      parameters:
+        - name: from
+          in: query
+          description: earliest, latest, snapshot, a time, or BUCKET:OFFSET,... for only those buckets.
+          schema: {type: string, default: earliest}
+        - name: follow
+          in: query
+          description: Whether to wait for new changes instead of stopping at the current end.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/columns"
+      responses:
+        "200":
+          description: >
+            One change or position per line. A position precedes the first change, follows the last,
+            and recurs every few seconds. A failure cuts the connection before the final chunk.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Change"
+                  - $ref: "#/components/schemas/Position"
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
+    certificate: {type: mutualTLS}
+  parameters:
+    table: {name: table, in: path, required: true, schema: {type: string}}
+    columns:
+      name: columns
+      in: query
+      explode: false
+      schema: {type: array, items: {type: string}}
+  responses:
+    Error:
+      description: >
+        400 invalid input, 401 not authenticated, 403 not permitted, 404 no such table, 413 too large
+        and 503 unavailable all mean that the request had no effect. After 504, or no response, a
+        write may have taken effect; repeat it with the same Idempotency-Key.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {type: string}
+  schemas:
+    Row:
+      type: object
+      description: Values by column name.
+      additionalProperties: {type: [string, number, boolean, "null"]}
+    Operation:
+      type: object
+      description: An upsert has row; an update has key, set and add; a delete has key.
+      required: [op]
+      additionalProperties: false
+      properties:
+        op: {enum: [upsert, update, delete]}
+        row: {$ref: "#/components/schemas/Row"}
+        key: {$ref: "#/components/schemas/Row"}
+        set: {$ref: "#/components/schemas/Row"}
+        add: {$ref: "#/components/schemas/Row"}
+        if: {type: string, examples: ["stock >= 2"]}
+        if_version: {type: integer, format: int64, minimum: 0}
+        if_exists: {type: boolean}
+    Batch:
+      type: object
+      description: Applies whole or not at all. Its keys must share a bucket key.
+      required: [op, ops]
+      additionalProperties: false
+      properties:
+        op: {const: batch}
+        ops: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Operation"}}
+    LookupResult:
+      type: object
+      required: [row, bucket, version]
+      properties:
+        row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+        bucket: {type: integer}
+        version: {type: [integer, "null"], format: int64}
+    Change:
+      type: object
+      required: [bucket, offset, timestamp, op, before, after]
+      properties:
+        bucket: {type: integer}
+        offset: {type: integer, format: int64}
+        timestamp: {type: string, format: date-time}
+        op: {enum: [insert, update, delete]}
+        before: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+        after: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
+    Position:
+      type: object
+      required: [position]
+      properties:
+        position:
+          type: string
+          description: The value of from that continues after the lines above.
+          examples: ["0:12,1:7"]
+    Table:
+      type: object
+      required: [name, buckets, replicas, primary_key, bucket_key, columns, options, uuid]
+      properties:
+        name: {type: string}
+        buckets: {type: integer}
+        replicas: {type: integer}
+        primary_key: {type: array, items: {type: string}}
+        bucket_key: {type: array, items: {type: string}}
+        columns: {type: array, items: {type: string, examples: ["stock BIGINT NOT NULL"]}}
+        options: {type: object, additionalProperties: {type: string}}
+        uuid: {type: string, format: uuid}
