@@ -219,7 +219,7 @@ public final class Settings {
   public static final Setting<Long> INDEX_MEMORY =
       defineComputed(
           "index.memory",
-          ofSize("16MiB"),
+          ofSize("256KiB"),
           "55% of the heap",
           config -> config.getMachine().heapBytes() / 100 * 55,
           "The node's heap budget for the index's write buffers, row caches and filters.");

@@ -301,6 +301,21 @@ final class HostedReplica implements Replica {
     return raft.listAwaitedNodes();
   }
 
+  @Override
+  public String toString() {
+    return "term=%d leader=%d start=%d applied=%d commit=%d last=%d recovering=%b awaited=%s %s"
+        .formatted(
+            getTerm(),
+            getLeaderId(),
+            getLogStartIndex(),
+            getAppliedIndex(),
+            getCommitIndex(),
+            getLastIndex(),
+            isRecovering(),
+            listAwaitedNodes(),
+            raft.getLatestConfiguration());
+  }
+
   private boolean isServingTermCurrent() {
     return raft.isLeader() && raft.getTerm() == servingTerm;
   }

@@ -1,0 +1,201 @@
+package io.lodestar.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.parquet.RangeSource;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.simulation.SimulatedProcess;
+import io.lodestar.testkit.simulation.Simulation;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.io.RangeReadable;
+
+/** Production nodes and a blob store in a {@link Simulation}. */
+public final class SimulatedCluster {
+  /** How long, in simulated time, a cluster without faults may take for anything. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_SEED_COUNT = 3;
+
+  /** Small enough that a short run fills segments, flushes indexes and publishes history. */
+  private static final Map<String, String> DEFAULT_SETTINGS =
+      Map.of(
+          "data-dir", "/data",
+          "blob.location", "memory",
+          "shards", "1",
+          "index.memory", "1MiB",
+          "wal.segment-size", "64KiB",
+          "tiering.interval", "1s");
+
+  private final Simulation simulation;
+  private final MemoryFileIO blobs = new MemoryFileIO();
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<Address> seeds;
+  private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
+  private int clientCount;
+
+  /** Starts {@code nodeCount} nodes with {@code overrides} as settings, and waits for them. */
+  public SimulatedCluster(Simulation simulation, int nodeCount, Map<String, String> overrides) {
+    this.simulation = simulation;
+    seeds =
+        IntStream.rangeClosed(1, Math.min(nodeCount, MAX_SEED_COUNT))
+            .mapToObj(SimulatedNode::getAddress)
+            .toList();
+    settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
+    settings.putAll(overrides);
+    for (int i = 0; i < nodeCount; i++) {
+      addNode();
+    }
+    awaitHealthy();
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public MemoryFileIO getBlobs() {
+    return blobs;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public SimulatedNode getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  @CanIgnoreReturnValue
+  public SimulatedNode addNode() {
+    var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  /** Starts a production client on a host of its own. */
+  public SimulatedClient startClient(Duration requestTimeout) {
+    String host = "client" + ++clientCount;
+    SimulatedProcess process = simulation.startProcess(host);
+    Lodestar client =
+        Lodestar.connectToCluster(
+            ClientConfig.of(seeds).withRequestTimeout(requestTimeout),
+            process,
+            process.newEventLoop("client"));
+    client.getContext().setFileOpener(this::openBlob);
+    return new SimulatedClient(host, process, client);
+  }
+
+  /** Cuts {@code node} off from the other nodes, but not from clients. */
+  public void partitionFromNodes(SimulatedNode node) {
+    simulation
+        .getNetwork()
+        .partition(node.getHostName(), nodes.stream().map(SimulatedNode::getHostName).toList());
+  }
+
+  /** Returns the running node that leads {@code groupId} in the highest term. */
+  public Optional<SimulatedNode> findLeader(long groupId) {
+    return nodes.stream()
+        .filter(node -> node.findReplica(groupId).filter(Replica::isLeader).isPresent())
+        .max(Comparator.comparingLong(node -> node.findReplica(groupId).orElseThrow().getTerm()));
+  }
+
+  /** Runs until {@code condition} holds. It is tested every 100 ms, so it may be expensive. */
+  public void pollUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (simulation.getNanoTime() > deadlineNanos) {
+        throw new AssertionError(
+            "liveness: timed out waiting until %s; %s"
+                .formatted(description, findProblem().orElse("the cluster is healthy")));
+      }
+      simulation.runFor(POLL_INTERVAL);
+    }
+  }
+
+  public void awaitHealthy() {
+    pollUntil("the cluster is healthy", () -> findProblem().isEmpty());
+  }
+
+  /**
+   * Returns why the cluster is not healthy, or nothing if every node runs with the same metadata,
+   * and every group has a leader and all of its replicas, none of them moving or recovering.
+   */
+  public Optional<String> findProblem() {
+    List<SimulatedNode> members = nodes.stream().filter(node -> !node.isRemoved()).toList();
+    ClusterMetadata metadata = null;
+    for (SimulatedNode node : members) {
+      ClusterMetadata known = node.findMetadata().orElse(null);
+      if (known == null || (metadata != null && known.version() != metadata.version())) {
+        return Optional.of(node + (known == null ? " has not started" : " has other metadata"));
+      }
+      metadata = known;
+    }
+    Map<Long, BucketPlacement> placements = new TreeMap<>();
+    placements.put(
+        GroupIds.CONTROLLER, requireNonNull(metadata).findPlacement(GroupIds.CONTROLLER));
+    metadata.forEachBucket(placements::put);
+    for (Map.Entry<Long, BucketPlacement> group : placements.entrySet()) {
+      if (!isGroupHealthy(group.getKey(), group.getValue())) {
+        return Optional.of(describeGroup(group.getKey(), group.getValue()));
+      }
+    }
+    return members.stream()
+        .flatMap(
+            node ->
+                node.listBuckets().stream()
+                    .filter(bucket -> !bucket.isReady())
+                    .map(bucket -> bucket + " is not ready on " + node))
+        .findFirst();
+  }
+
+  private boolean isGroupHealthy(long groupId, BucketPlacement placement) {
+    int leaderId = findLeader(groupId).map(SimulatedNode::getId).orElse(-1);
+    return placement.phase() == BucketPlacement.Phase.STABLE
+        && placement.replicas().stream()
+            .allMatch(
+                nodeId ->
+                    getNode(nodeId)
+                        .findReplica(groupId)
+                        .filter(
+                            replica -> !replica.isRecovering() && replica.getLeaderId() == leaderId)
+                        .isPresent());
+  }
+
+  private String describeGroup(long groupId, BucketPlacement placement) {
+    var text = new StringBuilder("group " + GroupIds.format(groupId) + " has " + placement);
+    for (SimulatedNode node : nodes) {
+      node.findReplica(groupId).ifPresent(replica -> text.append("\n  " + node + ": " + replica));
+    }
+    return text.toString();
+  }
+
+  private RangeSource openBlob(String location, long length) {
+    return (position, array, offset, count) -> {
+      try (var input = blobs.newInputFile(location, length).newStream()) {
+        ((RangeReadable) input).readFully(position, array, offset, count);
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    };
+  }
+}

@@ -1,0 +1,242 @@
+package io.lodestar.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.config.Machine;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Controller;
+import io.lodestar.server.node.Node;
+import io.lodestar.server.node.NodeRemovedException;
+import io.lodestar.server.node.NodeResources;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.wal.Witness;
+import io.lodestar.testkit.simulation.SimulatedHost;
+import io.lodestar.testkit.simulation.SimulatedProcess;
+import io.lodestar.testkit.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a disk, on which a production {@link Node} can be started and broken. */
+public final class SimulatedNode {
+  private static final Machine MACHINE = new Machine(2, 64 << 20, 32 << 20);
+
+  /** Unwinds the task during which a process died. */
+  private static final class ProcessDeath extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private final int id;
+  private final Simulation simulation;
+  private final MemoryFileIO blobs;
+  private final ServerConfig config;
+  private MemoryDisk disk = new MemoryDisk();
+  private MemoryDisk witnessDisk = new MemoryDisk();
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private MemoryDisk.FaultInjector diskFault = MemoryDisk.FaultInjector.NONE;
+  private boolean haltAllowed;
+  private boolean powerLossPending;
+  private boolean removed;
+  private int startCount;
+
+  SimulatedNode(int id, Simulation simulation, MemoryFileIO blobs, Map<String, String> settings) {
+    this.id = id;
+    this.simulation = simulation;
+    this.blobs = blobs;
+    Map<String, String> allSettings = new TreeMap<>(settings);
+    allSettings.put("node.id", Integer.toString(id));
+    allSettings.put("address", getAddress(id).toString());
+    config = new ServerConfig(allSettings, MACHINE);
+  }
+
+  static Address getAddress(int id) {
+    return new Address("node" + id, Settings.DEFAULT_PORT);
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public String getHostName() {
+    return getAddress(id).host();
+  }
+
+  public SimulatedHost getHost() {
+    return simulation.getNetwork().getHost(getHostName());
+  }
+
+  public SimulatedProcess getProcess() {
+    return requireNonNull(process, "the node has never been started");
+  }
+
+  public Node getNode() {
+    return requireNonNull(node, "the node has never been started");
+  }
+
+  public boolean isRunning() {
+    return process != null && process.isRunning();
+  }
+
+  /** Returns true once the node has stopped because it was removed from the cluster. */
+  public boolean isRemoved() {
+    return removed;
+  }
+
+  public int getStartCount() {
+    return startCount;
+  }
+
+  public MemoryDisk getDisk() {
+    applyPowerLoss();
+    return disk;
+  }
+
+  /** Starts the node unless it runs or was removed. */
+  public void start() {
+    if (isRunning() || removed) {
+      return;
+    }
+    applyPowerLoss();
+    startCount++;
+    SimulatedProcess started = simulation.startProcess(getHostName());
+    process = started;
+    started.setHaltHandler(this::onHalt);
+    disk.setFaultInjector(
+        (operation, path) -> {
+          if (started.isRunning()) {
+            diskFault.beforeOperation(operation, path);
+          }
+          checkAlive(started);
+        });
+    witnessDisk.setFaultInjector((_, _) -> checkAlive(started));
+    MemoryDisk witnesses = witnessDisk;
+    node =
+        new Node(
+            config,
+            new NodeResources(
+                started, disk, path -> new Witness(witnesses, path), blobs.openStore()),
+            cause -> {
+              if (cause instanceof NodeRemovedException) {
+                removed = true;
+                started.kill();
+              } else {
+                started.halt("the node failed: " + cause, cause);
+              }
+            });
+    node.start();
+  }
+
+  /** Ends the process like SIGKILL. Unsynced writes and the witness survive. */
+  public void kill() {
+    getProcess().kill();
+  }
+
+  /** Ends the process like SIGTERM. */
+  public void stopGracefully() {
+    SimulatedProcess stopping = getProcess();
+    if (stopping.isRunning()) {
+      getNode().stop().whenComplete((_, _) -> simulation.schedule(Duration.ZERO, stopping::kill));
+    }
+  }
+
+  /** Ends the process silently, and drops or tears its unsynced writes. */
+  public void cutPower(boolean keepsWitness) {
+    getProcess().cutPower();
+    powerLossPending = true;
+    if (!keepsWitness) {
+      witnessDisk = new MemoryDisk();
+    }
+  }
+
+  /** Kills the process and gives the node another disk: an empty one, or an earlier copy. */
+  public void replaceDisk(MemoryDisk replacement) {
+    kill();
+    powerLossPending = false;
+    disk = replacement;
+  }
+
+  /** Kills the process for good. */
+  public void destroy() {
+    cutPower(false);
+    removed = true;
+  }
+
+  /** Runs {@code fault} before each disk operation. It may fail it, or end the process. */
+  public void setDiskFault(MemoryDisk.FaultInjector fault) {
+    diskFault = fault;
+  }
+
+  /** Decides whether the node may stop itself, which otherwise fails the simulation. */
+  public void setHaltAllowed(boolean allowed) {
+    haltAllowed = allowed;
+  }
+
+  /** Returns the node's open buckets, or none if it is not running. */
+  public List<Bucket> listBuckets() {
+    return isRunning()
+        ? getNode().getShards().stream().flatMap(shard -> shard.getBuckets().stream()).toList()
+        : List.of();
+  }
+
+  /** Returns this node's replica of a bucket or of the controller, if it is open. */
+  public Optional<Replica> findReplica(long groupId) {
+    if (!isRunning()) {
+      return Optional.empty();
+    }
+    return groupId == GroupIds.CONTROLLER
+        ? getNode().findController().flatMap(Controller::findReplica)
+        : listBuckets().stream()
+            .map(Bucket::getReplica)
+            .filter(replica -> replica.getGroupId() == groupId)
+            .findFirst();
+  }
+
+  public Optional<ClusterMetadata> findMetadata() {
+    return isRunning()
+        ? getNode().findContext().map(context -> context.metadata().get())
+        : Optional.empty();
+  }
+
+  @Override
+  public String toString() {
+    return getHostName();
+  }
+
+  /** Waits until the interrupted task has unwound, since power can fail inside a disk operation. */
+  private void applyPowerLoss() {
+    if (powerLossPending) {
+      powerLossPending = false;
+      disk.losePower(simulation.getRandom());
+    }
+    if (!isRunning()) {
+      disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
+    }
+  }
+
+  private void onHalt(String reason, Throwable cause) {
+    boolean isDiskFailure =
+        Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance);
+    if (!haltAllowed || !isDiskFailure) {
+      simulation.fail(this + " halted: " + reason, cause);
+    }
+  }
+
+  private static void checkAlive(SimulatedProcess process) {
+    if (!process.isRunning()) {
+      throw new ProcessDeath();
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.lodestar.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.ClientHistory;
+import io.lodestar.testkit.simulation.check.ItemChange;
+import io.lodestar.testkit.simulation.check.ItemKey;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.WriteRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One table of a cluster, the clients and readers that use it, and their recorded history. */
+public final class Workload {
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final ClientHistory history = new ClientHistory();
+  private final List<RecordingClient> clients = new ArrayList<>();
+  private final List<RecordingReader> readers = new ArrayList<>();
+  private final RecordingClient auditor;
+  private final HistoryScanner scanner;
+  private final List<Integer> buckets;
+  private boolean epochChangeAllowed;
+
+  /** Creates the table, and waits until all of its replicas are healthy. */
+  public Workload(SimulatedCluster cluster, int bucketCount, int replicaCount) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    buckets = IntStream.range(0, bucketCount).boxed().toList();
+    SimulatedClient client = cluster.startClient(SimulatedCluster.TIMEOUT);
+    Table table =
+        await(
+            "the table is created",
+            client.client().createTableAsync(ItemTable.createSpec(bucketCount, replicaCount)));
+    auditor = new RecordingClient(simulation, client, table, history);
+    scanner = new HistoryScanner(simulation, table, history);
+    cluster.awaitHealthy();
+  }
+
+  public ClientHistory getHistory() {
+    return history;
+  }
+
+  public TableInfo getTable() {
+    return auditor.getTable().getInfo();
+  }
+
+  public long getGroupId(int bucket) {
+    return GroupIds.of(getTable().id(), bucket);
+  }
+
+  /** Returns a client for administration, whose requests time out late. */
+  public Lodestar getAdminClient() {
+    return auditor.getClient().client();
+  }
+
+  public List<RecordingClient> getClients() {
+    return Collections.unmodifiableList(clients);
+  }
+
+  /** Starts a client and waits until it has opened the table. */
+  public RecordingClient addClient(Duration requestTimeout) {
+    SimulatedClient client = cluster.startClient(requestTimeout);
+    Table table = await("the table is open", client.client().openTableAsync(ItemTable.NAME));
+    var recording = new RecordingClient(simulation, client, table, history);
+    clients.add(recording);
+    return recording;
+  }
+
+  /** Starts a reader of all buckets from offset 0. */
+  @CanIgnoreReturnValue
+  public RecordingReader addReader(RecordingClient client, boolean prefersHistory) {
+    return addReader(
+        client,
+        buckets.stream().collect(Collectors.toMap(bucket -> bucket, _ -> 0L)),
+        prefersHistory);
+  }
+
+  @CanIgnoreReturnValue
+  public RecordingReader addReader(
+      RecordingClient client, Map<Integer, Long> startOffsets, boolean prefersHistory) {
+    var reader = new RecordingReader(simulation, client, history, startOffsets, prefersHistory);
+    if (epochChangeAllowed) {
+      reader.allowEpochChange();
+    }
+    readers.add(reader);
+    return reader;
+  }
+
+  public void closeReader(RecordingReader reader) {
+    reader.close();
+    readers.remove(reader);
+  }
+
+  /** Lets streams report a new epoch, as they may once a node has been declared lost. */
+  public void allowEpochChange() {
+    epochChangeAllowed = true;
+    readers.forEach(RecordingReader::allowEpochChange);
+  }
+
+  /** Starts to scan a random bucket's history as of a random tiered offset. */
+  public void scanRandomHistory() {
+    RandomGenerator random = simulation.getRandom();
+    scanner
+        .fetchTieredOffsets()
+        .thenAccept(
+            tieredOffsets -> {
+              int bucket = random.nextInt(tieredOffsets.length);
+              if (tieredOffsets[bucket] > 0) {
+                scanner.scan(bucket, 1 + random.nextLong(tieredOffsets[bucket]));
+              }
+            });
+  }
+
+  @CanIgnoreReturnValue
+  public <T> T await(String description, CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    cluster.pollUntil(description, future::isDone);
+    return future.join();
+  }
+
+  /**
+   * Checks liveness and then P1 to P6. The faults must have ended, and nothing may submit further
+   * requests. The cluster must become healthy, take a write for each bucket, deliver every change
+   * to every reader and publish it in history, and each replica's index must equal the replay.
+   */
+  public void verify() {
+    cluster.pollUntil(
+        "all requests have completed",
+        () -> clients.stream().allMatch(client -> client.getPendingCount() == 0));
+    cluster.awaitHealthy();
+    writeToEveryBucket();
+    addReader(auditor, false);
+    Map<Integer, Long> endOffsets = awaitReaders();
+    cluster.pollUntil("history holds " + endOffsets, () -> isTiered(endOffsets));
+    endOffsets.forEach(
+        (bucket, endOffset) ->
+            cluster.pollUntil(
+                "history can be scanned",
+                () -> await("a scan ends", scanner.scan(bucket, endOffset))));
+    Map<ItemKey, ItemChange> lastChanges = history.findLastChanges();
+    var lookups = lastChanges.keySet().stream().map(auditor::lookup).toList();
+    lookups.forEach(lookup -> await("a lookup is answered", lookup).orElseThrow());
+    history.checkPromises();
+    cluster.awaitHealthy();
+    // Followers learn the last commit index with the next tick.
+    simulation.runFor(Duration.ofMillis(300));
+    new IndexChecker(cluster, getTable(), lastChanges).checkReplicas(endOffsets);
+  }
+
+  private void writeToEveryBucket() {
+    Set<Integer> writtenBuckets = new HashSet<>();
+    for (long shop = -1; writtenBuckets.size() < buckets.size(); shop--) {
+      var operation = new Operation(Operation.Kind.ADD_STOCK, new ItemKey(shop, 0), 1, "");
+      WriteRecord write = await("a write completes", auditor.write(operation));
+      if (write.outcome() != WriteRecord.Outcome.APPLIED) {
+        throw new AssertionError("liveness: a healthy cluster did not apply " + write);
+      }
+      writtenBuckets.add(write.bucket());
+    }
+  }
+
+  private Map<Integer, Long> awaitReaders() {
+    var finder = new OffsetFinder(auditor.getTable().getContext());
+    Map<Integer, Long> endOffsets =
+        new TreeMap<>(await("the end offsets are known", finder.findEndOffsets(buckets)));
+    for (RecordingReader reader : readers) {
+      reader.setStalled(false);
+    }
+    for (RecordingReader reader : readers) {
+      cluster.pollUntil(
+          "a reader at " + reader.getPositions() + " reaches " + endOffsets,
+          () ->
+              reader.getPositions().entrySet().stream()
+                  .allMatch(
+                      entry -> entry.getValue() >= requireNonNull(endOffsets.get(entry.getKey()))));
+    }
+    return endOffsets;
+  }
+
+  private boolean isTiered(Map<Integer, Long> endOffsets) {
+    long[] tieredOffsets = await("the tiered offsets are known", scanner.fetchTieredOffsets());
+    return endOffsets.entrySet().stream()
+        .allMatch(entry -> tieredOffsets[entry.getKey()] >= entry.getValue());
+  }
+}

@@ -1,0 +1,34 @@
+package io.lodestar.testkit.simulation.fault;
+
+/** The faults that a {@link FaultSchedule} can inject. */
+public enum FaultKind {
+  KILL,
+  GRACEFUL_STOP,
+  PAUSE,
+  POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  /** A kill or power loss between two operations of one disk task, such as a write and its sync. */
+  CRASH_DURING_DISK_TASK,
+  ISOLATION,
+  /** Isolation from the other nodes, while clients still reach the node. */
+  NODE_PARTITION,
+  ONE_WAY_PARTITION,
+  CLIENT_PARTITION,
+  CONNECTION_RESET,
+  PACKET_LOSS,
+  CLOCK_JUMP,
+  SLOW_DISK,
+  FAILED_SYNC,
+  FULL_DISK,
+  WIPED_DISK,
+  RESTORED_DISK,
+  /** A flipped bit in, or the truncation of, a WAL or index file. */
+  DAMAGED_FILE,
+  BLOB_ERRORS,
+  BLOB_OUTAGE,
+  DRAIN,
+  NEW_NODE,
+  LOST_NODE,
+  LEADERSHIP_TRANSFER,
+  NEW_COLUMN
+}

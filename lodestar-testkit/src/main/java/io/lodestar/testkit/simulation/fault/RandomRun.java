@@ -1,0 +1,129 @@
+package io.lodestar.testkit.simulation.fault;
+
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.ClientHistory;
+import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.RandomLoad;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One simulation in which the seed chooses the cluster, its settings, the load and the faults. Each
+ * run uses a few kinds of fault, so that rare combinations get many chances.
+ */
+public final class RandomRun {
+  private static final Logger logger = LoggerFactory.getLogger(RandomRun.class);
+
+  /** What a run exercised. {@code fingerprint} is the same in every run of one seed. */
+  public record Summary(
+      long appliedWriteCount,
+      long unknownWriteCount,
+      long lookupCount,
+      long scanCount,
+      long faultCount,
+      long simulatedMillis,
+      long fingerprint) {
+    Summary add(Summary other) {
+      return new Summary(
+          appliedWriteCount + other.appliedWriteCount,
+          unknownWriteCount + other.unknownWriteCount,
+          lookupCount + other.lookupCount,
+          scanCount + other.scanCount,
+          faultCount + other.faultCount,
+          simulatedMillis + other.simulatedMillis,
+          fingerprint ^ other.fingerprint);
+    }
+  }
+
+  private RandomRun() {}
+
+  /** Runs {@code seed}, and throws {@link AssertionError} if a promise or liveness is violated. */
+  public static Summary run(long seed) {
+    var simulation = new Simulation(seed);
+    SplittableRandom random = simulation.getRandom();
+    simulation
+        .getNetwork()
+        .setLatency(Duration.ofNanos(pick(random, 100_000, 1_000_000, 10_000_000)));
+    int nodeCount = pick(random, 3, 3, 4, 4, 5);
+    int replicaCount = nodeCount == 5 && random.nextInt(3) == 0 ? 5 : 3;
+    Map<String, String> settings = drawSettings(random);
+    Set<FaultKind> kinds = drawFaultKinds(random);
+    var shape =
+        new RandomLoad.Shape(
+            random.nextInt(2, 5),
+            pick(random, 1, 4, 16, 200),
+            pick(random, 10, 300, 3000),
+            Duration.ofMillis(pick(random, 20, 60, 200)));
+    logger.info(
+        "Seed {}: {} nodes, {} replicas, {}, {}, {}",
+        seed,
+        nodeCount,
+        replicaCount,
+        settings,
+        shape,
+        kinds);
+
+    var cluster = new SimulatedCluster(simulation, nodeCount, settings);
+    var workload = new Workload(cluster, random.nextInt(1, 5), replicaCount);
+    var load = new RandomLoad(simulation, workload, shape);
+    var faults =
+        new FaultSchedule(
+            cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
+    simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20)));
+    faults.stop();
+    simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
+    load.stop();
+    workload.verify();
+
+    ClientHistory history = workload.getHistory();
+    return new Summary(
+        history.countWrites(WriteRecord.Outcome.APPLIED),
+        history.countWrites(WriteRecord.Outcome.UNKNOWN),
+        history.countLookups(),
+        history.countScans(),
+        faults.getFaultCount(),
+        TimeUnit.NANOSECONDS.toMillis(simulation.getNanoTime()),
+        simulation.getFingerprint());
+  }
+
+  private static Map<String, String> drawSettings(RandomGenerator random) {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("shards", pick(random, "1", "1", "2"));
+    settings.put("index.memory", "512KiB");
+    settings.put("wal.retained-size", pick(random, "0", "0", "128KiB", "1GiB"));
+    settings.put("wal.max-size", pick(random, "1MiB", "1GiB", "1GiB"));
+    settings.put("tiering.interval", pick(random, "700ms", "2s", "4s"));
+    settings.put("repair.delay", pick(random, "1s", "3s", "10m"));
+    settings.put("balance.leader-delay", pick(random, "500ms", "10s"));
+    settings.put("session.timeout", pick(random, "2s", "10m", "10m"));
+    if (random.nextInt(3) == 0) {
+      settings.put("history.compaction-interval", "3s");
+      settings.put("history.base-interval", "4s");
+      settings.put("history.plan-lifetime", "2s");
+    }
+    return settings;
+  }
+
+  private static Set<FaultKind> drawFaultKinds(RandomGenerator random) {
+    Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+    for (int remaining = pick(random, 2, 3, 5, 8, 30); remaining > 0; remaining--) {
+      kinds.add(pick(random, FaultKind.values()));
+    }
+    return kinds;
+  }
+
+  @SafeVarargs
+  private static <T> T pick(RandomGenerator random, T... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
