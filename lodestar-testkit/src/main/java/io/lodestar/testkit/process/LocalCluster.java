@@ -46,7 +46,7 @@ public final class LocalCluster {
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_FILE = "cluster.json";
   private static final String HOST = "127.0.0.1";
-  private static final int MAX_SEED_COUNT = 3;
+  static final int MAX_SEED_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final long MIN_HEAP_BYTES = 512L << 20;
   private static final long MAX_HEAP_BYTES = 4L << 30;

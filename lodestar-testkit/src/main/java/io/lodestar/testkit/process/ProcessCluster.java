@@ -1,6 +1,7 @@
 package io.lodestar.testkit.process;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -10,22 +11,42 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link LocalCluster} into which tests and benchmarks inject faults. Closing it kills it. */
 public final class ProcessCluster implements AutoCloseable {
   private final LocalCluster cluster;
 
-  private ProcessCluster(LocalCluster cluster) {
+  private final @Nullable NodeProxies proxies;
+
+  private ProcessCluster(LocalCluster cluster, boolean proxied) {
     this.cluster = cluster;
+    proxies = proxied ? new NodeProxies(this::getProcessIds) : null;
   }
 
   /** Starts a new cluster in {@code directory}, and waits until it is ready. */
   public static ProcessCluster start(Path directory, ClusterSpec spec) {
+    return start(directory, spec, false);
+  }
+
+  /** As {@link #start}, with all traffic passing through {@link #getProxies}, for partitions. */
+  public static ProcessCluster startWithProxies(Path directory, ClusterSpec spec) {
+    return start(directory, spec, true);
+  }
+
+  private static ProcessCluster start(Path directory, ClusterSpec spec, boolean proxied) {
     var cluster =
-        new ProcessCluster(LocalCluster.create(directory, spec, LocalCluster.Lifetime.ATTACHED));
+        new ProcessCluster(
+            LocalCluster.create(directory, spec, LocalCluster.Lifetime.ATTACHED), proxied);
     try {
+      cluster.addMissingProxies();
+      cluster.startBlobStore();
       cluster.startAll();
     } catch (RuntimeException e) {
       cluster.close();
@@ -50,7 +71,29 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Returns the addresses of all nodes, as the value of {@code --server}. */
   public String getServers() {
-    return cluster.getServers();
+    return getNodes().stream().map(this::getAdvertisedAddress).collect(Collectors.joining(","));
+  }
+
+  /** Returns the process ids of the nodes that run, by node id. */
+  public Map<Integer, Long> getProcessIds() {
+    Map<Integer, Long> ids = new TreeMap<>();
+    for (LocalNode node : getNodes()) {
+      node.findProcess().ifPresent(process -> ids.put(node.getId(), process.pid()));
+    }
+    return ids;
+  }
+
+  public NodeProxies getProxies() {
+    return requireNonNull(proxies, "the cluster was not started with startWithProxies");
+  }
+
+  /** Makes every access to the default blob store fail, except through files that are open. */
+  public void stopBlobStore() {
+    redirectBlobStore(Path.of("/dev/null"));
+  }
+
+  public void startBlobStore() {
+    redirectBlobStore(getDirectory().resolve("blob-objects"));
   }
 
   public Path getDirectory() {
@@ -80,6 +123,7 @@ public final class ProcessCluster implements AutoCloseable {
   public int addNode() {
     int nodeId = cluster.getSpec().nodeCount() + 1;
     cluster.updateSpec(cluster.getSpec().withNodeCount(nodeId));
+    addMissingProxies();
     startNode(nodeId);
     return nodeId;
   }
@@ -139,6 +183,53 @@ public final class ProcessCluster implements AutoCloseable {
   @Override
   public void close() {
     getNodes().forEach(LocalNode::kill);
+    if (proxies != null) {
+      proxies.close();
+    }
+  }
+
+  private void addMissingProxies() {
+    if (proxies == null) {
+      return;
+    }
+    ClusterSpec spec = cluster.getSpec();
+    for (LocalNode node : getNodes()) {
+      String address = node.getAddress().toString();
+      if (getAdvertisedAddress(node).equals(address)) {
+        String proxyAddress = proxies.addProxy(node.getId(), node.getAddress()).toString();
+        spec =
+            spec.withNodeSetting(node.getId(), Settings.ADDRESS.name(), proxyAddress)
+                .withNodeSetting(node.getId(), Settings.LISTEN_ADDRESS.name(), address);
+      }
+    }
+    cluster.updateSpec(spec);
+    if (!spec.settings().containsKey(Settings.SEEDS.name())) {
+      String seeds =
+          getNodes().stream()
+              .limit(LocalCluster.MAX_SEED_COUNT)
+              .map(this::getAdvertisedAddress)
+              .collect(Collectors.joining(","));
+      cluster.updateSpec(spec.withSetting(Settings.SEEDS.name(), seeds));
+    }
+  }
+
+  private String getAdvertisedAddress(LocalNode node) {
+    return cluster
+        .getSpec()
+        .nodeSettings()
+        .getOrDefault(node.getId(), Map.of())
+        .getOrDefault(Settings.ADDRESS.name(), node.getAddress().toString());
+  }
+
+  /** The blob location is a symbolic link, because a link can be replaced atomically. */
+  private void redirectBlobStore(Path target) {
+    try {
+      Files.createDirectories(getDirectory().resolve("blob-objects"));
+      Path link = Files.createSymbolicLink(getDirectory().resolve("blob.tmp"), target);
+      Files.move(link, getDirectory().resolve("blob"), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Path getIdleDataDirectory(int nodeId) {
