@@ -1,0 +1,105 @@
+package io.lodestar.bench.check;
+
+import io.lodestar.bench.store.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what one reader thread receives: offsets must be contiguous, and each window of changes
+ * must have the same digest as for every other reader of the projection.
+ */
+public final class ReaderChecker {
+  private final TableChecker checker;
+  private final String readerName;
+  private final int[] columns;
+  private final List<ProjectionDigest> digests = new ArrayList<>();
+  private final ChangeHashes hashes;
+  private final long windowMask;
+
+  /** The next offset of each bucket. Other threads read it to follow the reader's progress. */
+  private final AtomicLongArray positions;
+
+  private record ProjectionDigest(String name, int[] columns, long[] windowSums) {}
+
+  /** Creates the checker of a reader of {@code projection}, which is null for all columns. */
+  public ReaderChecker(TableChecker checker, String readerName, @Nullable String projection) {
+    this.checker = checker;
+    this.readerName = readerName;
+    columns = checker.table.getProjection(projection);
+    hashes = new ChangeHashes(checker.table.getAllColumns().length);
+    windowMask = checker.getWindowSize() - 1L;
+    positions = new AtomicLongArray(checker.table.getSpec().buckets());
+    addProjection(projection);
+  }
+
+  /** Also computes the digests of {@code projection}, whose columns the reader must receive. */
+  void addProjection(@Nullable String projection) {
+    digests.add(
+        new ProjectionDigest(
+            projection == null ? "all columns" : "projection " + projection,
+            checker.table.getProjection(projection),
+            new long[positions.length()]));
+  }
+
+  public int[] getColumns() {
+    return columns;
+  }
+
+  public long getPosition(int bucket) {
+    return positions.get(bucket);
+  }
+
+  /** Moves to the start of the window that holds {@code offset}. */
+  public void seekToWindow(int bucket, long offset) {
+    digests.forEach(digest -> digest.windowSums()[bucket] = 0);
+    positions.set(bucket, offset & ~windowMask);
+  }
+
+  public void checkChange(Change change) {
+    hashChange(change);
+    advancePosition(change);
+  }
+
+  ChangeHashes hashChange(Change change) {
+    hashes.hashChange(change, columns);
+    return hashes;
+  }
+
+  void advancePosition(Change change) {
+    int bucket = change.getBucket();
+    long offset = change.getOffset();
+    if (offset != positions.getPlain(bucket)) {
+      checker.addViolation(
+          Promise.P3,
+          "%s received offset %d:%d, expected %d"
+              .formatted(readerName, bucket, offset, positions.getPlain(bucket)));
+    }
+    for (int i = 0; i < digests.size(); i++) {
+      ProjectionDigest digest = digests.get(i);
+      digest.windowSums()[bucket] += hashes.digestChange(change, digest.columns());
+    }
+    if ((offset & windowMask) == windowMask) {
+      completeWindow(bucket, offset);
+    }
+    positions.setRelease(bucket, offset + 1);
+  }
+
+  /** Compares the last, partial window of each bucket that was read up to its final end offset. */
+  public void completeFinalWindows(long[] endOffsets) {
+    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
+      if (positions.get(bucket) == endOffsets[bucket] && (endOffsets[bucket] & windowMask) != 0) {
+        completeWindow(bucket, endOffsets[bucket]);
+      }
+    }
+  }
+
+  private void completeWindow(int bucket, long offset) {
+    for (ProjectionDigest digest : digests) {
+      long sum = digest.windowSums()[bucket] | 1;
+      digest.windowSums()[bucket] = 0;
+      checker.compareWindow(digest.name(), bucket, checker.getWindow(offset), sum, readerName);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Checks acknowledgments, lookups, streams and history against each other, in bounded memory. */
+package io.lodestar.bench.check;

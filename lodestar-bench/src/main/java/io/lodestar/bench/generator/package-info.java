@@ -1,0 +1,2 @@
+/** Generates keys, rows and operations without allocating. */
+package io.lodestar.bench.generator;

@@ -1,0 +1,133 @@
+package io.lodestar.bench.load;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.bench.check.ReaderChecker;
+import io.lodestar.bench.check.StreamVerifier;
+import io.lodestar.bench.generator.WriteIds;
+import io.lodestar.bench.store.Change;
+import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.StoreTable;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/** Follows some buckets of one table on one thread, and measures delivery latency. */
+final class LiveReader {
+  static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** One change in 16 is timed: reading the clock would cost as much as decoding a change. */
+  private static final long TIMED_OFFSET_MASK = 15;
+
+  private final RunContext context;
+  private final RunContext.Table table;
+  private final String name;
+  private final StoreTable store;
+  private final int[] buckets;
+  private final ReaderChecker checker;
+  private final @Nullable StreamVerifier verifier;
+  private final @Nullable Recorder deliveryLatency;
+  private final int writeIdColumn;
+  private long polledCount;
+  private volatile boolean stopped;
+
+  /** With a {@code verifier}, {@code checker} is that verifier's. */
+  LiveReader(
+      RunContext context,
+      RunContext.Table table,
+      String name,
+      StoreTable store,
+      int[] buckets,
+      ReaderChecker checker,
+      @Nullable StreamVerifier verifier,
+      boolean measuresDelivery) {
+    this.context = context;
+    this.table = table;
+    this.name = name;
+    this.store = store;
+    this.buckets = buckets;
+    this.checker = checker;
+    this.verifier = verifier;
+    writeIdColumn = table.model().getWriteIdColumn();
+    deliveryLatency =
+        measuresDelivery
+            ? context.metrics().createRecorder(Metrics.DELIVERY_LATENCY_PREFIX + name)
+            : null;
+  }
+
+  void followChanges() throws InterruptedException {
+    LongAdder changeCount = context.metrics().getCounter(Metrics.LIVE_CHANGES);
+    Consumer<Change> consumer = this::acceptChange;
+    while (!stopped) {
+      Map<Integer, Long> positions = new TreeMap<>();
+      Arrays.stream(buckets).forEach(bucket -> positions.put(bucket, checker.getPosition(bucket)));
+      try (ChangeStream stream = store.openStream(positions, checker.getColumns())) {
+        while (!stopped) {
+          stream.pollChanges(POLL_TIMEOUT, consumer);
+          changeCount.add(polledCount);
+          polledCount = 0;
+        }
+      } catch (RuntimeException e) {
+        context.metrics().recordError(Metrics.FAILED_READS, name + ": " + e);
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void acceptChange(Change change) {
+    if (verifier == null) {
+      checker.checkChange(change);
+    } else {
+      verifier.verifyChange(change);
+    }
+    polledCount++;
+    // A deleted row holds the write id of an earlier write.
+    if ((change.getOffset() & TIMED_OFFSET_MASK) == 0
+        && deliveryLatency != null
+        && change.getType() != Change.Type.DELETE) {
+      long writeId = change.getRow().getLong(writeIdColumn);
+      if (WriteIds.getOperationIndex(writeId) != WriteIds.PRELOAD_OPERATION) {
+        long nowMicros = context.clock().getNanos() / 1000;
+        deliveryLatency.recordValue(Math.max(0, nowMicros - WriteIds.getScheduledMicros(writeId)));
+      }
+    }
+  }
+
+  /**
+   * Waits until the reader has reached {@code endOffsets}, which is indexed by table and bucket.
+   */
+  void waitForOffsets(long[][] endOffsets) throws InterruptedException {
+    long[] expected = endOffsets[table.index()];
+    LongSupplier backlog =
+        () ->
+            Arrays.stream(buckets)
+                .mapToLong(bucket -> Math.max(0, expected[bucket] - checker.getPosition(bucket)))
+                .sum();
+    checkState(
+        Progress.waitUntilZero(backlog, context.workload().checks().timeout()),
+        "%s stopped %s changes before the end of table %s",
+        name,
+        backlog.getAsLong(),
+        table.getName());
+  }
+
+  boolean isVerifier() {
+    return verifier != null;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Call it after the reader's thread has ended. */
+  void completeFinalWindows(long[][] endOffsets) {
+    checker.completeFinalWindows(endOffsets[table.index()]);
+  }
+}

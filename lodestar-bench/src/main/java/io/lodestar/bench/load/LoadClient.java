@@ -1,0 +1,255 @@
+package io.lodestar.bench.load;
+
+import io.lodestar.bench.check.Promise;
+import io.lodestar.bench.check.TableChecker;
+import io.lodestar.bench.check.TableChecker.UnversionedResult;
+import io.lodestar.bench.generator.KeyChooser;
+import io.lodestar.bench.generator.RowGenerator;
+import io.lodestar.bench.generator.TableModel;
+import io.lodestar.bench.generator.TableModel.WriteKind;
+import io.lodestar.bench.generator.WeightedChoice;
+import io.lodestar.bench.generator.WriteIds;
+import io.lodestar.bench.store.LookupListener;
+import io.lodestar.bench.store.Row;
+import io.lodestar.bench.store.StoreClient;
+import io.lodestar.bench.store.StoreTable;
+import io.lodestar.bench.store.WriteListener;
+import io.lodestar.bench.workload.TableSpec;
+import io.lodestar.bench.workload.TableSpec.Operation;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Recorder;
+
+/**
+ * One client of the store. A single thread sends its requests; their outcomes are timed and checked
+ * on whichever thread the store completes them.
+ */
+final class LoadClient {
+  /** The kinds of request that a {@link RequestSender} schedules. */
+  enum RequestKind {
+    PRELOAD,
+    WRITE,
+    LOOKUP
+  }
+
+  private record Target(
+      RunContext.Table table, StoreTable store, RowGenerator rows, WeightedChoice operations) {}
+
+  private final RunContext context;
+  private final SplittableRandom random;
+  private final Target[] targets;
+  private final WeightedChoice tableChoice;
+  private final AtomicInteger writesInFlight = new AtomicInteger();
+  private final AtomicInteger lookupsInFlight = new AtomicInteger();
+  private final Recorder writeLatency;
+  private final Recorder lookupLatency;
+  private final LongAdder appliedCount;
+  private final LongAdder foundCount;
+
+  LoadClient(RunContext context, StoreClient client, SplittableRandom random) {
+    this.context = context;
+    this.random = random;
+    targets =
+        context.tables().stream().map(table -> open(table, client, random)).toArray(Target[]::new);
+    tableChoice =
+        new WeightedChoice(
+            context.workload().tables().stream().mapToDouble(TableSpec::weight).toArray());
+    writeLatency = context.metrics().createRecorder(Metrics.WRITE_LATENCY);
+    lookupLatency = context.metrics().createRecorder(Metrics.LOOKUP_LATENCY);
+    appliedCount = context.metrics().getCounter(Metrics.APPLIED_WRITES);
+    foundCount = context.metrics().getCounter(Metrics.FOUND_LOOKUPS);
+  }
+
+  private static Target open(RunContext.Table table, StoreClient client, SplittableRandom random) {
+    TableModel model = table.model();
+    return new Target(
+        table,
+        client.openTable(model.getDefinition()),
+        new RowGenerator(model, random),
+        new WeightedChoice(
+            model.getSpec().operations().stream().mapToDouble(Operation::weight).toArray()));
+  }
+
+  SplittableRandom getRandom() {
+    return random;
+  }
+
+  int getInFlightCount(RequestKind kind) {
+    return (kind == RequestKind.LOOKUP ? lookupsInFlight : writesInFlight).get();
+  }
+
+  /** Sends up to {@code rowCount} requests, and returns false once the preload has no more keys. */
+  boolean sendBatch(RequestKind kind, int rowCount, long scheduledNanos) {
+    long scheduledMicros = scheduledNanos / 1000;
+    boolean hasMore = true;
+    for (int i = 0; i < rowCount && hasMore; i++) {
+      if (kind == RequestKind.PRELOAD) {
+        hasMore = sendPreloadWrite(scheduledNanos);
+        continue;
+      }
+      Target target = targets[tableChoice.drawIndex(random)];
+      KeyChooser keys = target.table().keys();
+      if (kind == RequestKind.LOOKUP) {
+        sendLookup(target, keys.chooseKeyId(random, scheduledMicros), scheduledNanos);
+      } else {
+        int operationIndex = target.operations().drawIndex(random);
+        boolean inserts =
+            target.table().model().getWriteKind(operationIndex).type() == Operation.Type.INSERT;
+        long keyId = inserts ? keys.takeNewKeyId() : keys.chooseKeyId(random, scheduledMicros);
+        sendWrite(target, keyId, operationIndex, scheduledNanos);
+      }
+    }
+    for (Target target : targets) {
+      target.store().flushRequests();
+    }
+    return hasMore;
+  }
+
+  private boolean sendPreloadWrite(long scheduledNanos) {
+    for (Target target : targets) {
+      long keyId = target.table().keys().takePreloadKeyId();
+      if (keyId >= 0) {
+        sendWrite(target, keyId, WriteIds.PRELOAD_OPERATION, scheduledNanos);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendWrite(Target target, long keyId, int operationIndex, long scheduledNanos) {
+    Row row = target.rows().generateWrite(keyId, operationIndex, scheduledNanos / 1000);
+    WriteKind kind = target.table().model().getWriteKind(operationIndex);
+    TableChecker checker = target.table().checker();
+    var request =
+        new WriteRequest(
+            checker,
+            keyId,
+            checker.getKnownOffset(keyId),
+            checker.digestWrite(row, operationIndex),
+            scheduledNanos);
+    writesInFlight.incrementAndGet();
+    if (kind.update() != null) {
+      target.store().updateRow(row, kind.update(), request);
+    } else if (kind.type() == Operation.Type.DELETE) {
+      target.store().deleteRow(row, request);
+    } else {
+      target.store().upsertRow(row, request);
+    }
+  }
+
+  private void sendLookup(Target target, long keyId, long scheduledNanos) {
+    var request = new LookupRequest(target.table().checker(), keyId, scheduledNanos);
+    lookupsInFlight.incrementAndGet();
+    target.store().lookupRow(target.rows().generateKey(keyId), request);
+  }
+
+  private long measureLatencyMicros(long scheduledNanos) {
+    long latencyMicros = Math.max(0, (context.clock().getNanos() - scheduledNanos) / 1000);
+    context.metrics().recordOnTimeline(scheduledNanos, latencyMicros);
+    return latencyMicros;
+  }
+
+  private final class WriteRequest implements WriteListener {
+    private final TableChecker checker;
+    private final long keyId;
+    private final long knownOffset;
+    private final long digest;
+    private final long scheduledNanos;
+
+    WriteRequest(
+        TableChecker checker, long keyId, long knownOffset, long digest, long scheduledNanos) {
+      this.checker = checker;
+      this.keyId = keyId;
+      this.knownOffset = knownOffset;
+      this.digest = digest;
+      this.scheduledNanos = scheduledNanos;
+    }
+
+    @Override
+    public void onApplied(int bucket, long offset) {
+      if (context.checksEnabled()) {
+        checker.checkAppliedWrite(keyId, knownOffset, digest, bucket, offset);
+      }
+      acknowledge(appliedCount);
+    }
+
+    @Override
+    public void onConditionFailed() {
+      checker.checkUnversionedResult(new UnversionedResult(Promise.P6, keyId, knownOffset, true));
+      acknowledge(context.metrics().getCounter(Metrics.CONDITION_FAILED_WRITES));
+    }
+
+    @Override
+    public void onNotFound() {
+      checker.checkUnversionedResult(new UnversionedResult(Promise.P6, keyId, knownOffset, false));
+      acknowledge(context.metrics().getCounter(Metrics.NOT_FOUND_WRITES));
+    }
+
+    @Override
+    public void onRejected(String reason) {
+      fail(Metrics.REJECTED_WRITES, reason);
+    }
+
+    @Override
+    public void onUnknown(String reason) {
+      checker.recordUnknownWrite(digest);
+      fail(Metrics.UNKNOWN_WRITES, reason);
+    }
+
+    private void acknowledge(LongAdder counter) {
+      writeLatency.recordValue(measureLatencyMicros(scheduledNanos));
+      counter.increment();
+      writesInFlight.decrementAndGet();
+    }
+
+    private void fail(String counterName, String reason) {
+      measureLatencyMicros(scheduledNanos);
+      context.metrics().recordError(counterName, reason);
+      writesInFlight.decrementAndGet();
+    }
+  }
+
+  private final class LookupRequest implements LookupListener {
+    private final TableChecker checker;
+    private final long keyId;
+    private final long streamState;
+    private final long knownOffset;
+    private final long scheduledNanos;
+
+    LookupRequest(TableChecker checker, long keyId, long scheduledNanos) {
+      this.checker = checker;
+      this.keyId = keyId;
+      this.scheduledNanos = scheduledNanos;
+      streamState = checker.getStreamState(keyId);
+      knownOffset = checker.getKnownOffset(keyId);
+    }
+
+    @Override
+    public void onFound(int bucket, long version, Row row) {
+      if (context.checksEnabled()) {
+        checker.checkFoundRow(keyId, knownOffset, streamState, bucket, version, row);
+      }
+      complete(foundCount);
+    }
+
+    @Override
+    public void onAbsent() {
+      checker.checkUnversionedResult(new UnversionedResult(Promise.P2, keyId, knownOffset, false));
+      complete(context.metrics().getCounter(Metrics.ABSENT_LOOKUPS));
+    }
+
+    @Override
+    public void onFailed(String reason) {
+      measureLatencyMicros(scheduledNanos);
+      context.metrics().recordError(Metrics.FAILED_LOOKUPS, reason);
+      lookupsInFlight.decrementAndGet();
+    }
+
+    private void complete(LongAdder counter) {
+      lookupLatency.recordValue(measureLatencyMicros(scheduledNanos));
+      counter.increment();
+      lookupsInFlight.decrementAndGet();
+    }
+  }
+}

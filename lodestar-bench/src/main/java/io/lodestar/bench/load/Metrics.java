@@ -1,0 +1,126 @@
+package io.lodestar.bench.load;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** The latencies, counters and errors of one process. Thread-safe. */
+public final class Metrics {
+  // Histograms. Delivery has one per reader, with the reader's name appended.
+  public static final String WRITE_LATENCY = "write";
+  public static final String LOOKUP_LATENCY = "lookup";
+  public static final String DELIVERY_LATENCY_PREFIX = "delivery/";
+  public static final String HISTORY_QUERY_LATENCY = "history_query";
+  public static final String DISPATCH_LAG = "dispatch_lag";
+
+  // Counters. History changes have one per reader, with the reader's name appended.
+  public static final String APPLIED_WRITES = "applied_writes";
+  public static final String CONDITION_FAILED_WRITES = "condition_failed_writes";
+  public static final String NOT_FOUND_WRITES = "not_found_writes";
+  public static final String REJECTED_WRITES = "rejected_writes";
+  public static final String UNKNOWN_WRITES = "unknown_writes";
+  public static final String FOUND_LOOKUPS = "found_lookups";
+  public static final String ABSENT_LOOKUPS = "absent_lookups";
+  public static final String FAILED_LOOKUPS = "failed_lookups";
+  public static final String UNSENT_REQUESTS = "unsent_requests";
+  public static final String FAILED_READS = "failed_reads";
+  public static final String LIVE_CHANGES = "live_changes";
+  public static final String HISTORY_CHANGES_PREFIX = "history_changes/";
+
+  public static final int SIGNIFICANT_DIGITS = 2;
+  public static final long TIMELINE_STEP_NANOS = 100_000_000;
+
+  private static final int MAX_ERRORS_PER_SAMPLE = 5;
+
+  private record NamedRecorder(String name, Recorder recorder) {}
+
+  private final Queue<NamedRecorder> recorders = new ConcurrentLinkedQueue<>();
+  private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+  private final BlockingQueue<String> errors = new ArrayBlockingQueue<>(MAX_ERRORS_PER_SAMPLE);
+  private final AtomicLongArray maxLatencyMicros;
+  private volatile long timelineStartNanos = Long.MAX_VALUE;
+
+  Metrics(Duration loadDuration) {
+    maxLatencyMicros =
+        new AtomicLongArray(Math.toIntExact(loadDuration.toNanos() / TIMELINE_STEP_NANOS));
+  }
+
+  /** Returns a recorder that no other thread contends for. Those of one name are merged. */
+  Recorder createRecorder(String name) {
+    Recorder recorder = new Recorder(SIGNIFICANT_DIGITS);
+    recorders.add(new NamedRecorder(name, recorder));
+    return recorder;
+  }
+
+  LongAdder getCounter(String name) {
+    return counters.computeIfAbsent(name, _ -> new LongAdder());
+  }
+
+  void recordError(String counterName, String reason) {
+    getCounter(counterName).increment();
+    if (errors.remainingCapacity() > 0) {
+      errors.offer(counterName + ": " + reason);
+    }
+  }
+
+  void startTimeline(long startNanos) {
+    timelineStartNanos = startNanos;
+  }
+
+  /** Adds a completed or failed request to the timeline from which stalls are derived. */
+  void recordOnTimeline(long scheduledNanos, long latencyMicros) {
+    long step = Math.floorDiv(scheduledNanos - timelineStartNanos, TIMELINE_STEP_NANOS);
+    if (step >= 0
+        && step < maxLatencyMicros.length()
+        && latencyMicros > maxLatencyMicros.get((int) step)) {
+      maxLatencyMicros.accumulateAndGet((int) step, latencyMicros, Math::max);
+    }
+  }
+
+  long[] copyTimeline() {
+    return IntStream.range(0, maxLatencyMicros.length()).mapToLong(maxLatencyMicros::get).toArray();
+  }
+
+  Map<String, byte[]> takeHistograms() {
+    Map<String, Histogram> merged = new HashMap<>();
+    for (NamedRecorder named : recorders) {
+      merged
+          .computeIfAbsent(named.name(), _ -> new Histogram(SIGNIFICANT_DIGITS))
+          .add(named.recorder().getIntervalHistogram());
+    }
+    Map<String, byte[]> encoded = new HashMap<>();
+    merged.forEach(
+        (name, histogram) -> {
+          ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+          int length = histogram.encodeIntoByteBuffer(buffer);
+          encoded.put(name, Arrays.copyOf(buffer.array(), length));
+        });
+    return encoded;
+  }
+
+  Map<String, Long> takeCounters() {
+    Map<String, Long> deltas = new HashMap<>();
+    counters.forEach((name, counter) -> deltas.put(name, counter.sumThenReset()));
+    return deltas;
+  }
+
+  List<String> takeErrors() {
+    List<String> taken = new ArrayList<>();
+    errors.drainTo(taken);
+    return taken;
+  }
+}

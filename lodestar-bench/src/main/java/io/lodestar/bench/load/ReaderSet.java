@@ -1,0 +1,110 @@
+package io.lodestar.bench.load;
+
+import io.lodestar.bench.check.ReaderChecker;
+import io.lodestar.bench.check.StreamVerifier;
+import io.lodestar.bench.store.StoreClient;
+import io.lodestar.bench.store.StoreTable;
+import io.lodestar.bench.workload.TableSpec;
+import io.lodestar.bench.workload.Workload;
+import io.lodestar.bench.workload.Workload.Start;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Starts and stops the readers of one process. Each has a client of its own. */
+final class ReaderSet {
+  private final RunContext context;
+  private final Supplier<StoreClient> connector;
+  private final List<LiveReader> liveReaders = new CopyOnWriteArrayList<>();
+  private final List<HistoryReplayer> replayers = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+
+  ReaderSet(RunContext context, Supplier<StoreClient> connector) {
+    this.context = context;
+    this.connector = connector;
+  }
+
+  /** Starts a reader from offset 0 that verifies every change, on several threads per table. */
+  void startVerifier(String name, boolean measuresDelivery) {
+    StoreClient client = connector.get();
+    for (RunContext.Table table : context.tables()) {
+      TableSpec spec = table.model().getSpec();
+      double threadShare =
+          context.workload().checks().threads() * context.workload().getShare(spec);
+      int threadCount = Math.min(spec.buckets(), (int) Math.ceil(threadShare));
+      for (int i = 0; i < threadCount; i++) {
+        int[] buckets =
+            IntStream.iterate(i, b -> b < spec.buckets(), b -> b + threadCount).toArray();
+        StreamVerifier verifier = new StreamVerifier(table.checker(), table.history(), name);
+        StoreTable store = client.openTable(table.model().getDefinition());
+        ReaderChecker checker = verifier.getReaderChecker();
+        startLiveReader(
+            name + "-" + table.getName() + "-" + i,
+            new LiveReader(
+                context, table, name, store, buckets, checker, verifier, measuresDelivery));
+      }
+    }
+  }
+
+  void startReader(ProcessPlan.Reader reader, long[][] latestOffsets, long startNanos) {
+    StoreClient client = connector.get();
+    Start start = reader.group().start();
+    for (RunContext.Table table : context.tables()) {
+      TableSpec spec = table.model().getSpec();
+      String threadName = reader.name() + "-" + table.getName();
+      StoreTable store = client.openTable(table.model().getDefinition());
+      var checker = new ReaderChecker(table.checker(), reader.name(), reader.group().projection());
+      if (start == Start.HISTORY) {
+        Workload workload = context.workload();
+        double rate = reader.group().speed() * workload.writes().rate() * workload.getShare(spec);
+        var replayer = new HistoryReplayer(context, table, reader.name(), store, checker, rate);
+        replayers.add(replayer);
+        threads.add(
+            context.threads().startThread(threadName, () -> replayer.replayRepeatedly(startNanos)));
+        continue;
+      }
+      int[] buckets = IntStream.range(0, spec.buckets()).toArray();
+      for (int bucket : buckets) {
+        checker.seekToWindow(
+            bucket, start == Start.LATEST ? latestOffsets[table.index()][bucket] : 0);
+      }
+      startLiveReader(
+          threadName,
+          new LiveReader(
+              context, table, reader.name(), store, buckets, checker, null, start == Start.LATEST));
+    }
+  }
+
+  private void startLiveReader(String threadName, LiveReader reader) {
+    liveReaders.add(reader);
+    threads.add(context.threads().startMonitoredThread(threadName, reader::followChanges));
+  }
+
+  void waitForLiveReaders(long[][] endOffsets) throws InterruptedException {
+    for (LiveReader reader : liveReaders) {
+      reader.waitForOffsets(endOffsets);
+    }
+  }
+
+  void waitForVerifier(long[][] endOffsets) throws InterruptedException {
+    for (LiveReader reader : liveReaders) {
+      if (reader.isVerifier()) {
+        reader.waitForOffsets(endOffsets);
+      }
+    }
+  }
+
+  void stopReplayers() {
+    replayers.forEach(HistoryReplayer::stop);
+  }
+
+  void stopAll(long[][] endOffsets) throws InterruptedException {
+    liveReaders.forEach(LiveReader::stop);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    liveReaders.forEach(reader -> reader.completeFinalWindows(endOffsets));
+  }
+}

@@ -1,0 +1,122 @@
+package io.lodestar.bench.load;
+
+import io.lodestar.bench.load.LoadClient.RequestKind;
+import io.lodestar.bench.workload.Workload.Load;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Sends the batches of several clients from one thread.
+ *
+ * <p>An open loop schedules batches as a Poisson process, and never moves that schedule: a batch
+ * that waits for room among the requests in flight counts the wait as latency. Lateness without
+ * such a wait is the generator's own, and is recorded as dispatch lag.
+ */
+final class RequestSender {
+  private static final long RETRY_DELAY_NANOS = 200_000;
+
+  private static final class Source {
+    final LoadClient client;
+    final RequestKind kind;
+    final Load load;
+    final double rate;
+    long remainingRowCount;
+    long scheduledNanos;
+    long dueNanos;
+
+    Source(LoadClient client, RequestKind kind, Load load, double rate, long rowCount) {
+      this.client = client;
+      this.kind = kind;
+      this.load = load;
+      this.rate = rate;
+      remainingRowCount = rowCount;
+    }
+  }
+
+  private final RunContext context;
+  private final long startNanos;
+  private final long endNanos;
+  private final Recorder dispatchLag;
+  private final Queue<Source> sources =
+      new PriorityQueue<>(Comparator.comparingLong(source -> source.dueNanos));
+
+  RequestSender(RunContext context, long startNanos, long endNanos) {
+    this.context = context;
+    this.startNanos = startNanos;
+    this.endNanos = endNanos;
+    dispatchLag = context.metrics().createRecorder(Metrics.DISPATCH_LAG);
+  }
+
+  /** Adds up to {@code rowCount} requests, at {@code rate} rows per second if in an open loop. */
+  void addSource(LoadClient client, RequestKind kind, Load load, double rate, long rowCount) {
+    Source source = new Source(client, kind, load, rate, rowCount);
+    source.scheduledNanos = load.closedLoop() ? startNanos : drawNextArrival(source, startNanos);
+    source.dueNanos = source.scheduledNanos;
+    sources.add(source);
+  }
+
+  void sendAll() throws InterruptedException {
+    for (Source source = sources.poll(); source != null; source = sources.poll()) {
+      long nowNanos = waitUntil(Math.min(source.dueNanos, endNanos));
+      if (source.scheduledNanos >= endNanos || (source.load.closedLoop() && nowNanos >= endNanos)) {
+        continue;
+      }
+      int inFlightCount = source.client.getInFlightCount(source.kind);
+      if (inFlightCount + source.load.batchSize() <= source.load.maxInFlight()) {
+        if (sendBatch(source, nowNanos)) {
+          sources.add(source);
+        }
+      } else if (nowNanos < endNanos) {
+        source.dueNanos = nowNanos + RETRY_DELAY_NANOS;
+        sources.add(source);
+      } else {
+        countUnsentRequests(source);
+      }
+    }
+  }
+
+  private boolean sendBatch(Source source, long nowNanos) {
+    int rowCount = (int) Math.min(source.load.batchSize(), source.remainingRowCount);
+    source.remainingRowCount -= rowCount;
+    boolean hasMore;
+    if (source.load.closedLoop()) {
+      hasMore = source.client.sendBatch(source.kind, rowCount, nowNanos);
+      source.dueNanos = nowNanos;
+    } else {
+      dispatchLag.recordValue(Math.max(0, nowNanos - source.dueNanos) / 1000);
+      hasMore = source.client.sendBatch(source.kind, rowCount, source.scheduledNanos);
+      source.scheduledNanos = drawNextArrival(source, source.scheduledNanos);
+      source.dueNanos = Math.max(source.dueNanos, source.scheduledNanos);
+    }
+    return hasMore && source.remainingRowCount > 0;
+  }
+
+  private long drawNextArrival(Source source, long previousNanos) {
+    double rate = source.rate * context.workload().burst().getFactor(previousNanos - startNanos);
+    double meanGapNanos = 1e9 * source.load.batchSize() / rate;
+    return previousNanos + (long) (source.client.getRandom().nextExponential() * meanGapNanos);
+  }
+
+  private void countUnsentRequests(Source source) {
+    LongAdder unsentCount = context.metrics().getCounter(Metrics.UNSENT_REQUESTS);
+    for (long nanos = source.scheduledNanos; nanos < endNanos; ) {
+      unsentCount.add(source.load.batchSize());
+      nanos = drawNextArrival(source, nanos);
+    }
+  }
+
+  private long waitUntil(long nanos) throws InterruptedException {
+    while (!Thread.interrupted()) {
+      long nowNanos = context.clock().getNanos();
+      if (nowNanos >= nanos) {
+        return nowNanos;
+      }
+      LockSupport.parkNanos(nanos - nowNanos);
+    }
+    throw new InterruptedException();
+  }
+}

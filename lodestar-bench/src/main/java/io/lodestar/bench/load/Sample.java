@@ -1,0 +1,24 @@
+package io.lodestar.bench.load;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The measurements of one process since its previous sample.
+ *
+ * @param failure why the process cannot continue, if so
+ * @param histograms compressed HdrHistograms of microseconds, by name
+ * @param processCpuRatio the share of the process's cores that it used
+ * @param busiestThreadCpuRatio the share of one core that the busiest sender or live reader used
+ * @param violationCount the total so far
+ */
+public record Sample(
+    boolean busy,
+    @Nullable String failure,
+    Map<String, byte[]> histograms,
+    Map<String, Long> counters,
+    List<String> errors,
+    double processCpuRatio,
+    double busiestThreadCpuRatio,
+    long violationCount) {}

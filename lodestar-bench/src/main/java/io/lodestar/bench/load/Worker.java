@@ -1,0 +1,44 @@
+package io.lodestar.bench.load;
+
+import io.lodestar.bench.check.CheckState;
+import io.lodestar.bench.check.Violations;
+import java.util.List;
+
+/**
+ * A process of a run, as its coordinator sees it. A {@code start} method begins a phase and returns
+ * at once; the phase has ended when a {@link Sample} is no longer busy. {@code endOffsets} is
+ * indexed by table and bucket.
+ */
+public interface Worker extends AutoCloseable {
+  /**
+   * What a process recorded.
+   *
+   * @param maxLatencyMicros the slowest request per {@link Metrics#TIMELINE_STEP_NANOS} of
+   *     scheduled send time, from the start of the warm-up
+   */
+  record Results(List<CheckState> tables, Violations.Summary violations, long[] maxLatencyMicros) {}
+
+  long getNanoTime();
+
+  /** Opens the process's clients. The tables exist. */
+  void prepareRun(Assignment assignment);
+
+  void startPreload();
+
+  /** Waits until the process's live readers have reached {@code endOffsets}. */
+  void startCatchUp(long[][] endOffsets);
+
+  /** Runs warm-up and measurement from {@code startNanos}, and waits for every outcome. */
+  void startLoad(long startNanos);
+
+  /** Compares the final state through lookups, streams and history, and stops the readers. */
+  void startFinalChecks(long[][] endOffsets);
+
+  /** Returns the measurements since the previous call. */
+  Sample takeSample();
+
+  Results getResults();
+
+  @Override
+  void close();
+}

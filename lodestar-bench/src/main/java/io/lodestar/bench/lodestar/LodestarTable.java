@@ -1,0 +1,258 @@
+package io.lodestar.bench.lodestar;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.bench.store.BucketOffsets;
+import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.LookupListener;
+import io.lodestar.bench.store.Row;
+import io.lodestar.bench.store.StoreTable;
+import io.lodestar.bench.store.TableDefinition;
+import io.lodestar.bench.store.Threshold;
+import io.lodestar.bench.store.Update;
+import io.lodestar.bench.store.WriteListener;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.LookupCallback;
+import io.lodestar.client.RequestBuffer;
+import io.lodestar.client.Table;
+import io.lodestar.client.WriteCallback;
+import io.lodestar.client.history.ScanReader;
+import io.lodestar.client.history.ScanSplit;
+import io.lodestar.client.history.TableScan;
+import io.lodestar.client.stream.BucketStatus;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link StoreTable} on a Lodestar {@link Table}. */
+final class LodestarTable implements StoreTable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The parts of an {@link Update} that are the same for every row. */
+  private record PreparedUpdate(RowBuilder increments, List<Comparison> conditions) {}
+
+  private final Table table;
+  private final TableDefinition definition;
+  private final RowConverter converter;
+  private final RequestBuffer requests;
+  private final RowBuilder builder;
+  private final OffsetFinder offsetFinder;
+  private final int[] allColumns;
+  private final int[] keyColumns;
+  private final List<Integer> buckets;
+  private final Map<Integer, PreparedUpdate> preparedUpdates = new HashMap<>();
+
+  /** Used on the client's event loop. */
+  private final Row lookupResult;
+
+  LodestarTable(Table table, TableDefinition definition) {
+    this.table = table;
+    this.definition = definition;
+    converter = new RowConverter(definition);
+    requests = table.newRequestBuffer();
+    builder = new RowBuilder(table.getSchema());
+    offsetFinder = new OffsetFinder(table.getContext());
+    allColumns = IntStream.range(0, definition.getColumnCount()).toArray();
+    keyColumns = Arrays.copyOf(allColumns, definition.keyColumnCount());
+    buckets = IntStream.range(0, definition.bucketCount()).boxed().toList();
+    lookupResult = new Row(allColumns.length);
+  }
+
+  @Override
+  public void upsertRow(Row row, WriteListener listener) {
+    converter.encodeColumns(row, allColumns, builder.clear());
+    requests.addUpsert(builder, List.of(), new WriteForwarder(listener));
+  }
+
+  @Override
+  public void updateRow(Row row, Update update, WriteListener listener) {
+    PreparedUpdate prepared =
+        preparedUpdates.computeIfAbsent(update.id(), _ -> prepareUpdate(update));
+    converter.encodeColumns(row, keyColumns, builder.clear());
+    converter.encodeColumns(row, update.setColumns(), builder);
+    requests.addUpdate(
+        builder, prepared.increments(), prepared.conditions(), new WriteForwarder(listener));
+  }
+
+  private PreparedUpdate prepareUpdate(Update update) {
+    RowBuilder increments = new RowBuilder(table.getSchema());
+    for (int i = 0; i < update.addColumns().length; i++) {
+      increments.setLong(update.addColumns()[i], update.addAmounts()[i]);
+    }
+    Threshold condition = update.condition();
+    if (condition == null) {
+      return new PreparedUpdate(increments, List.of());
+    }
+    String columnName = definition.columnNames().get(condition.column());
+    return new PreparedUpdate(
+        increments,
+        List.of(
+            Comparison.of(
+                table.getSchema(),
+                columnName,
+                Comparison.Operator.GREATER_OR_EQUAL,
+                condition.minimum())));
+  }
+
+  @Override
+  public void deleteRow(Row key, WriteListener listener) {
+    converter.encodeColumns(key, keyColumns, builder.clear());
+    requests.addDelete(builder, List.of(), new WriteForwarder(listener));
+  }
+
+  @Override
+  public void lookupRow(Row key, LookupListener listener) {
+    converter.encodeColumns(key, keyColumns, builder.clear());
+    requests.addLookup(builder, new LookupForwarder(listener));
+  }
+
+  @Override
+  public void flushRequests() {
+    requests.submit();
+  }
+
+  @Override
+  public List<BucketOffsets> getBucketOffsets() {
+    Map<Integer, Long> earliestOffsets = waitForResult(offsetFinder.findEarliestOffsets(buckets));
+    Map<Integer, BucketStatus> statuses =
+        waitForResult(offsetFinder.findStatuses(buckets, STATUS_TIMEOUT));
+    checkState(
+        statuses.size() == buckets.size(),
+        "%s buckets of table %s have no leader",
+        buckets.size() - statuses.size(),
+        definition.name());
+    return statuses.values().stream()
+        .map(
+            status ->
+                new BucketOffsets(
+                    requireNonNull(earliestOffsets.get(status.bucket())),
+                    status.tieredOffset(),
+                    status.endOffset()))
+        .toList();
+  }
+
+  @Override
+  public long[] getEndOffsets() {
+    return waitForResult(offsetFinder.findEndOffsets(buckets)).values().stream()
+        .mapToLong(Long::longValue)
+        .toArray();
+  }
+
+  @Override
+  public ChangeStream openStream(Map<Integer, Long> startOffsets, int[] columns) {
+    return openStream(StreamOptions.DEFAULT, startOffsets, columns);
+  }
+
+  private ChangeStream openStream(
+      StreamOptions options, Map<Integer, Long> startOffsets, int[] columns) {
+    return new LodestarStream(
+        table.openStream(
+            options
+                .withStart(new StreamStart.AtOffsets(startOffsets))
+                .withColumns(columns.length == allColumns.length ? null : getNames(columns))),
+        converter,
+        columns);
+  }
+
+  @Override
+  public ChangeStream openHistoryStream(
+      Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets, int[] columns) {
+    return openStream(
+        StreamOptions.DEFAULT.withEnd(new StreamEnd.AtOffsets(endOffsets)).withPreferHistory(true),
+        startOffsets,
+        columns);
+  }
+
+  @Override
+  public void scanRows(
+      long[] endOffsets, int[] columns, @Nullable Threshold filter, Consumer<Row> consumer) {
+    TableScan scan =
+        table
+            .newScan()
+            .selectColumns(getNames(columns))
+            .asOfEndOffsets(buckets.stream().collect(Collectors.toMap(b -> b, b -> endOffsets[b])));
+    if (filter != null) {
+      String columnName = definition.columnNames().get(filter.column());
+      scan = scan.filter(columnName, Comparison.Operator.GREATER_OR_EQUAL, filter.minimum());
+    }
+    Row row = new Row(allColumns.length);
+    for (ScanSplit split : scan.plan().getSplits(1)) {
+      try (ScanReader reader = new ScanReader(table, split)) {
+        while (reader.next()) {
+          converter.decodeColumns(reader.getRowReader(), columns, row);
+          consumer.accept(row);
+        }
+      }
+    }
+  }
+
+  private List<String> getNames(int[] columns) {
+    return Arrays.stream(columns).mapToObj(definition.columnNames()::get).toList();
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> future) {
+    return table.getContext().getClient().await(() -> future);
+  }
+
+  private record WriteForwarder(WriteListener listener) implements WriteCallback {
+    @Override
+    public void onResult(WriteStatus status, int bucket, long offset) {
+      switch (status) {
+        case APPLIED -> listener.onApplied(bucket, offset);
+        case CONDITION_FAILED -> listener.onConditionFailed();
+        case NOT_FOUND -> listener.onNotFound();
+        case REJECTED -> listener.onRejected("rejected by the server");
+      }
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        listener.onUnknown(failure.getMessage());
+      } else {
+        listener.onRejected(failure.getMessage());
+      }
+    }
+  }
+
+  private final class LookupForwarder implements LookupCallback {
+    private final LookupListener listener;
+
+    LookupForwarder(LookupListener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void onRow(RowReader row, int bucket, long version) {
+      converter.decodeColumns(row, allColumns, lookupResult);
+      listener.onFound(bucket, version, lookupResult);
+    }
+
+    @Override
+    public void onNoRow(int bucket) {
+      listener.onAbsent();
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      listener.onFailed(failure.getMessage());
+    }
+  }
+}

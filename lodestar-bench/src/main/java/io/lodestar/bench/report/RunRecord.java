@@ -1,0 +1,44 @@
+package io.lodestar.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lodestar.bench.check.Violations;
+import io.lodestar.bench.workload.Fault;
+import io.lodestar.bench.workload.Workload;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a run measured. Times are in seconds from the end of the warm-up.
+ *
+ * @param serverCores the provisioned cores of all servers, or 0 if unknown
+ * @param maxLatencyMicros see {@link Worker.Results}, merged over all processes
+ * @param failure why the run ended early, if it did
+ */
+public record RunRecord(
+    Workload workload,
+    JsonNode workloadTree,
+    long seed,
+    int processCount,
+    int serverCores,
+    boolean checked,
+    double preloadRowsPerSecond,
+    List<Measurements> intervals,
+    List<TimelinePoint> timeline,
+    List<InjectedFault> faults,
+    long[] maxLatencyMicros,
+    Violations.Summary violations,
+    List<String> errors,
+    @Nullable String failure) {
+
+  /** The resources of one server process. {@code cpuCores} is an average since the last point. */
+  public record ServerUsage(
+      int node, double cpuCores, long residentBytes, long threadCount, long descriptorCount) {}
+
+  /** A few seconds of the run, which end at {@code second}. */
+  public record TimelinePoint(
+      long second, Measurements measurements, List<ServerUsage> servers, long usedDiskBytes) {}
+
+  /** A fault as it happened. {@code node} is 0 for the blob store. */
+  public record InjectedFault(
+      Fault.Action action, int node, double startSecond, double undoSecond) {}
+}

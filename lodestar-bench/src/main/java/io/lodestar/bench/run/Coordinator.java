@@ -1,0 +1,281 @@
+package io.lodestar.bench.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.bench.check.CheckState;
+import io.lodestar.bench.check.TableChecker;
+import io.lodestar.bench.check.Violations;
+import io.lodestar.bench.check.WriteLedger;
+import io.lodestar.bench.generator.TableModel;
+import io.lodestar.bench.load.Assignment;
+import io.lodestar.bench.load.Progress;
+import io.lodestar.bench.load.RunClock;
+import io.lodestar.bench.load.Sample;
+import io.lodestar.bench.load.Worker;
+import io.lodestar.bench.report.Measurements;
+import io.lodestar.bench.report.Report;
+import io.lodestar.bench.report.RunRecord;
+import io.lodestar.bench.store.BucketOffsets;
+import io.lodestar.bench.store.StoreAdapter;
+import io.lodestar.bench.store.StoreClient;
+import io.lodestar.bench.store.StoreTable;
+import io.lodestar.bench.workload.Workload;
+import io.lodestar.bench.workload.Workload.Start;
+import io.lodestar.bench.workload.WorkloadFile;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Leads the workers through one run: preload, warm-up, measurement and final checks. */
+public final class Coordinator {
+  private static final Duration PHASE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PHASE_PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  /** Leaves the workers time to connect their readers before the first request is due. */
+  private static final Duration LOAD_START_DELAY = Duration.ofSeconds(1);
+
+  private final JsonNode workloadTree;
+  private final Workload workload;
+  private final StoreAdapter adapter;
+  private final Servers servers;
+  private final long seed;
+  private final Consumer<String> progress;
+  private final WorkerGroup workers;
+  private final RunClock clock = new RunClock(System.nanoTime());
+  private final LoadObserver observer;
+  private final Violations violations = new Violations();
+  private final String tableNameSuffix;
+  private final List<TableModel> tables;
+  private final boolean checked;
+  private final boolean readsChanges;
+  private double preloadRowsPerSecond;
+
+  /** The coordinator closes {@code workers}. {@code progress} receives lines from any thread. */
+  public Coordinator(
+      WorkloadFile file,
+      StoreAdapter adapter,
+      Servers servers,
+      List<Worker> workers,
+      long seed,
+      Consumer<String> progress) {
+    workloadTree = file.toTree();
+    workload = file.toWorkload();
+    checkArgument(
+        servers.isDedicated() || workload.faults().isEmpty(),
+        "a workload with faults needs a cluster of its own, not given servers");
+    this.adapter = adapter;
+    this.servers = servers;
+    this.seed = seed;
+    this.progress = progress;
+    this.workers = new WorkerGroup(workers, progress);
+    observer = new LoadObserver(workload, servers, this.workers, clock, progress);
+    tableNameSuffix = servers.isDedicated() ? "" : "_" + Long.toHexString(seed);
+    tables = TableModel.createModels(workload, tableNameSuffix);
+    checked = workload.checks().enabled() && adapter.hasVersions();
+    readsChanges = checked || !workload.readers().isEmpty();
+  }
+
+  /** Runs the workload. A failure after the tables were created ends up in the report. */
+  public Report runWorkload() throws InterruptedException {
+    Workload.Clients options = workload.clients();
+    try (StoreClient client =
+        adapter.connectClient(
+            servers.getAddresses(), options.maxRowsPerRequest(), options.options())) {
+      Report report;
+      try (workers) {
+        tables.forEach(table -> client.createTable(table.getDefinition()));
+        report =
+            runPhases(
+                tables.stream().map(table -> client.openTable(table.getDefinition())).toList());
+      }
+      // The tables of an incorrect run stay, for inspection.
+      if (!servers.isDedicated() && report.isCorrect()) {
+        tables.forEach(table -> client.dropTable(table.getDefinition()));
+      }
+      return report;
+    }
+  }
+
+  private Report runPhases(List<StoreTable> stores) throws InterruptedException {
+    workers.prepareWorkers(
+        clock,
+        (index, originNanos) ->
+            new Assignment(
+                workloadTree.toString(),
+                servers.getAddresses(),
+                tableNameSuffix,
+                seed,
+                index,
+                workers.getWorkerCount(),
+                originNanos));
+    FaultSchedule faults = new FaultSchedule(servers, clock, progress);
+    String failure = null;
+    List<Worker.Results> results = List.of();
+    try (faults) {
+      preloadTables(stores);
+      runLoad(stores, faults);
+      runFinalChecks(stores);
+    } catch (RuntimeException e) {
+      failure = describeFailure(e);
+    }
+    try {
+      results = workers.getResults();
+      results.forEach(result -> violations.addSummary(result.violations()));
+      if (checked && failure == null) {
+        compareProcesses(stores, results);
+      }
+    } catch (RuntimeException e) {
+      failure = Objects.requireNonNullElse(failure, describeFailure(e));
+    }
+    return new Report(
+        new RunRecord(
+            workload,
+            workloadTree,
+            seed,
+            workers.getWorkerCount(),
+            servers.getCoreCount(),
+            checked,
+            preloadRowsPerSecond,
+            observer.getIntervals(),
+            observer.getTimeline(),
+            faults.getCompletedFaults(),
+            mergeTimelines(results),
+            violations.getSummary(),
+            workers.getErrors(),
+            failure));
+  }
+
+  private void preloadTables(List<StoreTable> stores) throws InterruptedException {
+    progress.accept("preloading %,d rows".formatted(workload.getKeyCount()));
+    long startNanos = clock.getNanos();
+    Measurements preload = new Measurements();
+    workers.startPhase(Worker::startPreload);
+    waitForPhase(
+        samples -> {
+          preload.addSamples(samples, 0);
+          checkState(
+              preload.getFailureCount() == 0, "a preload request failed: %s", workers.getErrors());
+        },
+        () -> "preloaded %,d rows".formatted(preload.getWriteCount()));
+    preloadRowsPerSecond = workload.getKeyCount() * 1e9 / (clock.getNanos() - startNanos);
+    progress.accept("preloaded at %,.0f rows/s".formatted(preloadRowsPerSecond));
+    waitForReaders(stores, _ -> {});
+    if (workload.readers().stream().anyMatch(r -> r.count() > 0 && r.start() == Start.HISTORY)) {
+      progress.accept("waiting until most of the preload is in cold history");
+      checkState(
+          Progress.waitUntilZero(() -> countUntieredExcess(stores), workload.checks().timeout()),
+          "the preloaded rows do not reach cold history");
+    }
+  }
+
+  /** Returns how many more changes must be tiered until each table has half of them in history. */
+  private static long countUntieredExcess(List<StoreTable> stores) {
+    Uninterruptibles.sleepUninterruptibly(PHASE_POLL_INTERVAL);
+    long excess = 0;
+    for (StoreTable store : stores) {
+      List<BucketOffsets> buckets = store.getBucketOffsets();
+      excess +=
+          Math.max(0, buckets.stream().mapToLong(b -> b.endOffset() / 2 - b.tieredOffset()).sum());
+    }
+    return excess;
+  }
+
+  private void runLoad(List<StoreTable> stores, FaultSchedule faults) throws InterruptedException {
+    long startNanos = clock.getNanos() + LOAD_START_DELAY.toNanos();
+    long zeroNanos = startNanos + workload.warmup().toNanos();
+    progress.accept(
+        "warming up for %d s, then measuring for %d s"
+            .formatted(workload.warmup().toSeconds(), workload.duration().toSeconds()));
+    workers.startPhase(worker -> worker.startLoad(startNanos));
+    faults.scheduleFaults(workload.faults(), zeroNanos);
+    try (HistoryLagMonitor historyLag = new HistoryLagMonitor(stores)) {
+      if (checked) {
+        historyLag.start();
+      }
+      observer.observeLoad(zeroNanos, historyLag);
+    }
+    // What was scheduled within the measurement counts, however late it completes.
+    Measurements lastInterval = observer.getIntervals().getLast();
+    Consumer<List<Sample>> addLateResults =
+        samples -> {
+          lastInterval.addLatencies(samples);
+          lastInterval.addFailures(samples);
+        };
+    faults.waitForFaults();
+    waitForPhase(addLateResults, () -> "waiting for the last requests");
+    waitForReaders(stores, addLateResults);
+  }
+
+  private void runFinalChecks(List<StoreTable> stores) throws InterruptedException {
+    if (checked) {
+      progress.accept("comparing lookups, stream and history");
+    }
+    long[][] endOffsets = fetchEndOffsets(stores);
+    workers.startPhase(worker -> worker.startFinalChecks(endOffsets));
+    waitForPhase(observer.getIntervals().getLast()::addFailures, () -> "still comparing");
+  }
+
+  private void compareProcesses(List<StoreTable> stores, List<Worker.Results> results)
+      throws InterruptedException {
+    long[][] endOffsets = fetchEndOffsets(stores);
+    for (int i = 0; i < tables.size(); i++) {
+      int tableIndex = i;
+      List<CheckState> states =
+          results.stream().map(result -> result.tables().get(tableIndex)).toList();
+      var checker = new TableChecker(workload, tables.get(i), false, violations);
+      checker.compareReaders(states);
+      new WriteLedger(checker, stores.get(i), workload.checks().timeout())
+          .reconcileWrites(states, endOffsets[i]);
+    }
+  }
+
+  private void waitForReaders(List<StoreTable> stores, Consumer<List<Sample>> onSamples)
+      throws InterruptedException {
+    long[][] endOffsets = fetchEndOffsets(stores);
+    workers.startPhase(worker -> worker.startCatchUp(endOffsets));
+    waitForPhase(onSamples, () -> "waiting for the readers");
+  }
+
+  private long[][] fetchEndOffsets(List<StoreTable> stores) {
+    return readsChanges
+        ? stores.stream().map(StoreTable::getEndOffsets).toArray(long[][]::new)
+        : new long[0][];
+  }
+
+  private void waitForPhase(Consumer<List<Sample>> onSamples, Supplier<String> status)
+      throws InterruptedException {
+    long printNanos = clock.getNanos() + PHASE_PROGRESS_INTERVAL.toNanos();
+    List<Sample> samples;
+    do {
+      Thread.sleep(PHASE_POLL_INTERVAL);
+      servers.checkHealth();
+      samples = workers.takeSamples();
+      onSamples.accept(samples);
+      if (clock.getNanos() >= printNanos) {
+        progress.accept(status.get());
+        printNanos += PHASE_PROGRESS_INTERVAL.toNanos();
+      }
+    } while (samples.stream().anyMatch(Sample::busy));
+  }
+
+  private static long[] mergeTimelines(List<Worker.Results> results) {
+    long[] merged = new long[results.isEmpty() ? 0 : results.getFirst().maxLatencyMicros().length];
+    for (Worker.Results result : results) {
+      Arrays.setAll(merged, step -> Math.max(merged[step], result.maxLatencyMicros()[step]));
+    }
+    return merged;
+  }
+
+  private static String describeFailure(RuntimeException error) {
+    return error instanceof IllegalStateException
+        ? String.valueOf(error.getMessage())
+        : Throwables.getStackTraceAsString(error);
+  }
+}

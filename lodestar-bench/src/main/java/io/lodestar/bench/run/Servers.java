@@ -1,0 +1,61 @@
+package io.lodestar.bench.run;
+
+import io.lodestar.bench.workload.Fault;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The servers under test. */
+public interface Servers {
+  /** Returns the comma-separated {@code HOST:PORT} addresses. */
+  String getAddresses();
+
+  /** Returns the provisioned cores of all servers, or 0 if unknown. */
+  int getCoreCount();
+
+  /** Returns the ids of the server processes that run on this machine, by node. */
+  Map<Integer, Long> getProcessIds();
+
+  /** Returns whether the servers exist for this run alone. */
+  default boolean isDedicated() {
+    return false;
+  }
+
+  /** Returns the disk space that the servers have taken since their start, or 0 if unknown. */
+  default long getUsedDiskBytes() {
+    return 0;
+  }
+
+  /** Throws {@link IllegalStateException} if a server has crashed or the disk is nearly full. */
+  default void checkHealth() {}
+
+  /** Returns the node that leads the most buckets. */
+  default int findBusiestNode() {
+    throw new UnsupportedOperationException("faults need a cluster that the run has started");
+  }
+
+  /** Injects a fault, and returns the action that undoes it. */
+  default Runnable beginFault(Fault.Action action, int node) {
+    throw new UnsupportedOperationException("faults need a cluster that the run has started");
+  }
+
+  /** Servers that someone else started. */
+  record External(String addresses, int coreCount, List<Long> processIds) implements Servers {
+    @Override
+    public String getAddresses() {
+      return addresses;
+    }
+
+    @Override
+    public int getCoreCount() {
+      return coreCount;
+    }
+
+    @Override
+    public Map<Integer, Long> getProcessIds() {
+      Map<Integer, Long> byNode = new TreeMap<>();
+      processIds.forEach(id -> byNode.put(byNode.size() + 1, id));
+      return byNode;
+    }
+  }
+}

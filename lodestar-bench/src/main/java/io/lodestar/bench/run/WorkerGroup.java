@@ -1,0 +1,120 @@
+package io.lodestar.bench.run;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.bench.load.Assignment;
+import io.lodestar.bench.load.RunClock;
+import io.lodestar.bench.load.Sample;
+import io.lodestar.bench.load.Worker;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Calls all workers of a run in parallel, and keeps the first errors that they report. */
+final class WorkerGroup implements AutoCloseable {
+  private static final int MAX_ERROR_COUNT = 20;
+  private static final int CLOCK_PROBE_COUNT = 20;
+
+  private final List<Worker> workers;
+  private final Consumer<String> progress;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final Set<String> errors = new LinkedHashSet<>();
+
+  WorkerGroup(List<Worker> workers, Consumer<String> progress) {
+    this.workers = workers;
+    this.progress = progress;
+  }
+
+  int getWorkerCount() {
+    return workers.size();
+  }
+
+  /** Gives each worker its assignment, built from its index and its zero of {@code clock}. */
+  void prepareWorkers(
+      RunClock clock, java.util.function.BiFunction<Integer, Long, Assignment> assign) {
+    callAll(
+        index -> {
+          Worker worker = workers.get(index);
+          worker.prepareRun(assign.apply(index, estimateOriginNanos(worker, clock)));
+          return true;
+        });
+  }
+
+  /** Assumes that the fastest of several round trips took equally long in each direction. */
+  private static long estimateOriginNanos(Worker worker, RunClock clock) {
+    long fastestNanos = Long.MAX_VALUE;
+    long originNanos = 0;
+    for (int i = 0; i < CLOCK_PROBE_COUNT; i++) {
+      long sentNanos = clock.getNanos();
+      long workerNanos = worker.getNanoTime();
+      long roundTripNanos = clock.getNanos() - sentNanos;
+      if (roundTripNanos < fastestNanos) {
+        fastestNanos = roundTripNanos;
+        originNanos = workerNanos - sentNanos - roundTripNanos / 2;
+      }
+    }
+    return originNanos;
+  }
+
+  void startPhase(Consumer<Worker> start) {
+    callAll(
+        index -> {
+          start.accept(workers.get(index));
+          return true;
+        });
+  }
+
+  /** Returns a sample of each worker, or throws {@link IllegalStateException} if one has failed. */
+  List<Sample> takeSamples() {
+    List<Sample> samples = callAll(index -> workers.get(index).takeSample());
+    for (int index = 0; index < samples.size(); index++) {
+      for (String error : samples.get(index).errors()) {
+        if (errors.size() < MAX_ERROR_COUNT && errors.add(error)) {
+          progress.accept("error: " + error);
+        }
+      }
+      String failure = samples.get(index).failure();
+      checkState(failure == null, "process %s: %s", index, failure);
+    }
+    return samples;
+  }
+
+  List<Worker.Results> getResults() {
+    return callAll(index -> workers.get(index).getResults());
+  }
+
+  List<String> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  private <T> List<T> callAll(IntFunction<T> call) {
+    List<CompletableFuture<T>> futures =
+        IntStream.range(0, workers.size())
+            .mapToObj(index -> CompletableFuture.supplyAsync(() -> call.apply(index), executor))
+            .toList();
+    try {
+      CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+
+  @Override
+  public void close() {
+    try {
+      startPhase(Worker::close);
+    } catch (IllegalStateException e) {
+      progress.accept("error: " + e.getMessage());
+    } finally {
+      executor.close();
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.lodestar.bench.store;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** An open read of a table's changes, used by one thread. */
+public interface ChangeStream extends AutoCloseable {
+  /** Waits up to {@code timeout} for changes and passes on those that have arrived. */
+  void pollChanges(Duration timeout, Consumer<Change> consumer) throws InterruptedException;
+
+  @Override
+  void close();
+}

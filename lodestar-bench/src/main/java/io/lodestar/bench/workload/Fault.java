@@ -1,0 +1,34 @@
+package io.lodestar.bench.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * A fault that begins {@code at} after the warm-up and is undone after {@code duration}.
+ *
+ * @param node a node id, or 0 for the node that leads the most buckets at that time
+ */
+public record Fault(Duration at, Duration duration, Action action, int node) {
+  public Fault {
+    checkArgument(node >= 0, "node=%s must not be negative", node);
+  }
+
+  /** What is done to the cluster. */
+  public enum Action {
+    /** SIGKILL, then a restart. */
+    KILL,
+    /** A graceful stop, then a restart. */
+    STOP,
+    /** SIGSTOP, then SIGCONT. */
+    PAUSE,
+    /** The node exchanges no bytes with other nodes, but stays reachable for clients. */
+    PARTITION,
+    /** SIGKILL, then a restart on an empty data directory. */
+    WIPE_DISK,
+    /** SIGKILL, a copy of the data directory and a restart; then another restart, on the copy. */
+    RESTORE_DISK,
+    /** Every request to the blob store fails. */
+    STOP_BLOB_STORE
+  }
+}

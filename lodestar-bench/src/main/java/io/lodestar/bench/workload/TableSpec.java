@@ -1,0 +1,106 @@
+package io.lodestar.bench.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table and its traffic.
+ *
+ * @param weight the table's share of the requests, relative to the other tables
+ * @param keys the number of rows to preload, which are the keys that the distribution draws from
+ * @param projections named column lists; each also includes the key and the write id
+ */
+public record TableSpec(
+    String name,
+    double weight,
+    long keys,
+    int buckets,
+    int replicas,
+    Map<String, String> options,
+    List<ColumnSpec> columns,
+    Distribution distribution,
+    List<Operation> operations,
+    Map<String, List<String>> projections,
+    List<HistoryQuery> historyQueries) {
+
+  public static final long MAX_KEY_COUNT = 4_000_000_000L;
+  public static final int MAX_OPERATION_COUNT = 15;
+
+  public TableSpec {
+    checkArgument(weight > 0, "weight=%s must be positive", weight);
+    checkArgument(
+        keys >= 1 && keys <= MAX_KEY_COUNT,
+        "keys=%s must be between 1 and %s",
+        keys,
+        MAX_KEY_COUNT);
+    checkArgument(buckets >= 1, "buckets=%s must be at least 1", buckets);
+    checkArgument(
+        !operations.isEmpty() && operations.size() <= MAX_OPERATION_COUNT,
+        "a table needs 1 to %s operations",
+        MAX_OPERATION_COUNT);
+  }
+
+  /** How keys are chosen. A zero {@code hotSetInterval} keeps the same hot keys. */
+  public record Distribution(Shape type, double exponent, Duration hotSetInterval) {
+    /** The shape of the distribution. */
+    public enum Shape {
+      ZIPF,
+      UNIFORM,
+      SEQUENTIAL
+    }
+
+    public Distribution {
+      checkArgument(exponent > 0, "exponent=%s must be positive", exponent);
+    }
+  }
+
+  /** The predicate {@code column >= atLeast}. */
+  public record Condition(String column, long atLeast) {}
+
+  /** One kind of write. Only an update uses {@code set}, {@code add} and {@code require}. */
+  public record Operation(
+      Type type,
+      double weight,
+      List<String> set,
+      Map<String, Long> add,
+      @Nullable Condition require) {
+    /** An insert is an upsert of a key that no write has used before. */
+    public enum Type {
+      INSERT,
+      UPSERT,
+      UPDATE,
+      DELETE
+    }
+
+    public Operation {
+      checkArgument(weight > 0, "weight=%s must be positive", weight);
+      checkArgument(
+          type == Type.UPDATE || (set.isEmpty() && add.isEmpty() && require == null),
+          "set, add and require apply only to type update");
+    }
+  }
+
+  /** Counts the rows that satisfy {@code where}, and sums a column, as of an offset vector. */
+  public record HistoryQuery(Duration every, Condition where, String sum) {
+    public HistoryQuery {
+      checkArgument(every.isPositive(), "every must be positive");
+    }
+  }
+
+  public double getAverageRowByteCount() {
+    return columns.stream().mapToDouble(ColumnSpec::getAverageByteCount).sum();
+  }
+
+  /** Returns the fraction of the table's writes that insert a new key. */
+  public double getInsertShare() {
+    return operations.stream()
+            .filter(operation -> operation.type() == Operation.Type.INSERT)
+            .mapToDouble(Operation::weight)
+            .sum()
+        / operations.stream().mapToDouble(Operation::weight).sum();
+  }
+}

@@ -1,0 +1,175 @@
+package io.lodestar.bench.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A validated workload. {@code docs/benchmark.md} describes each field. */
+public record Workload(
+    String name,
+    Duration warmup,
+    Duration duration,
+    Duration interval,
+    Clients clients,
+    Load writes,
+    Load lookups,
+    Burst burst,
+    List<TableSpec> tables,
+    List<ReaderGroup> readers,
+    Limits limits,
+    Checks checks,
+    ClusterLayout cluster,
+    List<Fault> faults) {
+
+  public Workload {
+    checkArgument(duration.toSeconds() >= 1, "duration must be at least 1s");
+    checkArgument(interval.toSeconds() >= 1, "interval must be at least 1s");
+    checkArgument(!tables.isEmpty(), "tables must not be empty");
+    checkArgument(
+        tables.stream().map(TableSpec::name).distinct().count() == tables.size(),
+        "table names must be distinct");
+    checkArgument(writes.perWrite() == 0, "per_write applies to lookups, not to writes");
+    checkArgument(
+        lookups.perWrite() == 0 || (writes.rate() > 0 && !writes.closedLoop()),
+        "lookups.per_write needs open-loop writes");
+    checkArgument(
+        writes.isEnabled() || lookups.isEnabled(), "neither writes nor lookups have a rate");
+    for (ReaderGroup group : readers) {
+      for (TableSpec table : tables) {
+        checkArgument(
+            group.projection() == null || table.projections().containsKey(group.projection()),
+            "table %s has no projection named %s",
+            table.name(),
+            group.projection());
+      }
+    }
+    for (Fault fault : faults) {
+      checkArgument(
+          fault.at().plus(fault.duration()).compareTo(duration) <= 0,
+          "the fault at %ss lasts beyond duration=%ss",
+          fault.at().toSeconds(),
+          duration.toSeconds());
+      checkArgument(
+          fault.node() <= cluster.nodes(),
+          "a fault names node %s, but cluster.nodes=%s",
+          fault.node(),
+          cluster.nodes());
+    }
+  }
+
+  /** The clients that write and look up. A {@code threads} of 0 is chosen from the core count. */
+  public record Clients(
+      int count, int threads, int maxRowsPerRequest, Map<String, String> options) {
+    public Clients {
+      checkArgument(count >= 1, "count=%s must be at least 1", count);
+      checkArgument(threads >= 0, "threads=%s must not be negative", threads);
+      checkArgument(maxRowsPerRequest >= 1, "max_rows_per_request must be at least 1");
+    }
+  }
+
+  /** The arrivals of writes or of lookups. {@code maxInFlight} counts rows per client. */
+  public record Load(
+      double rate, double perWrite, boolean closedLoop, int batchSize, int maxInFlight) {
+    public Load {
+      checkArgument(rate >= 0 && perWrite >= 0, "rate and per_write must not be negative");
+      checkArgument(
+          batchSize >= 1 && batchSize <= maxInFlight,
+          "batch_size=%s must be between 1 and max_in_flight=%s",
+          batchSize,
+          maxInFlight);
+    }
+
+    public boolean isEnabled() {
+      return rate > 0 || perWrite > 0 || closedLoop;
+    }
+  }
+
+  /** Multiplies the rates by {@code factor} for the last {@code duration} of every period. */
+  public record Burst(Duration every, Duration duration, double factor) {
+    public Burst {
+      checkArgument(factor > 0, "factor=%s must be positive", factor);
+      checkArgument(
+          every.isPositive() && duration.compareTo(every) <= 0,
+          "every must be positive and at least as long as duration");
+    }
+
+    public double getFactor(long elapsedNanos) {
+      long periodNanos = every.toNanos();
+      return elapsedNanos % periodNanos >= periodNanos - duration.toNanos() ? factor : 1;
+    }
+  }
+
+  /** Where a reader starts. */
+  public enum Start {
+    /** At the end of each bucket. Only these readers measure delivery latency. */
+    LATEST,
+    /** At the first change; the reader then follows the table. */
+    EARLIEST,
+    /** At the first change; the reader starts over whenever it reaches the end of cold history. */
+    HISTORY
+  }
+
+  /**
+   * Identical readers of every table.
+   *
+   * @param projection the name of a projection in each table, or null for all columns
+   * @param speed for {@link Start#HISTORY}, a multiple of the write rate, or 0 for no limit
+   */
+  public record ReaderGroup(int count, @Nullable String projection, Start start, double speed) {
+    public ReaderGroup {
+      checkArgument(count >= 0 && speed >= 0, "count and speed must not be negative");
+    }
+  }
+
+  /** What must hold in every interval. A null latency is not limited. */
+  public record Limits(
+      @Nullable Duration lookupP99,
+      @Nullable Duration lookupP999,
+      @Nullable Duration writeP99,
+      @Nullable Duration deliveryP99,
+      @Nullable Duration historyLag,
+      double failedRatio,
+      Duration dispatchLagP99) {}
+
+  /** The settings of the promise checkers. */
+  public record Checks(
+      boolean enabled,
+      int threads,
+      int maxTrackedKeys,
+      int finalLookups,
+      boolean finalScan,
+      Duration timeout) {
+    public Checks {
+      checkArgument(threads >= 1, "threads=%s must be at least 1", threads);
+      checkArgument(
+          maxTrackedKeys >= 1 && maxTrackedKeys <= 500_000_000,
+          "max_tracked_keys=%s must be between 1 and 500000000",
+          maxTrackedKeys);
+    }
+  }
+
+  public double getLookupRate() {
+    return lookups.perWrite() > 0 ? lookups.perWrite() * writes.rate() : lookups.rate();
+  }
+
+  public long getKeyCount() {
+    return tables.stream().mapToLong(TableSpec::keys).sum();
+  }
+
+  /** Returns the fraction of all requests that go to {@code table}. */
+  public double getShare(TableSpec table) {
+    return table.weight() / tables.stream().mapToDouble(TableSpec::weight).sum();
+  }
+
+  /** Estimates the writes of warm-up and measurement, to size the checkers and the disk. */
+  public long estimateWriteCount() {
+    double closedLoopRate = 2_000_000;
+    double burstShare = (double) burst.duration().toNanos() / burst.every().toNanos();
+    double rate = writes.rate() * (1 + burstShare * (burst.factor() - 1));
+    return (long)
+        ((writes.closedLoop() ? closedLoopRate : rate) * warmup.plus(duration).toSeconds());
+  }
+}

@@ -1,0 +1,2 @@
+/** The YAML description of a workload. */
+package io.lodestar.bench.workload;

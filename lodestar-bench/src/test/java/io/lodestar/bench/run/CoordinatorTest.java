@@ -1,0 +1,193 @@
+package io.lodestar.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lodestar.bench.load.LocalWorker;
+import io.lodestar.bench.load.Worker;
+import io.lodestar.bench.run.ModelStore.Defect;
+import io.lodestar.bench.store.StoreAdapter;
+import io.lodestar.bench.workload.WorkloadFile;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.testkit.process.Ports;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs a small version of the reference workload against {@link ModelStore}. */
+@Timeout(120)
+class CoordinatorTest {
+  private static final Map<Defect, Future<JsonNode>> DEFECT_REPORTS = new EnumMap<>(Defect.class);
+
+  /** A run mostly waits for its schedule, so several share the time. */
+  @BeforeAll
+  static void runWithEachDefect() {
+    try (ExecutorService executor = Executors.newFixedThreadPool(7)) {
+      for (Defect defect : Defect.values()) {
+        var store = new ModelStore(defect, defect == Defect.DUPLICATE_UNKNOWN_WRITE);
+        DEFECT_REPORTS.put(defect, executor.submit(() -> runLocally(createWorkload(), store)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Defect.class)
+  void reportsDefectAsViolationOfItsPromise(Defect defect) throws Exception {
+    JsonNode report = DEFECT_REPORTS.get(defect).get();
+
+    assertThat(report.path("violation_counts").path(defect.promise.name()).asLong())
+        .as(report.path("violations") + " " + report.path("failure"))
+        .isPositive();
+    assertThat(report.path("limits_met").asBoolean()).isFalse();
+    assertThat(report.path("writes_per_second_per_core").asLong()).isZero();
+  }
+
+  @Test
+  void acceptsCorrectStoreAndDropsItsTables() throws Exception {
+    var store = new ModelStore();
+
+    JsonNode report = runLocally(createWorkload(), store);
+
+    assertCorrect(report);
+    assertThat(report.path("failed_request_count").asLong()).isZero();
+    assertThat(report.path("history_query_count").asLong()).isEqualTo(1);
+    assertThat(report.path("delivery_p99_ms").asDouble()).isPositive();
+    assertThat(report.path("counts").path("condition_failed_writes").asLong()).isPositive();
+    assertThat(store.getTableNames()).isEmpty();
+  }
+
+  @Test
+  void acceptsUnknownOutcomesButCountsThemAsFailures() throws Exception {
+    JsonNode report = runLocally(createWorkload(), new ModelStore(null, true));
+
+    assertCorrect(report);
+    assertThat(report.path("missed_limits").toString()).contains("failed requests");
+    assertThat(report.path("limits_met").asBoolean()).isFalse();
+  }
+
+  @Test
+  void verifiesStreamAfterRunWithoutReaders() throws Exception {
+    WorkloadFile file = WorkloadFile.readFile(Path.of("../workloads/write-only.yaml"));
+    shrinkWorkload(file);
+
+    JsonNode report = runLocally(file, new ModelStore(Defect.LOST_WRITE, false));
+
+    assertThat(report.path("live_changes_per_second").asLong()).isZero();
+    assertThat(report.path("violation_counts").path("P1").asLong()).isPositive();
+  }
+
+  @Test
+  void reportsSaturatedGenerator() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("limits.dispatch_lag_p99", "0");
+
+    JsonNode report = runLocally(file, new ModelStore());
+
+    assertThat(report.path("generator_saturated").asBoolean()).isTrue();
+    assertThat(report.path("limits_met").asBoolean()).isFalse();
+  }
+
+  @Test
+  void mergesResultsOfSeveralProcesses() throws Exception {
+    JsonNode report = runWithRemoteWorkers(new ModelStore(null, true));
+
+    assertCorrect(report);
+    assertThat(report.path("process_count").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  void comparesReadersOfDifferentProcesses() throws Exception {
+    JsonNode report = runWithRemoteWorkers(new ModelStore(Defect.CORRUPT_PROJECTION, false));
+
+    assertThat(report.path("violations").toString()).contains("another process");
+  }
+
+  @Test
+  void loadsAdapterFromOutsideClassPath(@TempDir Path directory) throws Exception {
+    Path services = Files.createDirectories(directory.resolve("META-INF/services"));
+    Files.writeString(services.resolve(StoreAdapter.class.getName()), ModelStore.class.getName());
+    ClassLoader originalLoader = Thread.currentThread().getContextClassLoader();
+    try {
+      assertThat(StoreAdapter.loadAdapter("model", List.of(directory)))
+          .isInstanceOf(ModelStore.class);
+      assertThatThrownBy(() -> StoreAdapter.loadAdapter("model", List.of()))
+          .hasMessageContaining("unknown adapter 'model'");
+    } finally {
+      Thread.currentThread().setContextClassLoader(originalLoader);
+    }
+  }
+
+  private static void assertCorrect(JsonNode report) {
+    assertThat(report.path("failure").isNull()).as(report.path("failure").asText()).isTrue();
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("unchecked_result_count").asLong()).isZero();
+  }
+
+  private static WorkloadFile createWorkload() {
+    WorkloadFile file = WorkloadFile.readFile(Path.of("../workloads/memory.yaml"));
+    shrinkWorkload(file);
+    file.setField("readers", "[{count: 2}, {projection: a}, {start: history, speed: 5}]");
+    return file;
+  }
+
+  private static void shrinkWorkload(WorkloadFile file) {
+    file.setRate(3000);
+    file.scaleTables("keys", 2000);
+    file.scaleTables("buckets", 6);
+    file.setField("warmup", "0");
+    file.setField("duration", "2s");
+    file.setField("clients.count", "3");
+    file.setField("writes.batch_size", "10");
+    file.setField("checks.timeout", "20s");
+  }
+
+  private static JsonNode runLocally(WorkloadFile file, ModelStore store)
+      throws InterruptedException {
+    return runWorkers(file, store, List.of(new LocalWorker(store)));
+  }
+
+  private static JsonNode runWithRemoteWorkers(ModelStore store) throws Exception {
+    var address = new Address("127.0.0.1", Ports.allocatePort());
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      for (int i = 0; i < 3; i++) {
+        executor.submit(
+            () -> {
+              RemoteWorkers.serveCoordinator(address, new LocalWorker(store));
+              return null;
+            });
+      }
+      List<Worker> workers = new ArrayList<>(List.of(new LocalWorker(store)));
+      workers.addAll(RemoteWorkers.acceptWorkers(address, 3));
+      return runWorkers(createWorkload(), store, workers);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static JsonNode runWorkers(WorkloadFile file, ModelStore store, List<Worker> workers)
+      throws InterruptedException {
+    Consumer<String> progress =
+        line -> {
+          if (line.startsWith("preloaded at")) {
+            store.markPreloaded();
+          }
+        };
+    var servers = new Servers.External("model", 1, List.of());
+    return new Coordinator(file, store, servers, workers, 42, progress).runWorkload().toJson();
+  }
+}

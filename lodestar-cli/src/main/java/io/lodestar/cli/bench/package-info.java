@@ -1,0 +1,2 @@
+/** The bench and demo commands. */
+package io.lodestar.cli.bench;
