@@ -2,6 +2,8 @@ package io.lodestar.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.cli.bench.BenchCommand;
+import io.lodestar.cli.bench.DemoCommand;
 import io.lodestar.cli.cluster.ClusterCommand;
 import io.lodestar.cli.cluster.NodeCommand;
 import io.lodestar.cli.cluster.ServerCommand;
@@ -52,7 +54,9 @@ public final class Main {
           CertsCommand.class,
           ClusterCommand.class,
           ServerCommand.class,
-          NodeCommand.class);
+          NodeCommand.class,
+          BenchCommand.class,
+          DemoCommand.class);
 
   private final StandardStreams streams;
 
