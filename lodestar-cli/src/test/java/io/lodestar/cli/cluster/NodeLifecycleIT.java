@@ -1,0 +1,132 @@
+package io.lodestar.cli.cluster;
+
+import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
+import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
+import static io.lodestar.cli.cluster.ClusterFixture.getNode;
+import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Table;
+import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeLifecycleIT {
+  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void rebuildsEachWipedSeedInTurn() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      Table table = cluster.client.createTable(createSpec("stock", 6));
+      writeRows(table, 1);
+      UUID clusterId = cluster.getStatus().clusterId();
+
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.processes.killNode(nodeId);
+        cluster.processes.wipeDisk(nodeId);
+        cluster.processes.startAll();
+        cluster.waitUntilHealthy();
+      }
+
+      assertThat(cluster.getStatus().clusterId()).isEqualTo(clusterId);
+      assertThat(cluster.getStatus().nodes())
+          .extracting(node -> node.node().id())
+          .containsExactly(1, 2, 3);
+      assertRows(table, 1);
+    }
+  }
+
+  @Test
+  void restartedNodeServesBucketsWithoutController() {
+    var spec =
+        ProcessCluster.createTestSpec(4)
+            .withSetting("controller.replicas", "1")
+            .withSetting("balance.enabled", "false");
+    try (var cluster = new ClusterFixture(directory, spec)) {
+      writeRows(cluster.client.createTable(createSpec("stock", 8)), 1);
+      cluster.waitForStatus(
+          "one node runs the controller",
+          status -> status.nodes().stream().filter(NodeStatus::controller).count() == 1);
+      int controllerId = cluster.getStatus().controllerLeaderId();
+      cluster.waitUntilHealthy();
+
+      IntStream.rangeClosed(1, 4).forEach(cluster.processes::killNode);
+      IntStream.rangeClosed(1, 4)
+          .filter(nodeId -> nodeId != controllerId)
+          .forEach(cluster.processes::startNode);
+
+      try (Lodestar client = cluster.connectClient()) {
+        Table table = client.openTable("stock");
+        assertRows(table, 1);
+        writeRows(table, 2);
+      }
+      assertThat(cluster.getStatus().controllerLeaderId()).isEqualTo(NodeInfo.NO_NODE);
+      assertThat(getNode(cluster.getStatus(), controllerId).live()).isFalse();
+    }
+  }
+
+  @Test
+  void survivorContinuesAfterTwoNodesAreDeclaredLost() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      Table table = cluster.client.createTable(createSpec("stock", 6));
+      writeRows(table, 1);
+      cluster.waitUntilHealthy();
+      assertThat(cluster.runCommand("node", "remove", "2", "--lost").err())
+          .contains("node 2 is running");
+
+      cluster.processes.killNode(1);
+      // With two nodes left, each acknowledged write is on both.
+      writeRows(table, 2);
+      cluster.processes.killNode(2);
+      cluster.waitForStatus(
+          "the status names the command",
+          status -> status.warnings().toString().contains("node remove 2 --lost"));
+      cluster.client.getAdmin().removeLostNode(1);
+      cluster.client.getAdmin().removeLostNode(2);
+
+      assertRows(table, 2);
+      writeRows(table, 3);
+      cluster.processes.addNode();
+      cluster.processes.addNode();
+      cluster.waitUntilHealthy();
+      writeRows(cluster.client.createTable(createSpec("orders", 2)), 1);
+
+      // The lost nodes learn that they are fenced, and exit.
+      cluster.processes.startAll();
+      Polling.waitUntil(
+          "node 1 has exited",
+          Duration.ofMinutes(1),
+          () -> !cluster.processes.getNode(1).isRunning());
+      assertThat(cluster.getStatus().nodes())
+          .extracting(node -> node.node().id())
+          .containsExactly(3, 4, 5);
+      assertRows(table, 3);
+    }
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherCluster() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::killNode);
+      Path formerDisk = cluster.processes.copyDisk(3);
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::wipeDisk);
+      cluster.processes.startAll();
+
+      cluster.processes.killNode(3);
+      cluster.processes.restoreDisk(3, formerDisk);
+
+      assertThatThrownBy(cluster.processes::startAll)
+          .hasMessageContainingAll("node 3 exited", "belong to another cluster");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.lodestar.cli.cluster;
+
+import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
+import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
+import static io.lodestar.cli.cluster.ClusterFixture.getNode;
+import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.Table;
+import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RebalancingIT {
+  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void growsDrainsAndRepairsWithoutFailingRequests() {
+    var spec =
+        ProcessCluster.createTestSpec(3)
+            .withSetting("repair.delay", "5s")
+            .withSetting("balance.leader-delay", "1s")
+            .withSetting("wal.retained-size", "0");
+    try (var cluster = new ClusterFixture(directory, spec)) {
+      Table table = cluster.client.createTable(createSpec("stock", 20));
+      var stopping = new AtomicBoolean();
+      CompletableFuture<Integer> load =
+          CompletableFuture.supplyAsync(
+              () -> writeUntil(table, stopping), Thread::startVirtualThread);
+      CliRun refusal = cluster.runCommand("node", "drain", "1");
+      assertThat(refusal.exitCode()).isEqualTo(1);
+      assertThat(refusal.err()).contains("add a node first");
+
+      cluster.processes.addNode();
+      cluster.processes.addNode();
+      cluster.waitForStatus(
+          "replicas and leaders are even",
+          status ->
+              status.nodes().size() == 5
+                  && status.nodes().stream()
+                      .allMatch(
+                          node ->
+                              node.replicaCount() == 12 && Math.abs(node.leaderCount() - 4) <= 1));
+
+      assertThat(cluster.runCommand("node", "remove", "1").exitCode()).isZero();
+      Polling.waitUntil(
+          "node 1 has exited",
+          Duration.ofMinutes(1),
+          () -> !cluster.processes.getNode(1).isRunning());
+
+      int failedId = cluster.getStatus().controllerLeaderId();
+      cluster.processes.killNode(failedId);
+      cluster.waitForStatus(
+          "the failed node is replaced",
+          status ->
+              getNode(status, failedId).replicaCount() == 0
+                  && !getNode(status, failedId).controller());
+      cluster.waitUntilHealthy();
+
+      stopping.set(true);
+      assertRows(table, load.join());
+      assertThat(cluster.getStatus().nodes())
+          .filteredOn(NodeStatus::live)
+          .hasSize(3)
+          .allMatch(node -> node.controller() && node.replicaCount() == 20);
+    }
+  }
+
+  /** Returns the last generation that was written. */
+  private static int writeUntil(Table table, AtomicBoolean stopping) {
+    int generation = 0;
+    while (!stopping.get()) {
+      writeRows(table, ++generation);
+      assertRows(table, generation);
+    }
+    return generation;
+  }
+}
