@@ -9,6 +9,10 @@
   <artifactId>lodestar-server</artifactId>
   <description>Shards, buckets, streams, tiering, the controller and HTTP.</description>
 
+  <properties>
+    <prometheus.version>1.10.0</prometheus.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
@@ -25,6 +29,16 @@
     <dependency>
       <groupId>io.lodestar</groupId>
       <artifactId>lodestar-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>${prometheus.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
+      <version>${prometheus.version}</version>
     </dependency>
   </dependencies>
 </project>

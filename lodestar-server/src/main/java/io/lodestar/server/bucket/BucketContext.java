@@ -17,4 +17,6 @@ public record BucketContext(
     HistoryFence historyFence,
     RequestBudget writeBudget,
     RequestBudget lookupBudget,
+    RequestMetrics writeMetrics,
+    RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

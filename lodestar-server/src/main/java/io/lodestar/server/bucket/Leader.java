@@ -31,6 +31,7 @@ final class Leader {
   private final class PendingRun implements Proposer.Waiter {
     final Responder responder;
     final WriteRun run;
+    final long startNanos = context.writeMetrics().startRequest();
     SessionOverlay.@Nullable ActiveSession session;
     long sequence;
     int position;
@@ -57,6 +58,7 @@ final class Leader {
             committed.getOffset(answered),
             committed.getError(answered));
       }
+      context.writeMetrics().finishRequest(startNanos, run.count());
       sessions.release(run, requireNonNull(session));
       context.writeBudget().release(run.operationsLength());
     }

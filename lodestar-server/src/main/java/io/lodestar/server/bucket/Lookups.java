@@ -31,6 +31,7 @@ final class Lookups {
     final long tag;
     final long hash;
     private final int byteCount;
+    private final long startNanos = context.lookupMetrics().startRequest();
 
     Lookup(Responder responder, long tag, long hash, int byteCount) {
       this.responder = responder;
@@ -79,6 +80,7 @@ final class Lookups {
 
     /** Ends the lookup, and returns the frame for its response. */
     final ByteWriter finish() {
+      context.lookupMetrics().finishRequest(startNanos, 1);
       context.lookupBudget().release(byteCount);
       return responder.getFrame();
     }

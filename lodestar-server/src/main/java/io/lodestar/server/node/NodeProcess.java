@@ -8,6 +8,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.server.monitoring.Monitor;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class NodeProcess implements NodeListener {
   private final Consumer<StartupPhase> phaseConsumer;
   private final NettyEnvironment environment;
   private final @Nullable HttpEndpoint http;
+  private final @Nullable Monitor monitor;
   private final Node node;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
@@ -40,6 +42,7 @@ final class NodeProcess implements NodeListener {
     TransportConfig transport = TransportSettings.load(config);
     BlobStore blobs = openBlobStore(config);
     http = openHttp(config, transport);
+    monitor = http == null ? null : new Monitor(http);
     environment = NettyEnvironment.forServer(transport);
     node =
         new Node(
@@ -69,7 +72,9 @@ final class NodeProcess implements NodeListener {
 
   @Override
   public void onStarted() {
-    if (http != null) {
+    if (http != null && monitor != null) {
+      monitor.attachNode(
+          node.findContext().orElseThrow(), node.findController().orElseThrow(), node.getShards());
       node.addHttpHandlers(http);
     }
   }
@@ -85,6 +90,9 @@ final class NodeProcess implements NodeListener {
   }
 
   private void stopNode() {
+    if (monitor != null) {
+      monitor.markStopping();
+    }
     try {
       node.stop()
           .get(

@@ -30,11 +30,16 @@ final class RequestDispatcher {
   private final ReplicaHost host;
   private final ByteReader input = new ByteReader();
   private final List<WriteRun> runs = new ArrayList<>();
+  private long overloadRefusalCount;
 
   RequestDispatcher(LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;
+  }
+
+  long getOverloadRefusalCount() {
+    return overloadRefusalCount;
   }
 
   void dispatchWrites(Caller caller, Responder responder, byte[] frame) {
@@ -63,6 +68,7 @@ final class RequestDispatcher {
             0,
             caller.formatDenial(Permission.WRITE, bucket.getTable().name()));
       } else if (overload != null && bucket.isLeader()) {
+        overloadRefusalCount++;
         Responses.writeWriteRefusal(responder.getFrame(), run, Refusal.OVERLOADED, 0, overload);
       } else {
         bucket.submitWrites(responder, run);

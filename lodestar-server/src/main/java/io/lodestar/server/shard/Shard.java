@@ -18,6 +18,7 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.RequestBudget;
+import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.index.ShardIndex;
@@ -89,6 +90,8 @@ public final class Shard {
             historyFence,
             new RequestBudget(WRITE_BUDGET_BYTES),
             new RequestBudget(LOOKUP_BUDGET_BYTES),
+            new RequestMetrics(loop),
+            new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher = new RequestDispatcher(buckets::get, wal, host);
     retention = new LogRetention(loop, wal, buckets.values(), options);
@@ -117,6 +120,19 @@ public final class Shard {
   /** Returns the server of the calls that are addressed to this shard's endpoint. */
   public RpcServer getRpcServer() {
     return rpcServer;
+  }
+
+  public RequestMetrics getWriteMetrics() {
+    return context.writeMetrics();
+  }
+
+  public RequestMetrics getLookupMetrics() {
+    return context.lookupMetrics();
+  }
+
+  /** Returns how many write requests were refused for a full WAL or a replication backlog. */
+  public long getOverloadRefusalCount() {
+    return dispatcher.getOverloadRefusalCount();
   }
 
   public @Nullable Bucket findBucket(long groupId) {

@@ -75,7 +75,8 @@ public final class RandomLoad {
 
   private void submitRequest(RecordingClient client) {
     // The lower of two draws makes the first shops hot.
-    long shop = Math.min(random.nextInt(shape.shopCount()), random.nextInt(shape.shopCount()));
+    int shopLimit = random.nextInt(shape.shopCount());
+    long shop = Math.min(shopLimit, random.nextInt(shape.shopCount()));
     var key = new ItemKey(shop, random.nextInt(ITEMS_PER_SHOP));
     int choice = random.nextInt(10);
     if (choice < 3) {

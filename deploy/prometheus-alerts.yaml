@@ -1,0 +1,58 @@
+# Example alerting rules. docs/runbook.md says what to do about each.
+groups:
+  - name: lodestar
+    rules:
+      - alert: LodestarBucketsUnavailable
+        expr: max by (table) (lodestar_buckets{health="unavailable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} buckets of table {{ $labels.table }} have no leader."
+
+      - alert: LodestarBucketsUnderReplicated
+        expr: max by (table) (lodestar_buckets{health="under_replicated"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} buckets of table {{ $labels.table }} lack a live replica."
+
+      - alert: LodestarControllerUnavailable
+        expr: max(lodestar_controller_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The controller has no leader, so history is not published and nothing is repaired."
+
+      - alert: LodestarNodesDown
+        expr: max(lodestar_nodes_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes send no heartbeats."
+
+      - alert: LodestarHistoryLag
+        expr: max by (table) (lodestar_history_lag_seconds) > 180
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The history of table {{ $labels.table }} is {{ $value | humanizeDuration }} behind."
+
+      - alert: LodestarRecoveringReplicaWaits
+        expr: lodestar_replicas_recovering > 0 and lodestar_replicas_leaderless > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} are recovering without a leader; 'lodestar node list' names the nodes that they wait for."
+
+      - alert: LodestarWalFull
+        expr: lodestar_wal_full > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes: its WAL is at wal.max-size, or its disk is full."
+
+      - alert: LodestarDiskSpaceLow
+        expr: lodestar_disk_free_bytes / lodestar_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."

@@ -1,0 +1,170 @@
+package io.lodestar.server.monitoring;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.security.Grant;
+import io.lodestar.core.security.Permission;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Controller;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.http.HttpCall;
+import io.lodestar.server.http.HttpEndpoint;
+import io.lodestar.server.http.HttpException;
+import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.shard.Shard;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmThreadsMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code /health}, {@code /ready}, {@code /metrics} and the status page of one node. */
+public final class Monitor {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final HttpEndpoint http;
+  private volatile @Nullable Sources sources;
+  private volatile boolean stopping;
+
+  private record Sources(NodeContext node, Controller controller, List<ShardSampler> samplers) {}
+
+  /** Serves the health checks at once, since a node may take long to start. */
+  public Monitor(HttpEndpoint http) {
+    this.http = http;
+    http.addAnonymousHandler("/health", this::sendHealth);
+    http.addAnonymousHandler("/ready", this::sendReadiness);
+  }
+
+  /** Starts to serve the rest. Call it on the control loop. */
+  public void attachNode(NodeContext node, Controller controller, List<Shard> shards) {
+    sources = new Sources(node, controller, shards.stream().map(ShardSampler::new).toList());
+    var page = new StatusPage(node, this::sampleShards);
+    page.registerRpcs();
+    page.addHandlers(http);
+    JvmBufferPoolMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmThreadsMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+    registry.register((MultiCollector) this::collectMetrics);
+    http.addHandler("/metrics", this::sendMetrics);
+  }
+
+  /** Returns the registry of {@code /metrics}. Its collectors run on an HTTP thread. */
+  public PrometheusRegistry getRegistry() {
+    return registry;
+  }
+
+  /** Makes {@code /ready} fail from now on. */
+  public void markStopping() {
+    stopping = true;
+  }
+
+  /** Waits on an HTTP thread for the node's loops. */
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw HttpException.from(e);
+    } catch (TimeoutException e) {
+      throw new HttpException(
+          503, "an event loop did not respond within " + TIMEOUT.toSeconds() + " s");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new HttpException(503, "the node is stopping");
+    }
+  }
+
+  private void sendHealth(HttpCall call) throws IOException {
+    Sources current = sources;
+    if (current != null) {
+      awaitResult(CompletableFuture.runAsync(() -> {}, current.node().controlLoop()));
+      awaitResult(
+          Futures.collectAll(
+              current.samplers().stream().map(ShardSampler::countUnreadyReplicas).toList()));
+    }
+    call.sendText(200, "ok\n");
+  }
+
+  private void sendReadiness(HttpCall call) throws IOException {
+    Sources current = sources;
+    if (current == null || stopping) {
+      call.sendText(503, stopping ? "stopping\n" : "starting\n");
+      return;
+    }
+    List<Integer> counts =
+        awaitResult(
+            Futures.collectAll(
+                current.samplers().stream().map(ShardSampler::countUnreadyReplicas).toList()));
+    int unreadyCount = counts.stream().mapToInt(Integer::intValue).sum();
+    if (unreadyCount > 0) {
+      call.sendText(503, unreadyCount + " replicas have no leader or are catching up\n");
+    } else {
+      call.sendText(200, "ready\n");
+    }
+  }
+
+  private void sendMetrics(HttpCall call) throws IOException {
+    call.checkMethod("GET");
+    // The labels name every table.
+    call.checkPermission(Permission.READ, Grant.ALL_TABLES);
+    var output = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(output, registry.scrape());
+    call.sendBytes(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+
+  private CompletableFuture<List<ShardSample>> sampleShards() {
+    return Futures.collectAll(
+        requireNonNull(sources).samplers().stream().map(ShardSampler::sampleShard).toList());
+  }
+
+  private MetricSnapshots collectMetrics() {
+    Sources current = requireNonNull(sources);
+    NodeContext node = current.node();
+    var metrics = new NodeMetrics(awaitResult(sampleShards()));
+    metrics.addShardMetrics(node.metadata().get());
+    metrics.addGauge(
+        "metadata_version",
+        "Version of this node's cluster metadata.",
+        (double) node.metadata().get().version());
+    Optional<ClusterStatus> status =
+        awaitResult(
+            CompletableFuture.supplyAsync(current.controller()::findStatus, node.controlLoop()));
+    metrics.addGauge(
+        "controller_leader", "1 if this node leads the controller.", status.isPresent() ? 1 : 0);
+    status.ifPresent(metrics::addClusterMetrics);
+    try {
+      FileStore volume = Files.getFileStore(node.config().get(Settings.DATA_DIRECTORY));
+      metrics.addGauge(
+          "disk_free_bytes",
+          "Free space on the volume of the data directory.",
+          (double) volume.getUsableSpace());
+      metrics.addGauge(
+          "disk_total_bytes",
+          "Size of the volume of the data directory.",
+          (double) volume.getTotalSpace());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return metrics.build();
+  }
+}

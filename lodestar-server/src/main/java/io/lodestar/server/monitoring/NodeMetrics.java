@@ -1,0 +1,194 @@
+package io.lodestar.server.monitoring;
+
+import io.lodestar.core.admin.BucketHealth;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.admin.TableStatus;
+import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.monitoring.ShardSample.LeaderSample;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Converts the samples of one node to Prometheus metrics. */
+final class NodeMetrics {
+  private static final String PREFIX = "lodestar_";
+
+  private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+  private final List<ShardSample> shards;
+
+  NodeMetrics(List<ShardSample> shards) {
+    this.shards = shards;
+  }
+
+  MetricSnapshots build() {
+    return metrics.build();
+  }
+
+  void addShardMetrics(ClusterMetadata metadata) {
+    addRequests("write", "Write operations committed by this node's leaders.", ShardSample::writes);
+    addRequests(
+        "lookup", "Lookups answered or refused by this node's leaders.", ShardSample::lookups);
+    addCounter(
+        "overload_refusals",
+        "Write requests refused for a full WAL or a replication backlog.",
+        ShardSample::overloadRefusalCount);
+    addShardGauge("replicas", "Bucket replicas.", ShardSample::replicaCount);
+    addShardGauge("leaders", "Buckets that this node leads.", shard -> shard.leaders().size());
+    addShardGauge(
+        "replicas_leaderless", "Replicas that know no leader.", ShardSample::leaderlessCount);
+    addShardGauge(
+        "replicas_recovering",
+        "Replicas whose disk is not proven current.",
+        ShardSample::recoveringCount);
+    addShardGauge(
+        "replicas_rebuilding",
+        "Replicas whose index is catching up.",
+        ShardSample::rebuildingCount);
+    addShardGauge("wal_bytes", "Size of the WAL.", ShardSample::walBytes);
+    addShardGauge(
+        "wal_full",
+        "Shards that refuse writes for lack of space.",
+        shard -> shard.walFull() ? 1 : 0);
+    addGauge(
+        "wal_stall_seconds",
+        "Age of the oldest WAL flush in progress.",
+        shards.stream().mapToLong(ShardSample::walStallNanos).max().orElse(0) / 1e9);
+    addShardGauge(
+        "replication_backlog_bytes",
+        "Proposed entries that are not applied yet.",
+        ShardSample::backlogBytes);
+    addShardGauge(
+        "index_disk_bytes", "Size of the index files.", shard -> shard.index().diskBytes());
+    addShardGauge(
+        "index_dirty_bytes",
+        "Index rows that are not flushed yet.",
+        shard -> shard.index().dirtyBytes());
+    addCounter(
+        "index_misses",
+        "Index reads that missed the row cache.",
+        shard -> shard.index().missCount());
+    addCounter(
+        "index_block_reads",
+        "Index blocks read from disk.",
+        shard -> shard.index().blockReadCount());
+    addCounter(
+        "index_written_bytes",
+        "Bytes written by index flushes and merges.",
+        shard -> shard.index().flushedBytes() + shard.index().mergedBytes());
+    addHistoryLag(metadata);
+  }
+
+  /** Adds what only the controller's leader knows. */
+  void addClusterMetrics(ClusterStatus status) {
+    var buckets =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "buckets")
+            .help("Buckets by health. Only from the controller's leader.");
+    for (TableStatus table : status.tables()) {
+      for (BucketHealth health : BucketHealth.values()) {
+        buckets.dataPoint(
+            createPoint(
+                table.countBuckets(health),
+                "table",
+                table.name(),
+                "health",
+                health.name().toLowerCase(Locale.ROOT)));
+      }
+    }
+    metrics.metricSnapshot(buckets.build());
+    addGauge(
+        "nodes",
+        "Members of the cluster. Only from the controller's leader.",
+        status.nodes().size());
+    addGauge(
+        "nodes_down",
+        "Members without heartbeats. Only from the controller's leader.",
+        (double) status.nodes().stream().filter(node -> !node.live()).count());
+  }
+
+  void addGauge(String name, String help, double value) {
+    metrics.metricSnapshot(
+        GaugeSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(createPoint(value))
+            .build());
+  }
+
+  private void addHistoryLag(ClusterMetadata metadata) {
+    Map<String, Long> lagsByTable = new TreeMap<>();
+    for (LeaderSample leader :
+        shards.stream().flatMap(shard -> shard.leaders().stream()).toList()) {
+      TableMetadata table = metadata.findTable(leader.tableId());
+      if (table != null) {
+        lagsByTable.merge(table.info().name(), leader.historyLagMillis(), Math::max);
+      }
+    }
+    var gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "history_lag_seconds")
+            .help("Age of the oldest unpublished change in the buckets that this node leads.");
+    lagsByTable.forEach(
+        (table, lagMillis) -> gauge.dataPoint(createPoint(lagMillis / 1e3, "table", table)));
+    metrics.metricSnapshot(gauge.build());
+  }
+
+  private void addRequests(
+      String name, String help, Function<ShardSample, RequestMetrics.Totals> kind) {
+    addCounter(name + "s", help, shard -> kind.apply(shard).count());
+    RequestMetrics.Totals totals =
+        shards.stream()
+            .map(kind)
+            .reduce(RequestMetrics.Totals.createEmpty(), RequestMetrics.Totals::add);
+    double[] bounds =
+        Stream.concat(
+                RequestMetrics.LATENCY_BOUNDS_MICROS.stream().map(micros -> micros / 1e6),
+                Stream.of(Double.POSITIVE_INFINITY))
+            .mapToDouble(Double::doubleValue)
+            .toArray();
+    metrics.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name + "_latency_seconds")
+            .help(
+                "Time from a request's arrival at its leader to the response, for a sample of requests.")
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(bounds, totals.latencyCounts()))
+                    .sum(totals.latencySumMicros() / 1e6)
+                    .build())
+            .build());
+  }
+
+  private void addShardGauge(String name, String help, ToLongFunction<ShardSample> value) {
+    addGauge(name, help, (double) shards.stream().mapToLong(value).sum());
+  }
+
+  private void addCounter(String name, String help, ToLongFunction<ShardSample> value) {
+    var point =
+        CounterDataPointSnapshot.builder()
+            .value((double) shards.stream().mapToLong(value).sum())
+            .build();
+    metrics.metricSnapshot(
+        CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
+  }
+
+  private static GaugeDataPointSnapshot createPoint(double value, String... labels) {
+    return GaugeDataPointSnapshot.builder().value(value).labels(Labels.of(labels)).build();
+  }
+}
