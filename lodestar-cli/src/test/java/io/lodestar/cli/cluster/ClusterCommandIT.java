@@ -1,5 +1,7 @@
 package io.lodestar.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.cli.CliRun;
 import io.lodestar.testkit.process.LocalCluster;
 import io.lodestar.testkit.process.LocalNode;
@@ -9,32 +11,48 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ClusterCommandIT {
   @TempDir Path directory;
 
   @AfterEach
   void killNodes() {
     if (LocalCluster.exists(directory)) {
-      LocalCluster.open(directory, LocalCluster.Lifetime.ATTACHED).getNodes().forEach(LocalNode::kill);
+      LocalCluster.open(directory, LocalCluster.Lifetime.ATTACHED)
+          .getNodes()
+          .forEach(LocalNode::kill);
     }
   }
 
   @Test
   void startsOnlyNodesThatAreDown() {
-    runCommand("start", "--port", "0", "--set", "repair.delay=7m", "--set", "shards=1", "--jvm-option=-Xmx512m").expectExitCode(0);
+    runCommand(
+            "start",
+            "--port",
+            "0",
+            "--set",
+            "repair.delay=7m",
+            "--set",
+            "shards=1",
+            "--jvm-option=-Xmx512m")
+        .expectExitCode(0);
     List<String> pids = runCommand("status").getField("pid");
     assertThat(pids).hasSize(3).doesNotContain("null");
 
     LocalNode node = LocalCluster.open(directory, LocalCluster.Lifetime.ATTACHED).getNode(2);
     node.kill();
-    assertThat(runCommand("status").getField("pid")).containsExactly(pids.get(0), "null", pids.get(2));
+    assertThat(runCommand("status").getField("pid"))
+        .containsExactly(pids.get(0), "null", pids.get(2));
 
     runCommand("start").expectExitCode(0);
-    assertThat(runCommand("status").getField("pid")).startsWith(pids.get(0)).endsWith(pids.get(2)).doesNotContain("null");
+    assertThat(runCommand("status").getField("pid"))
+        .startsWith(pids.get(0))
+        .endsWith(pids.get(2))
+        .doesNotContain("null");
     assertThat(directory.resolve("node-2/lodestar.conf")).content().contains("repair.delay=7m");
 
-    CliRun second = CliRun.run("", "server", "--config", directory.resolve("node-2/lodestar.conf").toString());
+    CliRun second =
+        CliRun.run("", "server", "--config", directory.resolve("node-2/lodestar.conf").toString());
     assertThat(second.expectExitCode(1).err()).contains("in use by another process");
 
     runCommand("stop").expectExitCode(0);
@@ -42,17 +60,26 @@ class ClusterCommandIT {
     assertThat(node.readLogTail()).contains("Stopped");
 
     runCommand("start", "--node", "3").expectExitCode(0);
-    assertThat(runCommand("status").getField("pid")).startsWith("null", "null").last().isNotEqualTo("null");
+    assertThat(runCommand("status").getField("pid"))
+        .startsWith("null", "null")
+        .last()
+        .isNotEqualTo("null");
   }
 
   @Test
   void refusesInvalidSettingsBeforeStoringThem() {
-    assertThat(runCommand("start", "--set", "repair.dealy=5s").expectExitCode(2).err()).contains("unknown setting 'repair.dealy'");
-    assertThat(runCommand("start", "--set", "wal.max-size=big").expectExitCode(2).err()).contains("wal.max-size=big");
+    assertThat(runCommand("start", "--set", "repair.dealy=5s").expectExitCode(2).err())
+        .contains("unknown setting 'repair.dealy'");
+    assertThat(runCommand("start", "--set", "wal.max-size=big").expectExitCode(2).err())
+        .contains("wal.max-size=big");
     assertThat(runCommand("status").expectExitCode(2).err()).contains("holds no cluster");
   }
 
   private CliRun runCommand(String subcommand, String... options) {
-    return CliRun.run("", Stream.concat(Stream.of("cluster", subcommand, "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new));
+    return CliRun.run(
+        "",
+        Stream.concat(
+                Stream.of("cluster", subcommand, "--dir", directory.toString()), Stream.of(options))
+            .toArray(String[]::new));
   }
 }

@@ -1,11 +1,19 @@
 package io.lodestar.cli.cluster;
 
+import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
+import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
+import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.client.Table;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,14 +21,6 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
-import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
-import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
-
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 class MonitoringIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -29,7 +29,9 @@ class MonitoringIT {
 
   @Test
   void reportsLoadLagAndFailures() throws IOException {
-    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h"))) {
+    try (var cluster =
+        new ClusterFixture(
+            directory, ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h"))) {
       Table table = cluster.client.createTable(createSpec("stock", 6));
       writeRows(table, 1);
       assertRows(table, 1);
@@ -40,11 +42,16 @@ class MonitoringIT {
       assertThat(sumValues(lines, "lodestar_lookups_total")).isGreaterThanOrEqualTo(300);
       assertThat(sumValues(lines, "lodestar_lookup_latency_seconds_count")).isPositive();
       assertThat(sumValues(lines, "lodestar_history_lag_seconds{table=\"stock\"}")).isPositive();
-      assertThat(sumValues(lines, "lodestar_buckets{health=\"healthy\",table=\"stock\"}")).isEqualTo(6);
+      assertThat(sumValues(lines, "lodestar_buckets{health=\"healthy\",table=\"stock\"}"))
+          .isEqualTo(6);
       Pattern.compile("lodestar_\\w+")
           .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yaml")))
           .results()
-          .forEach(name -> assertThat(lines).as(name.group()).anyMatch(line -> line.matches(name.group() + "[ {].*")));
+          .forEach(
+              name ->
+                  assertThat(lines)
+                      .as(name.group())
+                      .anyMatch(line -> line.matches(name.group() + "[ {].*")));
       LocalNode survivor = cluster.processes.getNode(3);
       assertThat(fetchPath(survivor, "/ready").statusCode()).isEqualTo(200);
 
@@ -52,21 +59,32 @@ class MonitoringIT {
       Polling.waitUntil(
           "the buckets are under-replicated",
           TIMEOUT,
-          () -> sumValues(scrapeNodes(cluster), "lodestar_buckets{health=\"under_replicated\",table=\"stock\"}") == 6);
+          () ->
+              sumValues(
+                      scrapeNodes(cluster),
+                      "lodestar_buckets{health=\"under_replicated\",table=\"stock\"}")
+                  == 6);
 
       cluster.processes.killNode(2);
-      Polling.waitUntil("node 3 is not ready", TIMEOUT, () -> fetchPath(survivor, "/ready").statusCode() == 503);
+      Polling.waitUntil(
+          "node 3 is not ready", TIMEOUT, () -> fetchPath(survivor, "/ready").statusCode() == 503);
       assertThat(fetchPath(survivor, "/health").statusCode()).isEqualTo(200);
       assertThat(fetchPath(survivor, "/status").body()).contains("\"controllerLeaderId\":0");
     }
   }
 
   private static List<String> scrapeNodes(ClusterFixture cluster) {
-    return cluster.processes.getNodes().stream().filter(LocalNode::isRunning).flatMap(node -> fetchPath(node, "/metrics").body().lines()).toList();
+    return cluster.processes.getNodes().stream()
+        .filter(LocalNode::isRunning)
+        .flatMap(node -> fetchPath(node, "/metrics").body().lines())
+        .toList();
   }
 
   private static double sumValues(List<String> lines, String series) {
-    return lines.stream().filter(line -> line.startsWith(series + " ")).mapToDouble(line -> Double.parseDouble(line.substring(series.length()))).sum();
+    return lines.stream()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .sum();
   }
 
   private static HttpResponse<String> fetchPath(LocalNode node, String path) {

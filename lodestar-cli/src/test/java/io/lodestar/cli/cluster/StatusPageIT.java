@@ -1,6 +1,12 @@
 package io.lodestar.cli.cluster;
 
+import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
+import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
+import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
+import com.sun.security.auth.module.UnixSystem;
 import io.lodestar.client.Table;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
@@ -13,13 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
-import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
-import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
-
-import com.sun.security.auth.module.UnixSystem;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -39,13 +38,24 @@ class StatusPageIT {
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
             .addArguments(
-                "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-                "--disable-component-update", "--disable-sync", "--user-data-dir=" + directory.resolve("browser"));
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("browser"));
     if (new UnixSystem().getUid() == 0) {
       // Chromium refuses to run its sandbox as root.
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver")).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
   }
 
   @AfterEach
@@ -68,7 +78,8 @@ class StatusPageIT {
           () -> {
             writeRows(table, 1);
             assertRows(table, 1);
-            return readText("#rate .values").matches("writes [1-9].*lookups [1-9].*") && readText("#latency .values").matches("writes \\d.*lookups \\d.*");
+            return readText("#rate .values").matches("writes [1-9].*lookups [1-9].*")
+                && readText("#latency .values").matches("writes \\d.*lookups \\d.*");
           });
       assertThat(countElements("polyline:not([points=''])")).isEqualTo(5);
 
@@ -83,21 +94,27 @@ class StatusPageIT {
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
       cluster.processes.killNode(3);
-      waitUntil("the page says that it is outdated", () -> readText("#summary").contains("outdated"));
+      waitUntil(
+          "the page says that it is outdated", () -> readText("#summary").contains("outdated"));
     }
   }
 
   private void waitUntil(String description, BooleanSupplier condition) {
-    assertThat(Polling.pollUntil(Duration.ofMinutes(1), condition)).as(() -> description + ": " + readText("body")).isTrue();
+    assertThat(Polling.pollUntil(Duration.ofMinutes(1), condition))
+        .as(() -> description + ": " + readText("body"))
+        .isTrue();
   }
 
   // Scripts, unlike element handles, cannot race with the page replacing its elements.
   private String readText(String selector) {
-    return (String) browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);
+    return (String)
+        browser.executeScript(
+            "return document.querySelector(arguments[0])?.textContent ?? ''", selector);
   }
 
   private long countElements(String selector) {
-    return (Long) browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
+    return (Long)
+        browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
   }
 
   private static File findProgram(String name) {

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -159,7 +160,9 @@ public final class Workload {
                 () -> await("a scan ends", scanner.scan(bucket, endOffset))));
     Map<ItemKey, ItemChange> lastChanges = history.findLastChanges();
     var lookups = lastChanges.keySet().stream().map(auditor::lookup).toList();
-    lookups.forEach(lookup -> await("a lookup is answered", lookup).orElseThrow());
+    lookups.forEach(
+        lookup ->
+            checkState(await("a lookup is answered", lookup).isPresent(), "a final lookup failed"));
     history.checkPromises();
     cluster.awaitHealthy();
     // Followers learn the last commit index with the next tick.
