@@ -7,6 +7,7 @@ import io.lodestar.cli.bench.DemoCommand;
 import io.lodestar.cli.cluster.ClusterCommand;
 import io.lodestar.cli.cluster.NodeCommand;
 import io.lodestar.cli.cluster.ServerCommand;
+import io.lodestar.cli.data.AuditCommand;
 import io.lodestar.cli.data.ChangesCommand;
 import io.lodestar.cli.data.GetCommand;
 import io.lodestar.cli.data.ScanCommand;
@@ -49,6 +50,7 @@ public final class Main {
           GetCommand.class,
           ChangesCommand.class,
           ScanCommand.class,
+          AuditCommand.class,
           ImportCommand.class,
           SqlCommand.class,
           CertsCommand.class,

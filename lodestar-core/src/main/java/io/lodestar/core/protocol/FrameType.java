@@ -48,5 +48,11 @@ public final class FrameType {
 
   // 64 to 79: index transfer.
 
+  /** Asks a peer for the next rows of its index. */
+  public static final int CHECKPOINT_REQUEST = 64;
+
+  public static final int CHECKPOINT_ROWS = 65;
+  public static final int CHECKPOINT_REFUSAL = 66;
+
   private FrameType() {}
 }

@@ -224,6 +224,20 @@ public final class Settings {
           config -> config.getMachine().heapBytes() / 100 * 55,
           "The node's heap budget for the index's write buffers, row caches and filters.");
 
+  public static final Setting<Boolean> INDEX_DIRECT_IO =
+      define(
+          "index.direct-io",
+          SettingType.BOOLEAN,
+          "false",
+          "Whether index files bypass the page cache. Turn it on if the index is many times larger than memory, and then raise `index.memory` and the heap.");
+
+  public static final Setting<Long> REBUILD_RATE =
+      define(
+          "index.rebuild-rate",
+          ofSize("64KiB"),
+          "256MiB",
+          "The bytes per second with which a node fills its indexes, and with which it sends them to peers.");
+
   // History
 
   public static final Setting<String> BLOB_LOCATION =

@@ -1,6 +1,7 @@
 package io.lodestar.server.controller;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Composes futures on an event loop, with its clock. */
 public final class Futures {
@@ -75,6 +77,43 @@ public final class Futures {
                     .filter(future -> !future.isCompletedExceptionally())
                     .map(CompletableFuture::join)
                     .toList());
+  }
+
+  /** Completes after {@code delayNanos}. */
+  public static CompletableFuture<Empty> sleep(EventLoop loop, long delayNanos) {
+    var result = new CompletableFuture<Empty>();
+    loop.schedule(delayNanos, () -> result.complete(Empty.INSTANCE));
+    return result;
+  }
+
+  /**
+   * Runs {@code step} while {@code condition} holds, each time in a new task, or until it fails.
+   */
+  public static CompletableFuture<Empty> repeatWhile(
+      EventLoop loop, BooleanSupplier condition, Supplier<CompletableFuture<?>> step) {
+    var result = new CompletableFuture<Empty>();
+    loop.execute(() -> runStep(loop, condition, step, result));
+    return result;
+  }
+
+  private static void runStep(
+      EventLoop loop,
+      BooleanSupplier condition,
+      Supplier<CompletableFuture<?>> step,
+      CompletableFuture<Empty> result) {
+    if (!condition.getAsBoolean()) {
+      result.complete(Empty.INSTANCE);
+      return;
+    }
+    step.get()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                loop.execute(() -> runStep(loop, condition, step, result));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
   }
 
   private static void pollCondition(

@@ -1,11 +1,15 @@
 package io.lodestar.server.node;
 
+import io.lodestar.server.audit.AuditService;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.rebuild.ColdHistory;
+import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
 import io.lodestar.server.tiering.TieringService;
+import java.util.concurrent.Executor;
 
 /** Connects the services that are built on buckets: streams, tiering, history and rebuilds. */
 final class Services {
@@ -13,6 +17,8 @@ final class Services {
   private final StreamService streams;
   private final HistoryService history;
   private final TieringService tiering;
+  private final Executor rebuildExecutor;
+  private final Executor auditExecutor;
 
   /** Runs on the control loop, before the controller's replica opens. */
   Services(NodeContext node, NodeResources resources, Controller controller) {
@@ -22,6 +28,9 @@ final class Services {
     controller.addModule(history.getControllerModule());
     tiering = new TieringService(node, history);
     tiering.start();
+    rebuildExecutor =
+        node.environment().newBlockingExecutor("rebuild", 2 * node.self().shardCount());
+    auditExecutor = node.environment().newBlockingExecutor("audit", node.self().shardCount());
   }
 
   HistoryService getHistory() {
@@ -31,6 +40,11 @@ final class Services {
   /** Runs on the shard's loop, before any bucket opens. */
   Shard createShard(StorageOpener.ShardStorage storage) {
     ShardTiering shardTiering = tiering.addShard(storage.loop());
+    var rebuilds =
+        new RebuildService(
+            node,
+            storage.index(),
+            new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()));
     var shard =
         new Shard(
             storage.loop(),
@@ -39,13 +53,14 @@ final class Services {
             storage.log().wal(),
             storage.index(),
             storage.log().host(),
-            target -> {
-              throw new UnsupportedOperationException("no index recovery is connected");
-            },
+            rebuilds,
             shardTiering,
             storage.options());
     shard.addChangelogListener(shardTiering);
     streams.attachShard(shard);
+    rebuilds.attachShard(shard);
+    AuditService.attachShard(
+        node, shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()));
     return shard;
   }
 

@@ -53,7 +53,10 @@ final class StorageOpener {
         new IndexFactory(
             resources.environment(),
             resources.disk(),
-            new IndexOptions(config.get(Settings.INDEX_ENGINE), indexBytes));
+            new IndexOptions(
+                config.get(Settings.INDEX_ENGINE),
+                indexBytes,
+                config.get(Settings.INDEX_DIRECT_IO)));
   }
 
   /** Completes on the control loop. */

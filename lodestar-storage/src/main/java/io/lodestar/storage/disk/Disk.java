@@ -35,6 +35,11 @@ public interface Disk {
   /** Returns the bytes that can still be written on the volume of {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
 
+  /** Returns a view of this disk whose files bypass the page cache, and can only be appended to. */
+  default Disk withDirectIo() {
+    return this;
+  }
+
   default byte[] readFile(Path file) throws IOException {
     try (DiskFile input = openFile(file)) {
       byte[] content = new byte[Math.toIntExact(input.getSize())];

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The operating system's file system. */
@@ -20,14 +22,29 @@ public final class LocalDisk implements Disk {
   /** The JDK keeps a direct buffer per thread that is as large as its largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  private final boolean usesDirectIo;
+
+  public LocalDisk() {
+    this(false);
+  }
+
+  private LocalDisk(boolean usesDirectIo) {
+    this.usesDirectIo = usesDirectIo;
+  }
+
+  @Override
+  public Disk withDirectIo() {
+    return new LocalDisk(true);
+  }
+
   @Override
   public DiskFile createFile(Path file) throws IOException {
-    return new LocalFile(file, FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE));
+    return openChannel(file, Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE));
   }
 
   @Override
   public DiskFile openFile(Path file) throws IOException {
-    return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+    return openChannel(file, Set.of(READ, WRITE));
   }
 
   @Override
@@ -72,6 +89,12 @@ public final class LocalDisk implements Disk {
   @Override
   public long getFreeBytes(Path directory) {
     return directory.toFile().getUsableSpace();
+  }
+
+  private DiskFile openChannel(Path file, Set<OpenOption> options) throws IOException {
+    return usesDirectIo
+        ? new DirectFile(file, options)
+        : new LocalFile(file, FileChannel.open(file, options));
   }
 
   private record LocalFile(Path path, FileChannel channel) implements DiskFile {

@@ -48,6 +48,9 @@ public interface BucketIndex {
   /** Returns the state of the last durable flush, or null if the index is new, cleared or lost. */
   byte @Nullable [] getDurableState();
 
+  /** Returns about how many rows a snapshot has to read, replaced ones included. */
+  long estimateRowCount();
+
   /** Inserts or replaces a row. Consecutive puts are batched across buckets, to overlap misses. */
   void put(
       byte[] key,

@@ -103,6 +103,13 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public long estimateRowCount() {
+    return partition.estimateRowCount()
+        + dirtyRows.getCount()
+        + (flushingRows == null ? 0 : flushingRows.count());
+  }
+
+  @Override
   public void delete(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     addPut(sortKey, RowLayout.TOMBSTONE_VERSION, key, keyOffset, keyLength, NO_BYTES, 0, 0);

@@ -64,8 +64,9 @@ public final class IndexFactory {
     }
     Path path = directory.resolve(name);
     return switch (options.engine()) {
-      case RUNS -> new RunEngine(environment, disk, path, options.getEngineBytes());
-      case ROCKSDB -> new RocksEngine(path, options.getEngineBytes());
+      case RUNS ->
+          new RunEngine(environment, disk, path, options.getEngineBytes(), options.usesDirectIo());
+      case ROCKSDB -> new RocksEngine(path, options.getEngineBytes(), options.usesDirectIo());
     };
   }
 

@@ -6,8 +6,9 @@ import static com.google.common.base.Preconditions.checkArgument;
  * The configuration of one shard's index.
  *
  * @param memoryBytes the budget for the write buffer, the row cache and the filters
+ * @param usesDirectIo whether the engine's files bypass the page cache
  */
-public record IndexOptions(Engine engine, long memoryBytes) {
+public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo) {
   public static final long MIN_MEMORY_BYTES = 256 << 10;
 
   /** Bounds the WAL that a restart replays. */
@@ -34,6 +35,10 @@ public record IndexOptions(Engine engine, long memoryBytes) {
         "memoryBytes=%s is below the minimum of %s per shard",
         memoryBytes,
         MIN_MEMORY_BYTES);
+  }
+
+  public IndexOptions(Engine engine, long memoryBytes) {
+    this(engine, memoryBytes, false);
   }
 
   /** Returns the memory for the write buffers and the row cache. */

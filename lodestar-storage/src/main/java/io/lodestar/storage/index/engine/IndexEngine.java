@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface IndexEngine extends AutoCloseable {
   /** The rows of one bucket, from its creation or last clearing on. */
   interface Partition {
+    /** Returns the number of stored rows, replaced ones included, or 0 if that is unknown. */
+    long estimateRowCount();
+
     /** Returns false only if the key has no row. Does not block. */
     boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength);
 

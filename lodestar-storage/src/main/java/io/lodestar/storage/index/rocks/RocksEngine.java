@@ -51,6 +51,7 @@ public final class RocksEngine implements IndexEngine {
 
   private final Path path;
   private final long blockCacheBytes;
+  private final boolean usesDirectIo;
   private final ReadWriteLock storeLock = new ReentrantReadWriteLock();
   private final Set<RocksPartition> partitions = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastPartitionId = new AtomicLong();
@@ -61,7 +62,8 @@ public final class RocksEngine implements IndexEngine {
   private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(0);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(0);
 
-  public RocksEngine(Path path, long blockCacheBytes) {
+  public RocksEngine(Path path, long blockCacheBytes, boolean usesDirectIo) {
+    this.usesDirectIo = usesDirectIo;
     this.path = path;
     this.blockCacheBytes = blockCacheBytes;
   }
@@ -72,7 +74,7 @@ public final class RocksEngine implements IndexEngine {
     listener = corruptionListener;
     Files.createDirectories(path);
     try {
-      currentStore = new RocksStore(path, blockCacheBytes);
+      currentStore = new RocksStore(path, blockCacheBytes, usesDirectIo);
       return readBuckets(getStore());
     } catch (RocksDBException e) {
       // RocksDB reports a missing file as an I/O error.
@@ -229,7 +231,7 @@ public final class RocksEngine implements IndexEngine {
     close();
     MoreFiles.deleteDirectoryContents(path, RecursiveDeleteOption.ALLOW_INSECURE);
     try {
-      currentStore = new RocksStore(path, blockCacheBytes);
+      currentStore = new RocksStore(path, blockCacheBytes, usesDirectIo);
     } catch (RocksDBException e) {
       throw new IOException("cannot create the index in " + path, e);
     }
@@ -280,7 +282,7 @@ public final class RocksEngine implements IndexEngine {
     Path file = path.resolve(INGESTED_FILE_NAME);
     // A crash during ingestion can leave this name as a hard link to a live table file.
     Files.deleteIfExists(file);
-    try (EnvOptions environmentOptions = new EnvOptions();
+    try (EnvOptions environmentOptions = new EnvOptions().setUseDirectWrites(usesDirectIo);
         SstFileWriter writer = new SstFileWriter(environmentOptions, store.getOptions());
         IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
       writer.open(file.toString());

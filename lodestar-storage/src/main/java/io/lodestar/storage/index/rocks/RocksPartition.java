@@ -19,6 +19,11 @@ record RocksPartition(RocksEngine engine, RocksStore store, long id, long groupI
     implements IndexEngine.Partition {
 
   @Override
+  public long estimateRowCount() {
+    return 0;
+  }
+
+  @Override
   public boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength) {
     Lock lock = engine.getUsageLock();
     if (!lock.tryLock()) {

@@ -39,7 +39,7 @@ final class RocksStore implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  RocksStore(Path path, long blockCacheBytes) throws RocksDBException {
+  RocksStore(Path path, long blockCacheBytes, boolean usesDirectIo) throws RocksDBException {
     RocksDB.loadLibrary();
     blockCache = new LRUCache(blockCacheBytes, -1, false, 0.8);
     filter = new org.rocksdb.BloomFilter(FILTER_BITS_PER_KEY);
@@ -62,6 +62,8 @@ final class RocksStore implements AutoCloseable {
             .setMaxBytesForLevelBase(2L << 30)
             .setTargetFileSizeBase(128 << 20)
             .setMaxBackgroundJobs(2)
+            .setUseDirectReads(usesDirectIo)
+            .setUseDirectIoForFlushAndCompaction(usesDirectIo)
             .setBytesPerSync(16 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);

@@ -3,6 +3,7 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.Checksums;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 
 /** The encoding of the file that lists each bucket's runs, newest first. */
 final class Manifest {
@@ -33,7 +33,7 @@ final class Manifest {
           output.writeVarInt(runs.size());
           runs.forEach(run -> run.getDescriptor().writeTo(output));
         });
-    output.writeInt(computeChecksum(output.getArray(), output.getLength()));
+    output.writeInt(Checksums.computeCrc32c(output.getArray(), 0, output.getLength()));
     return output.toByteArray();
   }
 
@@ -42,7 +42,7 @@ final class Manifest {
     int length = content.length - Integer.BYTES;
     if (length < 2 * Integer.BYTES
         || Bytes.getInt(content, 0) != MAGIC
-        || Bytes.getInt(content, length) != computeChecksum(content, length)) {
+        || Bytes.getInt(content, length) != Checksums.computeCrc32c(content, 0, length)) {
       throw new CorruptIndexException("checksum mismatch in " + path);
     }
     ByteReader input = new ByteReader(content, Integer.BYTES, length - Integer.BYTES);
@@ -60,11 +60,5 @@ final class Manifest {
       }
     }
     return runsByGroupId;
-  }
-
-  private static int computeChecksum(byte[] array, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(array, 0, length);
-    return (int) checksum.getValue();
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,7 +58,7 @@ final class RunCatalog {
    * run, old or new, that is not live afterwards.
    */
   void commit(List<Run> newRuns, Edit edit) throws IOException {
-    Set<Run> obsoleteRuns = new java.util.LinkedHashSet<>(newRuns);
+    Set<Run> obsoleteRuns = new LinkedHashSet<>(newRuns);
     try {
       synchronized (this) {
         Map<RunPartition, List<Run>> runsByPartition = new LinkedHashMap<>();

@@ -35,10 +35,11 @@ public final class RunEngine implements IndexEngine {
   private final LongAdder blockReadCount = new LongAdder();
   private final LongAdder flushedBytes = new LongAdder();
 
-  public RunEngine(Environment environment, Disk disk, Path path, long filterBudgetBytes) {
+  public RunEngine(
+      Environment environment, Disk disk, Path path, long filterBudgetBytes, boolean usesDirectIo) {
     this.disk = disk;
     this.path = path;
-    directory = new RunDirectory(disk, path);
+    directory = new RunDirectory(usesDirectIo ? disk.withDirectIo() : disk, path);
     catalog = new RunCatalog(environment, disk, path);
     filters = new FilterCache(filterBudgetBytes);
     merges =

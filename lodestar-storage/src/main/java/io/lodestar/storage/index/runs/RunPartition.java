@@ -44,6 +44,11 @@ final class RunPartition implements IndexEngine.Partition {
   }
 
   @Override
+  public long estimateRowCount() {
+    return runs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
+  }
+
+  @Override
   public boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength) {
     long filterHash = BloomFilter.hashSortKey(sortKey);
     List<Run> currentRuns = runs;

@@ -1,0 +1,132 @@
+package io.lodestar.server.audit;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeReader;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.RowCursor;
+import io.lodestar.storage.index.IndexRow;
+import io.lodestar.storage.index.RowBatch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Sums the hashes of rows. A change adds its after-image and subtracts its before-image, so a
+ * replay needs no memory for the rows, and a wrong before-image leaves a residue. Not thread-safe.
+ */
+final class DigestBuilder {
+  private static final long MAX_LISTED_LENGTH = 20 << 20;
+  private static final int LISTED_ROW_OVERHEAD = 100;
+
+  private final Schema schema;
+  private final KeySample sample;
+  private final RowReader row;
+  private final ChangeReader change = new ChangeReader();
+  private final ByteWriter canonicalRow = new ByteWriter();
+  private final long[] cellSums;
+  private final Long2ObjectLinkedOpenHashMap<Digest.ListedRow> listedRows =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long listedLength;
+  private long rowCount;
+
+  /** {@code schema} must be at least as new as every row. */
+  DigestBuilder(Schema schema, KeySample sample) {
+    this.schema = schema;
+    this.sample = sample;
+    row = new RowReader(schema);
+    cellSums = new long[sample.countCells()];
+  }
+
+  void addRows(RowBatch batch) {
+    IndexRow source = new IndexRow();
+    while (batch.readRow(source)) {
+      row.wrapKey(source.getArray(), source.getKeyOffset(), source.getKeyLength());
+      row.wrapValue(source.getArray(), source.getValueOffset());
+      addRow(
+          source.getArray(), source.getKeyOffset(), source.getKeyLength(), source.getVersion(), 1);
+    }
+  }
+
+  /** Adds at most {@code maxCount} rows, and returns whether {@code rows} may have more. */
+  boolean addRows(RowCursor rows, int maxCount) throws IOException {
+    for (int i = 0; i < maxCount; i++) {
+      if (!rows.next()) {
+        return false;
+      }
+      rows.readRow(row);
+      addRow(rows.getArray(), rows.getKeyOffset(), rows.getKeyLength(), rows.getVersion(), 1);
+    }
+    return true;
+  }
+
+  void applyChanges(ChangeBatch batch) {
+    change.wrap(batch);
+    while (change.next()) {
+      if (change.getType() != ChangeType.INSERT) {
+        change.readBefore(row);
+        addRow(
+            change.getArray(),
+            change.getKeyOffset(),
+            change.getKeyLength(),
+            change.getPreviousOffset(),
+            -1);
+      }
+      if (change.getType() != ChangeType.DELETE) {
+        change.readRow(row);
+        addRow(
+            change.getArray(), change.getKeyOffset(), change.getKeyLength(), change.getOffset(), 1);
+      }
+    }
+  }
+
+  Digest build() {
+    return new Digest(rowCount, cellSums.clone(), List.copyOf(listedRows.values()));
+  }
+
+  private void addRow(byte[] key, int keyOffset, int keyLength, long version, int count) {
+    int cell = sample.findCell(Schema.hashKey(key, keyOffset, keyLength));
+    if (cell == KeySample.NO_CELL) {
+      return;
+    }
+    // Only cells are hashed: a row from Parquet has null slots for the columns that came later.
+    canonicalRow.clear();
+    canonicalRow.writeLong(version);
+    canonicalRow.writeSizedBytes(key, keyOffset, keyLength);
+    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
+      int column = schema.getValueColumn(slot);
+      if (!row.isNull(column)) {
+        canonicalRow.writeVarInt(slot);
+        row.copyCell(column, canonicalRow);
+      }
+    }
+    long rowHash = Schema.hashKey(canonicalRow.getArray(), 0, canonicalRow.getLength());
+    cellSums[cell] += count * rowHash;
+    rowCount += count;
+    if (sample.listsRows()) {
+      listRow(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), version, rowHash, count);
+    }
+  }
+
+  private void listRow(byte[] key, long version, long rowHash, int count) {
+    Digest.ListedRow previous = listedRows.remove(rowHash);
+    int totalCount = count;
+    if (previous != null) {
+      totalCount += previous.count();
+      listedLength -= key.length + LISTED_ROW_OVERHEAD;
+    }
+    if (totalCount != 0) {
+      listedRows.put(rowHash, new Digest.ListedRow(key, version, rowHash, totalCount));
+      listedLength += key.length + LISTED_ROW_OVERHEAD;
+      checkState(
+          listedLength <= MAX_LISTED_LENGTH,
+          "the candidate keys exceed %s bytes",
+          MAX_LISTED_LENGTH);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.lodestar.server.audit;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.controller.Futures;
+import io.lodestar.server.rebuild.ChangeFeed;
+import io.lodestar.server.rebuild.ColdHistory;
+import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.IndexCursor;
+import io.lodestar.storage.index.RowBatch;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Computes the digests of one local replica's three views. Hashing runs off the event loop. */
+final class Digester {
+  private static final int INDEX_BATCH_LENGTH = 512 << 10;
+  private static final int HISTORY_BATCH_ROW_COUNT = 8192;
+
+  private final ColdHistory history;
+  private final Changelog changelog;
+  private final KeySample sample;
+
+  Digester(ColdHistory history, Changelog changelog, KeySample sample) {
+    this.history = history;
+    this.changelog = changelog;
+    this.sample = sample;
+  }
+
+  /** Digests {@code index} as it is now. */
+  CompletableFuture<Digest> digestIndex(BucketIndex index) {
+    DigestBuilder builder = createBuilder();
+    IndexCursor cursor = index.openSnapshot(Long.MIN_VALUE);
+    var hasMoreRows = new AtomicBoolean(true);
+    return Futures.repeatWhile(
+            history.loop(),
+            hasMoreRows::get,
+            () ->
+                readBatch(cursor, hasMoreRows)
+                    .thenCompose(rows -> runBlocking(() -> builder.addRows(rows))))
+        .whenComplete((_, _) -> cursor.close())
+        .thenApply(_ -> builder.build());
+  }
+
+  /** Digests the rows that history has as of {@code endOffset}. */
+  CompletableFuture<Digest> digestHistory(RangeIndex index, long endOffset) {
+    DigestBuilder builder = createBuilder();
+    return addHistoryRows(builder, index, endOffset).thenApply(_ -> builder.build());
+  }
+
+  /**
+   * Replays the stream over the rows as of {@code startOffset}, and returns its digest at each of
+   * {@code endOffsets}. They lie between the start offset and the local log's end.
+   */
+  CompletableFuture<Map<Long, Digest>> digestStream(
+      RangeIndex index, long startOffset, NavigableSet<Long> endOffsets) {
+    DigestBuilder builder = createBuilder();
+    Map<Long, Digest> digests = new TreeMap<>();
+    ChangeFeed feed = new ChangeFeed(changelog, history, startOffset);
+    return addHistoryRows(builder, index, startOffset)
+        .thenCompose(
+            _ -> {
+              digests.put(startOffset, builder.build());
+              return Futures.repeatWhile(
+                  history.loop(),
+                  () -> feed.getNextOffset() < endOffsets.last(),
+                  () ->
+                      feed.readBatches()
+                          .thenCompose(
+                              batches ->
+                                  runBlocking(
+                                      () ->
+                                          batches.forEach(
+                                              batch ->
+                                                  replayBatch(
+                                                      builder, batch, endOffsets, digests)))));
+            })
+        .whenComplete((_, _) -> feed.close())
+        .thenApply(_ -> digests);
+  }
+
+  private static void replayBatch(
+      DigestBuilder builder,
+      ChangeBatch batch,
+      NavigableSet<Long> endOffsets,
+      Map<Long, Digest> digests) {
+    long offset = batch.baseOffset();
+    for (long endOffset : endOffsets.subSet(offset, false, batch.getEndOffset(), true)) {
+      builder.applyChanges(batch.slice(offset, endOffset));
+      digests.put(endOffset, builder.build());
+      offset = endOffset;
+    }
+    builder.applyChanges(batch.slice(offset, Long.MAX_VALUE));
+  }
+
+  private DigestBuilder createBuilder() {
+    return new DigestBuilder(changelog.getTable().schema(), sample);
+  }
+
+  private CompletableFuture<Empty> addHistoryRows(
+      DigestBuilder builder, RangeIndex index, long endOffset) {
+    if (endOffset == 0) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    Schema schema = changelog.getTable().schema();
+    int bucket = changelog.getBucket();
+    var hasMoreRows = new AtomicBoolean(true);
+    return history
+        .callBlocking(() -> index.openRows(schema, bucket, endOffset))
+        .thenCompose(
+            rows ->
+                Futures.repeatWhile(
+                        history.loop(),
+                        hasMoreRows::get,
+                        () ->
+                            history
+                                .callBlocking(() -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
+                                .thenAccept(hasMoreRows::set))
+                    .whenComplete((_, _) -> history.closeReader(rows)));
+  }
+
+  private CompletableFuture<Empty> runBlocking(Runnable task) {
+    return history.callBlocking(
+        () -> {
+          task.run();
+          return Empty.INSTANCE;
+        });
+  }
+
+  private static CompletableFuture<RowBatch> readBatch(
+      IndexCursor cursor, AtomicBoolean hasMoreRows) {
+    var result = new CompletableFuture<RowBatch>();
+    cursor.readBatch(
+        INDEX_BATCH_LENGTH,
+        new IndexCursor.Callback() {
+          @Override
+          public void onBatch(RowBatch rows, boolean isLast) {
+            hasMoreRows.set(!isLast);
+            result.complete(rows);
+          }
+
+          @Override
+          public void onFailure(Throwable cause) {
+            result.completeExceptionally(cause);
+          }
+        });
+    return result;
+  }
+}

@@ -1,0 +1,266 @@
+package io.lodestar.storage.index;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.units.Units;
+import io.lodestar.storage.disk.LocalDisk;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Drives one shard's index open-loop with Zipf 0.75 puts and reads of 200-byte rows, and checks
+ * every read. It loads the directory first if that is empty. See docs/performance.md for the
+ * properties.
+ */
+final class IndexBenchmark implements BucketIndex.Listener {
+  private static final int KEY_LENGTH = 16;
+  private static final int VALUE_LENGTH = 184;
+  private static final int BATCH_SIZE = 64;
+  private static final int MAX_PENDING_READ_COUNT = 4096;
+
+  private final int keyCount = Integer.getInteger("keys", 10_000_000);
+  private final int putRate = Integer.getInteger("puts", 300_000);
+  private final int readRate = Integer.getInteger("reads", 160_000);
+  private final BucketIndex[] buckets = new BucketIndex[Integer.getInteger("buckets", 100)];
+  private final RandomGenerator random = new SplittableRandom();
+  private final Histogram latencies = new Histogram(2);
+  private final byte[] key = new byte[KEY_LENGTH];
+  private final byte[] value = new byte[VALUE_LENGTH];
+  private final long[] batchIds = new long[BATCH_SIZE];
+  private final IndexRow row = new IndexRow();
+  private final EventLoop loop;
+  private final ShardIndex index;
+  private long putCount;
+  private long readCount;
+  private long putNanos;
+  private long probeNanos;
+  private int pendingReadCount;
+
+  private IndexBenchmark(EventLoop loop, ShardIndex index) {
+    this.loop = loop;
+    this.index = index;
+    random.nextBytes(value);
+    Arrays.setAll(buckets, bucket -> index.openBucket(GroupIds.of(1, bucket), this));
+  }
+
+  static void main() throws IOException {
+    var options =
+        new IndexOptions(
+            IndexOptions.Engine.valueOf(
+                System.getProperty("engine", "runs").toUpperCase(Locale.ROOT)),
+            Units.parseSize(System.getProperty("memory", "4GiB")),
+            Boolean.getBoolean("direct"));
+    try (NettyEnvironment environment = NettyEnvironment.forServer(TransportConfig.DEFAULT)) {
+      EventLoop loop = environment.newEventLoop("shard");
+      long startNanos = System.nanoTime();
+      ShardIndex index =
+          new IndexFactory(environment, new LocalDisk(), options)
+              .open(loop, Path.of(requireNonNull(System.getProperty("directory"))));
+      System.out.printf("opened in %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+      IndexBenchmark benchmark = new IndexBenchmark(loop, index);
+      if (benchmark.buckets[0].getDurableState() == null) {
+        benchmark.runPhase("load", done -> benchmark.loadRows(done));
+      }
+      for (String seconds : System.getProperty("seconds", "20,40").split(",", -1)) {
+        long durationNanos = TimeUnit.SECONDS.toNanos(Integer.parseInt(seconds));
+        benchmark.runPhase(
+            "run", done -> benchmark.runTick(loop.getNanoTime(), durationNanos, done));
+      }
+      index.close();
+    }
+  }
+
+  @Override
+  public byte[] captureState() {
+    return new byte[2000];
+  }
+
+  @Override
+  public void onStateDurable(byte[] state) {}
+
+  @Override
+  public void onCorruption(Throwable cause) {
+    throw new AssertionError(cause);
+  }
+
+  private void runPhase(String name, Consumer<Runnable> phase) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    IndexStatistics before = CompletableFuture.supplyAsync(index::getStatistics, loop).join();
+    long startCpuNanos = system.getProcessCpuTime();
+    long startNanos = System.nanoTime();
+    putCount = readCount = putNanos = probeNanos = 0;
+    latencies.reset();
+    var result = new CompletableFuture<IndexStatistics>();
+    loop.execute(() -> phase.accept(() -> result.complete(index.getStatistics())));
+    IndexStatistics after = result.join();
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    long missCount = after.missCount() - before.missCount();
+    System.out.printf(
+        "%s %.0f s: %.0f puts/s, %.0f reads/s | CPU %.2f us/put in all; on the loop %.2f us/put, %.2f us/read"
+            + " | misses %.1f%%, %.2f blocks/miss | flushed %.0f + merged %.0f B/put | disk %.0f B/key, metadata %.2f B/key"
+            + " | read p50 %.2f, p99 %.2f, p99.9 %.2f, max %.0f ms%n",
+        name,
+        seconds,
+        putCount / seconds,
+        readCount / seconds,
+        (system.getProcessCpuTime() - startCpuNanos) / 1e3 / putCount,
+        putNanos / 1e3 / putCount,
+        probeNanos / 1e3 / readCount,
+        100.0 * missCount / readCount,
+        (double) (after.blockReadCount() - before.blockReadCount()) / missCount,
+        (double) (after.flushedBytes() - before.flushedBytes()) / putCount,
+        (double) (after.mergedBytes() - before.mergedBytes()) / putCount,
+        (double) after.diskBytes() / keyCount,
+        (double) after.metadataBytes() / keyCount,
+        latencies.getValueAtPercentile(50) / 1e6,
+        latencies.getValueAtPercentile(99) / 1e6,
+        latencies.getValueAtPercentile(99.9) / 1e6,
+        latencies.getMaxValue() / 1e6);
+  }
+
+  private void loadRows(Runnable onDone) {
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < 10_000 && putCount < keyCount; i++) {
+      putRow(putCount);
+    }
+    putNanos += System.nanoTime() - startNanos;
+    if (putCount < keyCount) {
+      index.whenNotFull(() -> loadRows(onDone));
+    } else {
+      index.flush(onDone);
+    }
+  }
+
+  /**
+   * Issues what is due, or a part of it. A read's latency counts from the time at which it was due.
+   */
+  private void runTick(long startNanos, long durationNanos, Runnable onDone) {
+    long elapsedNanos = loop.getNanoTime() - startNanos;
+    if (elapsedNanos > durationNanos && pendingReadCount == 0) {
+      onDone.run();
+      return;
+    }
+    boolean isBehind = false;
+    if (elapsedNanos <= durationNanos) {
+      if (putCount + BATCH_SIZE <= elapsedNanos * 1e-9 * putRate && !index.isFull()) {
+        putBatch();
+        isBehind = true;
+      }
+      if (readCount + BATCH_SIZE <= elapsedNanos * 1e-9 * readRate
+          && pendingReadCount < MAX_PENDING_READ_COUNT) {
+        readBatch(startNanos + (long) ((readCount + BATCH_SIZE) * 1e9 / readRate));
+        isBehind = true;
+      }
+    }
+    Runnable next = () -> runTick(startNanos, durationNanos, onDone);
+    if (isBehind) {
+      loop.execute(next);
+    } else {
+      loop.schedule(1_000_000, next);
+    }
+  }
+
+  private void putBatch() {
+    Arrays.setAll(batchIds, _ -> chooseId());
+    long startNanos = System.nanoTime();
+    for (long id : batchIds) {
+      putRow(id);
+    }
+    putNanos += System.nanoTime() - startNanos;
+  }
+
+  private void readBatch(long dueNanos) {
+    Arrays.setAll(batchIds, _ -> chooseId());
+    long startNanos = System.nanoTime();
+    for (long id : batchIds) {
+      getBucket(id).prefetch(encodeKey(id), 0, KEY_LENGTH, hashId(id));
+    }
+    int foundCount = 0;
+    for (long id : batchIds) {
+      switch (getBucket(id).probe(encodeKey(id), 0, KEY_LENGTH, hashId(id), row)) {
+        case FOUND -> {
+          checkRow(id, row);
+          foundCount++;
+        }
+        case ABSENT -> throw new AssertionError("key " + id + " is absent");
+        case NEEDS_IO -> readFromDisk(id, dueNanos);
+      }
+    }
+    probeNanos += System.nanoTime() - startNanos;
+    latencies.recordValueWithCount(Math.max(0, loop.getNanoTime() - dueNanos), foundCount);
+    readCount += BATCH_SIZE;
+  }
+
+  private void readFromDisk(long id, long dueNanos) {
+    pendingReadCount++;
+    getBucket(id)
+        .read(
+            key,
+            0,
+            KEY_LENGTH,
+            hashId(id),
+            new BucketIndex.ReadCallback() {
+              @Override
+              public void onRow(IndexRow storedRow) {
+                checkRow(id, storedRow);
+                pendingReadCount--;
+                latencies.recordValue(Math.max(0, loop.getNanoTime() - dueNanos));
+              }
+
+              @Override
+              public void onFailure(Throwable cause) {
+                throw new AssertionError(cause);
+              }
+            });
+  }
+
+  private static void checkRow(long id, IndexRow actual) {
+    checkState(
+        Bytes.getLong(actual.getArray(), actual.getValueOffset() + VALUE_LENGTH - 8) == id,
+        "key %s has another key's row",
+        id);
+  }
+
+  private void putRow(long id) {
+    Bytes.putLong(value, VALUE_LENGTH - 8, id);
+    getBucket(id).put(encodeKey(id), 0, KEY_LENGTH, hashId(id), value, 0, VALUE_LENGTH, putCount++);
+  }
+
+  /** Inverts the continuous Zipf distribution, and then scrambles the ranks. */
+  private long chooseId() {
+    double root = 1 + random.nextDouble() * (Math.sqrt(Math.sqrt(keyCount)) - 1);
+    long rank = (long) (root * root * root * root);
+    return rank * 2_654_435_761L % keyCount;
+  }
+
+  private byte[] encodeKey(long id) {
+    Bytes.putLong(key, 0, id);
+    return key;
+  }
+
+  private BucketIndex getBucket(long id) {
+    return buckets[Schema.getBucket(hashId(id), buckets.length)];
+  }
+
+  private static long hashId(long id) {
+    return HashCommon.murmurHash3(id);
+  }
+}
