@@ -2,6 +2,7 @@ package io.lodestar.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -163,9 +164,7 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
 
   /** Returns the index of the row group that holds {@code row}. */
   int findGroup(long row) {
-    int index =
-        Collections.binarySearch(
-            com.google.common.collect.Lists.transform(groups, Group::firstRow), row);
+    int index = Collections.binarySearch(Lists.transform(groups, Group::firstRow), row);
     return index >= 0 ? index : -index - 2;
   }
 

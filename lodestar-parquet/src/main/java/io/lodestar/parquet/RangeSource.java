@@ -1,6 +1,7 @@
 package io.lodestar.parquet;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 
 /** Positional reads of one immutable file. One thread uses it at a time. */
@@ -21,7 +22,7 @@ public interface RangeSource extends Closeable {
   static RangeSource wrap(byte[] file) {
     return (position, array, offset, length) -> {
       if (position < 0 || position + length > file.length) {
-        throw new java.io.EOFException(
+        throw new EOFException(
             "cannot read "
                 + length
                 + " bytes at position "

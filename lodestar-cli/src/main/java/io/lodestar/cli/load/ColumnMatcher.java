@@ -2,6 +2,7 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
@@ -48,7 +49,7 @@ final class ColumnMatcher {
     if (column == NO_COLUMN && !ignoresUnknownColumns) {
       throw new IllegalArgumentException(
           "unknown column '"
-              + com.google.common.base.Ascii.truncate(name, Limits.MAX_NAME_LENGTH, "...")
+              + Ascii.truncate(name, Limits.MAX_NAME_LENGTH, "...")
               + "'; the table has "
               + schema.getColumns().stream().map(Column::name).toList()
               + ". Rename it or pass --ignore-unknown-columns");

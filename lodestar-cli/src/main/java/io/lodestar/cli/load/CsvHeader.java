@@ -3,6 +3,7 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Strings;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -78,9 +79,7 @@ record CsvHeader(
     try {
       List<@Nullable String> fields =
           new CsvRecords(new StringReader(line), delimiter, /* trimsSpaces= */ false).readRecord();
-      return fields == null
-          ? List.of()
-          : fields.stream().map(com.google.common.base.Strings::nullToEmpty).toList();
+      return fields == null ? List.of() : fields.stream().map(Strings::nullToEmpty).toList();
     } catch (JsonProcessingException e) {
       // Quotes do not pair up in a title, or with the wrong delimiter.
       return List.of();

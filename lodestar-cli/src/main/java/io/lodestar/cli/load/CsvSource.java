@@ -2,6 +2,7 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -131,7 +132,7 @@ final class CsvSource implements RowSource {
       return false;
     }
     for (int index = 0; index < columns.length; index++) {
-      String field = com.google.common.base.Strings.nullToEmpty(fields.get(index));
+      String field = Strings.nullToEmpty(fields.get(index));
       if (!field.replace("\ufeff", "").strip().equals(header.names().get(index).strip())) {
         return false;
       }

@@ -2,6 +2,7 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -11,6 +12,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -115,7 +117,7 @@ final class DateText {
     String half = fields.group("half");
     if (half != null) {
       hour =
-          java.time.temporal.ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+          ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
               + (half.equalsIgnoreCase("PM") ? 12 : 0);
     }
     String second = fields.group("second");
@@ -126,8 +128,7 @@ final class DateText {
         second == null ? 0 : Integer.parseInt(second),
         fraction == null
             ? 0
-            : Integer.parseInt(
-                com.google.common.base.Strings.padEnd(fraction, NANOSECOND_DIGIT_COUNT, '0')));
+            : Integer.parseInt(Strings.padEnd(fraction, NANOSECOND_DIGIT_COUNT, '0')));
   }
 
   private static int parseMonth(String text) {

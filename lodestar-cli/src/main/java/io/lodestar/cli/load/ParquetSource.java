@@ -55,7 +55,7 @@ final class ParquetSource implements RowSource {
   static ParquetSource open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
     try {
-      EmbeddedDatabase database = new EmbeddedDatabase();
+      EmbeddedDatabase database = EmbeddedDatabase.openStreaming();
       try {
         return new ParquetSource(database, file, schema, options, notes);
       } catch (SQLException | RuntimeException e) {

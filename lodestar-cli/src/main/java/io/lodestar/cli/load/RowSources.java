@@ -2,10 +2,12 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lodestar.core.schema.Schema;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +56,8 @@ final class RowSources {
   static @Nullable String describeInvalidInput(Exception failure) {
     return switch (failure) {
       case IllegalArgumentException e -> e.getMessage();
-      case com.fasterxml.jackson.core.JsonProcessingException e -> e.getOriginalMessage();
-      case java.nio.charset.CharacterCodingException _ ->
+      case JsonProcessingException e -> e.getOriginalMessage();
+      case CharacterCodingException _ ->
           "the text from here on is not in the expected encoding; save the file as UTF-8, or name its encoding, as in --encoding windows-1252";
       default -> null;
     };

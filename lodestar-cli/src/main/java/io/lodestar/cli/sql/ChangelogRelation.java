@@ -3,6 +3,7 @@ package io.lodestar.cli.sql;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +49,7 @@ record ChangelogRelation(
 
   @Override
   public List<Supplier<Cursor>> planPartitions(int[] fields, int count) {
-    Set<String> columns = new java.util.LinkedHashSet<>();
+    Set<String> columns = new LinkedHashSet<>();
     List<Function<ChangeCursor, @Nullable Object>> getters = new ArrayList<>();
     List<FileField> allFields = getFields();
     for (int index = 0; index < allFields.size(); index++) {
@@ -69,8 +71,7 @@ record ChangelogRelation(
                     .withBuckets(buckets)
                     .withEnd(
                         new StreamEnd.AtOffsets(
-                            com.google.common.collect.Maps.toMap(
-                                buckets, bucket -> requireNonNull(ends.get(bucket))))))
+                            Maps.toMap(buckets, bucket -> requireNonNull(ends.get(bucket))))))
         .<Supplier<Cursor>>map(
             partition -> () -> new StreamCursor(table.openStream(partition), getters))
         .toList();

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.sql.Timestamp;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,23 +24,33 @@ import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBStruct;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An in-memory DuckDB that downloads nothing, works in UTC, streams its results and spills to a
- * temporary directory.
- */
+/** An in-memory DuckDB that downloads nothing, works in UTC and spills to a temporary directory. */
 public final class EmbeddedDatabase implements AutoCloseable {
   private final Path spillDirectory;
   private final Connection connection;
 
-  public EmbeddedDatabase() throws IOException, SQLException {
+  private EmbeddedDatabase(boolean streamsResults) throws IOException, SQLException {
     spillDirectory = Files.createTempDirectory("lodestar-sql");
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     settings.setProperty("temp_directory", spillDirectory.toString());
-    settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+    settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, String.valueOf(streamsResults));
     connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
     execute("SET TimeZone = 'UTC'");
+  }
+
+  /** Opens a database that holds each result in memory. */
+  public static EmbeddedDatabase open() throws IOException, SQLException {
+    return new EmbeddedDatabase(false);
+  }
+
+  /**
+   * Opens a database that streams results. The driver ends such a result silently on an error, so
+   * the caller must check its row count.
+   */
+  public static EmbeddedDatabase openStreaming() throws IOException, SQLException {
+    return new EmbeddedDatabase(true);
   }
 
   public Connection getConnection() {
@@ -58,9 +69,9 @@ public final class EmbeddedDatabase implements AutoCloseable {
    */
   public static @Nullable Object readValue(ResultSet results, int column) throws SQLException {
     Object value = results.getObject(column);
-    // A java.sql.Timestamp depends on the JVM's time zone, in which the time may not exist.
+    // A Timestamp depends on the JVM's time zone, in which the time may not exist.
     return value instanceof Timestamp
-        ? results.getObject(column, LocalDateTime.class).toInstant(java.time.ZoneOffset.UTC)
+        ? results.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC)
         : convertValue(value);
   }
 
@@ -86,7 +97,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
     return switch (value) {
       case null -> null;
       case OffsetDateTime time -> time.toInstant();
-      case Timestamp time -> time.toLocalDateTime().toInstant(java.time.ZoneOffset.UTC);
+      case Timestamp time -> time.toLocalDateTime().toInstant(ZoneOffset.UTC);
       case Blob blob -> blob.length() == 0 ? new byte[0] : blob.getBytes(1, (int) blob.length());
       case DuckDBStruct struct -> convertValue(struct.getMap());
       case Array array -> {

@@ -3,6 +3,7 @@ package io.lodestar.cli.sql;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.stream.StreamStart;
@@ -147,8 +148,7 @@ final class SqlCatalog {
           return new OpenTable(
               table,
               table.getSchema(),
-              com.google.common.base.Suppliers.memoize(
-                  () -> table.newScan().selectColumns().plan().getEndOffsets()));
+              Suppliers.memoize(() -> table.newScan().selectColumns().plan().getEndOffsets()));
         });
   }
 

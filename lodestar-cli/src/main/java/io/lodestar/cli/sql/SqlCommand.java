@@ -9,13 +9,18 @@ import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
 import java.io.IOException;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +34,8 @@ import picocli.CommandLine.Parameters;
       "NAME is a table's current rows and NAME_changelog its changes. NAME_as_of(TIME) and NAME_changelog_since(TIME) take a time."
     })
 public final class SqlCommand implements Callable<Integer> {
+  private static final int PAGE_ROW_COUNT = 16_384;
+
   @Parameters(paramLabel = "QUERY", description = "A query in DuckDB's dialect.")
   private String query = "";
 
@@ -39,22 +46,15 @@ public final class SqlCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(!query.isBlank(), "the query is empty");
     try (Lodestar client = clientOptions.connect();
-        EmbeddedDatabase database = new EmbeddedDatabase()) {
+        EmbeddedDatabase database = EmbeddedDatabase.open()) {
       SqlCatalog catalog = new SqlCatalog(client, database);
       catalog.defineTables(query);
-      try (Statement statement = database.getConnection().createStatement()) {
-        if (statement.execute(query)) {
-          printResults(statement.getResultSet());
-        }
+      try {
+        runQuery(database);
       } catch (SQLException e) {
         throw Objects.requireNonNullElseGet(
             catalog.getFirstFailure(),
             () -> new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e));
-      }
-      // A result that is being streamed can end early instead of failing.
-      RuntimeException failure = catalog.getFirstFailure();
-      if (failure != null) {
-        throw failure;
       }
     } catch (SQLException e) {
       throw new CommandException("DuckDB failed: " + e.getMessage(), e);
@@ -62,24 +62,78 @@ public final class SqlCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private void printResults(ResultSet results) throws SQLException {
-    Set<String> names = new java.util.LinkedHashSet<>();
-    for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
+  /**
+   * A SELECT goes through a temporary table, which spills to disk and exists only if the whole
+   * query succeeds.
+   */
+  private void runQuery(EmbeddedDatabase database) throws SQLException {
+    String select = "FROM query('" + query.replace("'", "''") + "')";
+    List<String> names = findColumnNames(database, select);
+    try (Statement statement = database.getConnection().createStatement()) {
+      if (names != null) {
+        // Numbered columns cannot hide the rowid.
+        String columns =
+            IntStream.range(0, names.size())
+                .mapToObj(index -> "c" + index)
+                .collect(Collectors.joining(", "));
+        statement.execute("CREATE TEMPORARY TABLE _result (" + columns + ") AS " + select);
+        printTemporaryTable(statement, names);
+      } else if (statement.execute(query)) {
+        ResultSet results = statement.getResultSet();
+        try (ResultPrinter printer = output.openPrinter(getColumnNames(results.getMetaData()))) {
+          printRows(results, printer);
+        }
+      }
+    }
+  }
+
+  private void printTemporaryTable(Statement statement, List<String> names) throws SQLException {
+    ResultSet end = statement.executeQuery("SELECT coalesce(max(rowid) + 1, 0) FROM _result");
+    end.next();
+    long endRow = end.getLong(1);
+    try (ResultPrinter printer = output.openPrinter(names)) {
+      for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
+        printRows(
+            statement.executeQuery(
+                "FROM _result WHERE rowid >= " + row + " AND rowid < " + (row + PAGE_ROW_COUNT)),
+            printer);
+      }
+    }
+  }
+
+  /**
+   * Returns null unless {@code select} is valid. Running the user's own text then gives the better
+   * error message.
+   */
+  private static @Nullable List<String> findColumnNames(EmbeddedDatabase database, String select) {
+    try (PreparedStatement statement = database.getConnection().prepareStatement(select)) {
+      return getColumnNames(statement.getMetaData());
+    } catch (SQLException e) {
+      return null;
+    }
+  }
+
+  private static List<String> getColumnNames(ResultSetMetaData metadata) throws SQLException {
+    Set<String> names = new LinkedHashSet<>();
+    for (int column = 1; column <= metadata.getColumnCount(); column++) {
       // A JSON object cannot have two fields with one name.
-      String label = results.getMetaData().getColumnLabel(column);
+      String label = metadata.getColumnLabel(column);
       String name = label;
       for (int suffix = 1; !names.add(name); suffix++) {
         name = label + "_" + suffix;
       }
     }
-    try (ResultPrinter printer = output.openPrinter(List.copyOf(names))) {
-      while (results.next()) {
-        @Nullable Object[] values = new Object[names.size()];
-        for (int index = 0; index < values.length; index++) {
-          values[index] = EmbeddedDatabase.readValue(results, index + 1);
-        }
-        printer.print(values);
+    return List.copyOf(names);
+  }
+
+  private static void printRows(ResultSet results, ResultPrinter printer) throws SQLException {
+    int columnCount = results.getMetaData().getColumnCount();
+    while (results.next()) {
+      @Nullable Object[] values = new Object[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        values[index] = EmbeddedDatabase.readValue(results, index + 1);
       }
+      printer.print(values);
     }
   }
 }

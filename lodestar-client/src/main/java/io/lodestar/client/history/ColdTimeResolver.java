@@ -1,5 +1,6 @@
 package io.lodestar.client.history;
 
+import com.google.common.collect.Maps;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.history.HistoryPlan;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Finds offsets by time in cold history. */
 public final class ColdTimeResolver {
@@ -100,16 +102,14 @@ public final class ColdTimeResolver {
                   () -> searchFile(slices.get(0)), client.getBlockingExecutor()));
     }
     return CompletableFuture.allOf(searches.values().toArray(new CompletableFuture<?>[0]))
-        .thenApply(
-            unused ->
-                com.google.common.collect.Maps.transformValues(searches, CompletableFuture::join));
+        .thenApply(unused -> Maps.transformValues(searches, CompletableFuture::join));
   }
 
   private long searchFile(FileSlice slice) {
     try {
       return ChangelogReader.findOffset(client.getFileOpener(), slice, timestampMicros);
     } catch (IOException e) {
-      throw new java.util.concurrent.CompletionException(e);
+      throw new CompletionException(e);
     }
   }
 }

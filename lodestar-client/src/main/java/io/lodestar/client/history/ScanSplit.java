@@ -8,6 +8,7 @@ import io.lodestar.core.row.Comparison;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * An independent part of a scan. It names offsets and no files, so it stays valid, in any process,
@@ -73,6 +74,6 @@ public record ScanSplit(
   }
 
   private static <T> List<T> readList(ByteReader input, Supplier<T> readElement) {
-    return java.util.stream.Stream.generate(readElement).limit(input.readCount()).toList();
+    return Stream.generate(readElement).limit(input.readCount()).toList();
   }
 }

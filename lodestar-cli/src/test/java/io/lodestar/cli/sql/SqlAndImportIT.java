@@ -1,0 +1,186 @@
+package io.lodestar.cli.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqlAndImportIT {
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+  private static Lodestar client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        ProcessCluster.start(
+            directory.resolve("cluster"),
+            ProcessCluster.createTestSpec(1).withSetting("wal.retained-size", "0"));
+    client = Lodestar.connectToCluster(cluster.getServers());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void returnsEveryTypeAsItWasImported() throws IOException {
+    String columns =
+        "id UUID, flag BOOLEAN, small INT, big BIGINT, ratio FLOAT, score DOUBLE, price DECIMAL(9,2), wide DECIMAL(38,4), note STRING, payload BYTES, due DATE, seen TIMESTAMP";
+    String rows =
+        """
+        {"id":"00000000-0000-0000-0000-000000000001","flag":true,"small":-1,"big":9007199254740993,"ratio":0.5,"score":-2.25,"price":"1.89","wide":"1234567890123456789012345678901234.5678","note":"crème 😀","payload":"AP8=","due":"1969-12-31","seen":"1969-03-28T02:30:00.000001Z"}
+        {"id":"ffffffff-0000-0000-0000-000000000002","flag":null,"small":null,"big":null,"ratio":null,"score":null,"price":null,"wide":null,"note":"","payload":"","due":null,"seen":null}
+        """;
+    createTable("source", columns, "id");
+    runCommand(
+            "import",
+            "source",
+            Files.writeString(directory.resolve("types.jsonl"), rows).toString())
+        .expectExitCode(0);
+    assertThat(runQuery("SELECT * FROM source ORDER BY id").out()).isEqualTo(rows);
+
+    Path exported = directory.resolve("types.parquet");
+    runQuery("COPY source TO '" + exported + "'");
+    createTable("target", columns, "id");
+    runCommand("import", "target", exported.toString()).expectExitCode(0);
+    assertThat(runQuery("SELECT * FROM target ORDER BY id").out()).isEqualTo(rows);
+  }
+
+  @Test
+  void queriesRowsChangesAndEarlierTimesOverColdAndHotData() throws IOException {
+    Table table = createTable("inventory", "sku INT, stock BIGINT", "sku");
+    String csv =
+        IntStream.range(0, 20_000)
+            .mapToObj(sku -> sku + ",1\n")
+            .collect(Collectors.joining("", "sku,stock\n", ""));
+    assertThat(
+            runCommand(
+                    "import",
+                    "inventory",
+                    Files.writeString(directory.resolve("stock.csv"), csv).toString())
+                .getField("rows_written"))
+        .containsExactly("20000");
+    String time =
+        runQuery("SELECT max(_timestamp) AS time FROM inventory_changelog")
+            .getField("time")
+            .getFirst();
+    ClientContext context = client.getContext();
+    Polling.waitUntil(
+        "the import is tiered",
+        Duration.ofSeconds(60),
+        () ->
+            Arrays.stream(
+                        context
+                            .await(
+                                () ->
+                                    context.call(
+                                        HistoryRpcs.GET_OFFSETS,
+                                        HistoryRpcs.TableReference.of(table.getInfo())))
+                            .tieredOffsets())
+                    .sum()
+                == 20_000);
+    table.upsertRow(Row.of("sku", 7).withValue("stock", 50L));
+    table.deleteRow(Row.of("sku", 8));
+
+    assertThat(runQuery("SELECT count(*) AS n FROM inventory").getField("n"))
+        .containsExactly("19999");
+    assertThat(runQuery("SELECT count(*) AS n FROM inventory_changelog").getField("n"))
+        .containsExactly("20002");
+    assertThat(
+            runQuery("SELECT sum(stock) AS n FROM inventory_as_of('" + time + "')").getField("n"))
+        .containsExactly("20000");
+    assertThat(
+            runQuery(
+                    "SELECT sku, a.stock, b.stock FROM inventory a JOIN inventory_as_of('"
+                        + time
+                        + "') b USING (sku) WHERE a.stock != b.stock")
+                .out())
+        .isEqualTo("{\"sku\":7,\"stock\":50,\"stock_1\":1}\n");
+    assertThat(
+            runQuery(
+                    "SELECT _op, stock, _old_stock, _changed FROM inventory_changelog_since(TIMESTAMPTZ '"
+                        + time
+                        + "' + INTERVAL 1 MICROSECOND) ORDER BY sku")
+                .out())
+        .isEqualTo(
+            """
+            {"_op":"update","stock":50,"_old_stock":1,"_changed":"AQ=="}
+            {"_op":"delete","stock":1,"_old_stock":null,"_changed":null}
+            """);
+    assertThat(runQuery("SELECT sku AS rowid FROM inventory ORDER BY sku DESC").getField("rowid"))
+        .isEqualTo(
+            IntStream.range(0, 20_000)
+                .map(index -> 19_999 - index)
+                .filter(sku -> sku != 8)
+                .mapToObj(String::valueOf)
+                .toList());
+    assertThat(runQuery("SELECT * FROM inventory LIMIT 3").getLines()).hasSize(3);
+    assertThat(runCommand("sql", "SELECT price FROM inventory").expectExitCode(2).err())
+        .contains("price");
+    assertThat(runCommand("sql", "FROM inventory_as_of('2999-01-01')").expectExitCode(2).err())
+        .contains("in the future");
+    assertThat(runCommand("sql", "FROM inventory_as_of(NULL)").expectExitCode(2).err())
+        .contains("NULL");
+  }
+
+  @Test
+  void reportsAnErrorThatOccursAfterManyRows() {
+    assertThat(runQuery("SELECT 'it''s' AS text; -- comment").getField("text"))
+        .containsExactly("it's");
+    assertThat(runQuery("SET threads = 1; SELECT [1, 2] AS list").out())
+        .isEqualTo("{\"list\":[1,2]}\n");
+    String query =
+        "SELECT CASE WHEN i < 500000 THEN i ELSE error('late failure') END AS i FROM range(600000) t(i)";
+    assertThat(runCommand("sql", query).expectExitCode(2).err()).contains("late failure");
+  }
+
+  @Test
+  void stopsAtABadRowAndSaysWhatWasWritten() throws IOException {
+    createTable("partial", "sku STRING, stock INT", "sku");
+    String file =
+        Files.writeString(directory.resolve("bad.csv"), "sku,stock\na,1\na,2\nb,many\nc,4\n")
+            .toString();
+    assertThat(runCommand("import", "partial", file, "--dry-run").expectExitCode(2).err())
+        .contains("line 4: column 'stock'", "Nothing was written");
+    assertThat(runQuery("FROM partial").out()).isEmpty();
+    assertThat(runCommand("import", "partial", file).expectExitCode(2).err())
+        .contains("line 4: column 'stock'", "The 2 rows before it were written");
+    assertThat(runQuery("FROM partial").out()).isEqualTo("{\"sku\":\"a\",\"stock\":2}\n");
+  }
+
+  private static Table createTable(String name, String columns, String key) {
+    return client.createTable(
+        TableSpec.of(name, Schema.parse(columns, key)).withBucketCount(4).withReplicaCount(1));
+  }
+
+  private static CliRun runQuery(String query) {
+    return runCommand("sql", query).expectExitCode(0);
+  }
+
+  private static CliRun runCommand(String... args) {
+    return CliRun.run("", ObjectArrays.concat(args, "--server=" + cluster.getServers()));
+  }
+}
