@@ -1,6 +1,7 @@
 package io.lodestar.server.controller;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.lodestar.core.admin.AdminRpcs;
@@ -48,6 +49,7 @@ public final class Controller {
     planningExecutor = node.environment().newBlockingExecutor("planner", 1);
     replica = new ControllerReplica(node, host, state, new RoleListener());
     client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
+    registerRpc(ControllerRpcs.PING, (_, request) -> completedFuture(request));
     registerRpc(
         ControllerRpcs.HEARTBEAT,
         (current, request) -> current.leadership().handleHeartbeat(request));

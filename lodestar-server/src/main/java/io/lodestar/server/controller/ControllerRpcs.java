@@ -79,6 +79,10 @@ public final class ControllerRpcs {
   /** Asks for membership. A node id of {@link NodeInfo#NO_NODE} asks for the next unused one. */
   public record Join(NodeInfo node, NodeState state) {}
 
+  /** Succeeds only on the leader. */
+  static final RpcMethod<Empty, Empty> PING =
+      RpcMethod.of("controller.ping", Empty.class, Empty.class, Permission.NODE);
+
   public static final RpcMethod<Heartbeat, HeartbeatResponse> HEARTBEAT =
       RpcMethod.of(
           "controller.heartbeat", Heartbeat.class, HeartbeatResponse.class, Permission.NODE);

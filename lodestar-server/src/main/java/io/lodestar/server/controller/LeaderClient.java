@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcContext;
@@ -15,16 +16,17 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the controller's leader and calls it. */
 public final class LeaderClient implements ControllerClient {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
+  private static final int SEARCHES_PER_HEARTBEAT = 5;
 
   /** A request as JSON, and the caller on whose behalf it is made; null for the node itself. */
   record LeaderCall(@Nullable Caller caller, byte[] request) {}
@@ -37,9 +39,9 @@ public final class LeaderClient implements ControllerClient {
   private final RpcClient rpcClient;
   private final Supplier<ClusterMetadata> metadata;
   private final Set<Attempt> attempts = new LinkedHashSet<>();
-  private java.util.function.IntSupplier localLeaderId = () -> NodeInfo.NO_NODE;
+  private IntSupplier localLeaderId = () -> NodeInfo.NO_NODE;
   private int presumedLeaderId = NodeInfo.NO_NODE;
-  private int rotationIndex;
+  private boolean searching;
 
   public LeaderClient(
       int selfId,
@@ -61,7 +63,7 @@ public final class LeaderClient implements ControllerClient {
   }
 
   /** Sets the source of the leader that this node's own controller replica follows. */
-  void setLocalLeaderId(java.util.function.IntSupplier source) {
+  void setLocalLeaderId(IntSupplier source) {
     localLeaderId = source;
   }
 
@@ -82,21 +84,45 @@ public final class LeaderClient implements ControllerClient {
     return call.result;
   }
 
-  private NodeInfo chooseNode() {
+  /** Returns null, and starts a search, if no leader is known. */
+  private @Nullable NodeInfo findLeader() {
     ClusterMetadata current = metadata.get();
     int followedId = localLeaderId.getAsInt();
     NodeInfo leader =
         current.findNode(followedId != NodeInfo.NO_NODE ? followedId : presumedLeaderId);
-    if (leader != null) {
-      return leader;
+    if (leader == null && !searching) {
+      searchLeader(current);
     }
-    List<Integer> hosts = current.controller().getHosts();
-    rotationIndex = (rotationIndex + 1) % hosts.size();
-    return current.getNode(hosts.get(rotationIndex));
+    return leader;
+  }
+
+  /** Asks all replicas at once, so that a silent one delays nothing. */
+  private void searchLeader(ClusterMetadata current) {
+    searching = true;
+    long intervalNanos = ControllerRpcs.getHeartbeatInterval(current).toNanos();
+    loop.schedule(intervalNanos / SEARCHES_PER_HEARTBEAT, () -> searching = false);
+    var request = new LeaderCall(null, Json.encode(Empty.INSTANCE));
+    for (int nodeId : current.controller().getHosts()) {
+      rpcClient
+          .call(
+              current.getNode(nodeId).address(),
+              toLeaderMethod(ControllerRpcs.PING),
+              request,
+              2 * intervalNanos)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  confirmLeader(nodeId);
+                }
+              });
+    }
   }
 
   /** Ends the calls to a former leader, which may be silent, without waiting for their timeouts. */
   private void confirmLeader(int nodeId) {
+    if (presumedLeaderId == nodeId) {
+      return;
+    }
     presumedLeaderId = nodeId;
     for (Attempt attempt : attempts.stream().filter(other -> other.nodeId() != nodeId).toList()) {
       attempt
@@ -121,7 +147,14 @@ public final class LeaderClient implements ControllerClient {
     }
 
     void startAttempt() {
-      NodeInfo target = chooseNode();
+      NodeInfo target = findLeader();
+      if (target == null) {
+        scheduleRetry(
+            "none of its nodes "
+                + metadata.get().controller().getHosts()
+                + " answers as the leader");
+        return;
+      }
       long timeoutNanos = Math.max(MIN_BACKOFF_NANOS, deadlineNanos - loop.getNanoTime());
       CompletableFuture<R> response =
           target.id() == selfId
@@ -132,10 +165,7 @@ public final class LeaderClient implements ControllerClient {
                       method, request, new RpcContext(Caller.UNRESTRICTED, timeoutNanos)))
               : rpcClient.call(target.address(), method, request, timeoutNanos);
       var attempt = new Attempt(target.id(), response);
-      // Only the node that has answered before is known to have led. Others refuse by themselves.
-      if (target.id() == presumedLeaderId) {
-        attempts.add(attempt);
-      }
+      attempts.add(attempt);
       response.whenCompleteAsync(
           (value, failure) -> {
             attempts.remove(attempt);
@@ -151,21 +181,21 @@ public final class LeaderClient implements ControllerClient {
 
     private void handleFailure(int nodeId, RpcException failure) {
       RpcError error = failure.getError();
-      // The node at a controller's address can belong to another cluster.
-      boolean refused =
-          error == RpcError.NOT_LEADER
-              || error == RpcError.UNAVAILABLE
-              || error == RpcError.UNAUTHENTICATED;
-      if ((refused || error.isOutcomeUnknown())
-          && (presumedLeaderId == nodeId || presumedLeaderId == NodeInfo.NO_NODE)) {
-        presumedLeaderId = failure.getLeaderHint();
+      if ((error.isRetriable() || error == RpcError.UNAUTHENTICATED)
+          && presumedLeaderId == nodeId) {
+        presumedLeaderId = NodeInfo.NO_NODE;
       }
-      if (!refused) {
+      if (error == RpcError.NOT_LEADER || error == RpcError.UNAVAILABLE) {
+        scheduleRetry(failure.getMessage());
+      } else {
         result.completeExceptionally(failure);
-      } else if (loop.getNanoTime() + 2 * backoffNanos - deadlineNanos >= 0) {
+      }
+    }
+
+    private void scheduleRetry(String cause) {
+      if (loop.getNanoTime() + 2 * backoffNanos - deadlineNanos >= 0) {
         result.completeExceptionally(
-            new RpcException(
-                RpcError.UNAVAILABLE, "the controller is unavailable: " + failure.getMessage()));
+            new RpcException(RpcError.UNAVAILABLE, "the controller is unavailable: " + cause));
       } else {
         loop.schedule(backoffNanos, this::startAttempt);
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);

@@ -235,7 +235,7 @@ final class Leadership {
         .propose(ControllerState.METADATA_OWNER, Json.encode(command))
         .thenRun(
             () -> {
-              tracker.updateTimeout(getMetadata());
+              tracker.updateMetadata(getMetadata());
               releaseHeartbeats();
             });
   }

@@ -3,6 +3,7 @@ package io.lodestar.server.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
@@ -10,6 +11,7 @@ import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ public final class NodeTracker {
     }
   }
 
-  private record ReportedLeader(int nodeId, LeaderReport report) {}
+  /** {@code endNanos} is when the node reported that it no longer leads. */
+  private record ReportedLeader(int nodeId, LeaderReport report, OptionalLong endNanos) {}
 
   private final EventLoop loop;
   private final long creationNanos;
@@ -38,10 +41,14 @@ public final class NodeTracker {
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
     this.loop = loop;
     creationNanos = loop.getNanoTime();
-    updateTimeout(metadata);
+    updateMetadata(metadata);
   }
 
-  void updateTimeout(ClusterMetadata metadata) {
+  void updateMetadata(ClusterMetadata metadata) {
+    leaders
+        .values()
+        .removeIf(
+            leader -> metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId())));
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
 
@@ -105,7 +112,15 @@ public final class NodeTracker {
   /** Returns the live node that reports leading a bucket, or {@link NodeInfo#NO_NODE}. */
   int getLeader(long groupId) {
     ReportedLeader leader = leaders.get(groupId);
-    return leader != null && isLive(leader.nodeId()) ? leader.nodeId() : NodeInfo.NO_NODE;
+    return leader != null && isLive(leader.nodeId()) && !hasExpired(leader)
+        ? leader.nodeId()
+        : NodeInfo.NO_NODE;
+  }
+
+  /** A former leader counts for a moment longer, since its successor reports separately. */
+  private boolean hasExpired(ReportedLeader leader) {
+    return leader.endNanos().isPresent()
+        && loop.getNanoTime() - leader.endNanos().getAsLong() > livenessTimeoutNanos / 2;
   }
 
   @Nullable LeaderReport findLeaderReport(long groupId) {
@@ -122,14 +137,16 @@ public final class NodeTracker {
       session.ledGroups.remove(groupId);
       ReportedLeader known = leaders.get(groupId);
       if (known != null && known.nodeId() == nodeId) {
-        leaders.remove(groupId);
+        leaders.put(
+            groupId,
+            new ReportedLeader(nodeId, known.report(), OptionalLong.of(session.arrivalNanos)));
       }
     }
     for (LeaderReport leader : changed) {
       session.ledGroups.add(leader.groupId());
       ReportedLeader known = leaders.get(leader.groupId());
-      if (known == null || known.report().term() <= leader.term()) {
-        leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader));
+      if (known == null || known.endNanos().isPresent() || known.report().term() <= leader.term()) {
+        leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader, OptionalLong.empty()));
       }
     }
   }

@@ -98,7 +98,18 @@ public final class StatusBuilder {
         : BucketHealth.HEALTHY;
   }
 
+  /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
   private void addAwaitedNodes(BucketPlacement placement) {
+    long currentCount =
+        placement.getHosts().stream()
+            .filter(
+                nodeId ->
+                    tracker.isLive(nodeId)
+                        && requireNonNull(tracker.findReport(nodeId)).recoveringCount() == 0)
+            .count();
+    if (currentCount > placement.getHosts().size() / 2) {
+      return;
+    }
     placement.getHosts().stream()
         .filter(nodeId -> !tracker.isLive(nodeId) && !metadata.hasNodeLeft(nodeId))
         .forEach(awaitedNodes::add);

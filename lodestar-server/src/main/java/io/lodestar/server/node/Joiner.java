@@ -166,6 +166,10 @@ final class Joiner {
       throw new RpcException(
           RpcError.UNAVAILABLE, "the seeds do not know node " + requestedId + " yet");
     }
+    if (seeds.size() == 1) {
+      LOG.warn(
+          "Joining through a single seed, which will create a second cluster if it loses its disk; list three nodes in 'seeds' on every node");
+    }
     NodeState state = config.get(Settings.WORKER) ? NodeState.WORKER : NodeState.ACTIVE;
     return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)
         .callLeader(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
@@ -205,6 +206,12 @@ public final class Node {
   private CompletableFuture<Member> openMember(ClusterMetadata metadata, List<Integer> lostNodes) {
     if (metadata.hasNodeLeft(self.id()) || lostNodes.contains(self.id())) {
       throw new NodeRemovedException(self.id());
+    }
+    if (config.get(Settings.WORKER) && !metadata.isNodeInState(self.id(), NodeState.WORKER)) {
+      throw new ConfigException(
+          "worker=true, but node "
+              + self.id()
+              + " is a storage node, as every seed of a new cluster is");
     }
     var newCache =
         new MetadataCache(loop, storeExecutor, store, metadata, lostNodes, this::onMetadataChanged);
