@@ -28,7 +28,7 @@ final class CachedBucketIndex implements BucketIndex {
   /** Identifies the cached rows. It changes with the partition. */
   private int ownerId;
 
-  private DirtyRows dirtyRows = new DirtyRows(0);
+  private DirtyRows dirtyRows;
 
   /** The rows of the flush in progress. */
   private DirtyRows.@Nullable Snapshot flushingRows;
@@ -53,6 +53,7 @@ final class CachedBucketIndex implements BucketIndex {
     batch = shard.getBatch();
     ownerId = cache.registerOwner();
     durableState = state;
+    dirtyRows = new DirtyRows(cache.getLog());
   }
 
   int getOwnerId() {
@@ -61,6 +62,17 @@ final class CachedBucketIndex implements BucketIndex {
 
   DirtyRows getDirtyRows() {
     return dirtyRows;
+  }
+
+  long getFlushCount() {
+    return flushCount;
+  }
+
+  /** Opens a snapshot of the engine's rows alone, some of which dirty rows supersede. */
+  IndexCursor openStoredRows(long startSortKey) {
+    SnapshotCursor cursor = new SnapshotCursor(shard, this, startSortKey, Long.MAX_VALUE, NO_BYTES);
+    cursor.start(List.of());
+    return cursor;
   }
 
   IndexEngine.Partition getPartition() {
@@ -200,9 +212,9 @@ final class CachedBucketIndex implements BucketIndex {
     }
     isStateChanged = false;
     byte[] state = listener.captureState();
-    DirtyRows.Snapshot rows = dirtyRows.freeze(cache.getLog().getMemory());
+    DirtyRows.Snapshot rows = dirtyRows.freeze(cache.getLog());
     flushingRows = rows;
-    dirtyRows = new DirtyRows(rows.count());
+    dirtyRows = new DirtyRows(cache.getLog());
     return new IndexEngine.Update(
         partition,
         () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
@@ -258,7 +270,7 @@ final class CachedBucketIndex implements BucketIndex {
     cache.unregisterOwner(ownerId);
     ownerId = cache.registerOwner();
     partition = shard.replacePartition(groupId, partition);
-    dirtyRows = new DirtyRows(0);
+    dirtyRows = new DirtyRows(cache.getLog());
     flushingRows = null;
     durableState = null;
     failure = newFailure;
@@ -284,7 +296,7 @@ final class CachedBucketIndex implements BucketIndex {
   private IndexCursor openCursor(long minSortKey, long maxSortKey, byte[] prefix) {
     batch.drain();
     List<DirtyRows.Snapshot> newestFirst = new ArrayList<>();
-    newestFirst.add(dirtyRows.freeze(cache.getLog().getMemory()));
+    newestFirst.add(dirtyRows.freeze(cache.getLog()));
     if (flushingRows != null) {
       newestFirst.add(flushingRows);
     }

@@ -39,6 +39,10 @@ final class CachedShardIndex implements ShardIndex {
   private final RowCache cache;
   private final AccessBatch batch;
   private final long writeBufferBytes;
+
+  /** Null if the stored rows are too many to be worth loading. */
+  private final @Nullable CacheWarmer warmer;
+
   private final Map<Long, CachedBucketIndex> buckets = new TreeMap<>();
   private final List<IndexEngine.Partition> droppedPartitions = new ArrayList<>();
   private final List<Runnable> flushCallbacks = new ArrayList<>();
@@ -75,6 +79,10 @@ final class CachedShardIndex implements ShardIndex {
             new CachedBucketIndex(this, stored.groupId(), stored.partition(), stored.state()));
       }
     }
+    warmer =
+        engine.getStatistics().diskBytes() <= 2 * options.getCacheBytes()
+            ? new CacheWarmer(cache, batch)
+            : null;
   }
 
   @Override
@@ -89,6 +97,9 @@ final class CachedShardIndex implements ShardIndex {
             groupId,
             _ -> new CachedBucketIndex(this, groupId, engine.createPartition(groupId), null));
     bucket.open(listener);
+    if (warmer != null && bucket.getDurableState() != null) {
+      warmer.addBucket(bucket);
+    }
     return bucket;
   }
 

@@ -10,9 +10,10 @@ final class DirtyRowIterator extends RowIterator {
   private final RecordMemory memory;
   private final long[] sortKeys;
 
-  /** The dirty position above the address. */
+  /** The index in the list of dirty rows above the address. */
   private final long[] locations;
 
+  private final int count;
   private int next;
   private int touchedEnd;
 
@@ -22,7 +23,8 @@ final class DirtyRowIterator extends RowIterator {
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private int touchSum;
 
-  DirtyRowIterator(RecordMemory memory, long[] sortKeys, long[] locations) {
+  DirtyRowIterator(RecordMemory memory, long[] sortKeys, long[] locations, int count) {
+    this.count = count;
     this.memory = memory;
     this.sortKeys = sortKeys;
     this.locations = locations;
@@ -30,18 +32,18 @@ final class DirtyRowIterator extends RowIterator {
 
   @Override
   public boolean advance() {
-    if (next == sortKeys.length) {
+    if (next == count) {
       return false;
     }
     if (next >= touchedEnd) {
-      touchedEnd = Math.min(next + TOUCH_BATCH_SIZE, sortKeys.length);
+      touchedEnd = Math.min(next + TOUCH_BATCH_SIZE, count);
       int sum = 0;
       for (int i = next; i < touchedEnd; i++) {
         sum += memory.touchRecord((int) locations[i]);
       }
       touchSum = sum;
     }
-    if (next >= groupEnd && next + 1 < sortKeys.length && sortKeys[next + 1] == sortKeys[next]) {
+    if (next >= groupEnd && next + 1 < count && sortKeys[next + 1] == sortKeys[next]) {
       sortByKey();
     }
     while (next + 1 < groupEnd && compareKeys(locations[next], locations[next + 1]) == 0) {
@@ -55,7 +57,7 @@ final class DirtyRowIterator extends RowIterator {
   /** Orders the records that share the next sort key by key, and keeps each key's in age order. */
   private void sortByKey() {
     groupEnd = next + 1;
-    while (groupEnd < sortKeys.length && sortKeys[groupEnd] == sortKeys[next]) {
+    while (groupEnd < count && sortKeys[groupEnd] == sortKeys[next]) {
       groupEnd++;
     }
     // Nearly always these are versions of one key, for which insertion sort is linear.

@@ -1,46 +1,51 @@
 package io.lodestar.storage.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
  * The records that one bucket has appended in one generation, oldest first. The list only grows, so
- * a prefix of it is a snapshot, provided that its records are no longer updated in place.
+ * a prefix of it is a snapshot, provided that its records are no longer updated in place. It grows
+ * in small segments, because every bucket starts a new list at the same moment.
  */
 final class DirtyRows {
+  private static final int SEGMENT_ENTRY_COUNT = 128;
+
   /** An immutable prefix of the list, for any thread. */
-  record Snapshot(RecordMemory memory, long[] entries, int count, long length) {
+  record Snapshot(RecordMemory memory, long[][] segments, int count, long length) {
     /** Sorts the records in an inclusive range of sort keys. */
     DirtyRowIterator sortRows(long minSortKey, long maxSortKey) {
-      int matchCount = 0;
-      for (int i = 0; i < count; i++) {
-        matchCount += entries[2 * i] >= minSortKey && entries[2 * i] <= maxSortKey ? 1 : 0;
-      }
-      long[] sortKeys = new long[matchCount];
-      long[] locations = new long[matchCount];
-      for (int i = 0, match = 0; match < matchCount; i++) {
-        if (entries[2 * i] >= minSortKey && entries[2 * i] <= maxSortKey) {
-          sortKeys[match] = entries[2 * i];
-          locations[match++] = (long) i << 32 | Integer.toUnsignedLong((int) entries[2 * i + 1]);
+      int capacity = minSortKey == Long.MIN_VALUE ? count : 0;
+      LongArrayList sortKeys = new LongArrayList(capacity);
+      LongArrayList locations = new LongArrayList(capacity);
+      for (int start = 0; start < count; start += SEGMENT_ENTRY_COUNT) {
+        long[] segment = segments[start / SEGMENT_ENTRY_COUNT];
+        for (int i = 0; i < Math.min(SEGMENT_ENTRY_COUNT, count - start); i++) {
+          if (segment[2 * i] >= minSortKey && segment[2 * i] <= maxSortKey) {
+            sortKeys.add(segment[2 * i]);
+            locations.add((long) (start + i) << 32 | segment[2 * i + 1]);
+          }
         }
       }
-      LongArrays.radixSort(sortKeys, locations);
-      return new DirtyRowIterator(memory, sortKeys, locations);
+      LongArrays.radixSort(sortKeys.elements(), locations.elements(), 0, sortKeys.size());
+      return new DirtyRowIterator(
+          memory, sortKeys.elements(), locations.elements(), sortKeys.size());
     }
   }
 
-  /** A sort key and an address per record. */
-  private long[] entries = LongArrays.EMPTY_ARRAY;
+  /** A sort key and an unsigned address per record. */
+  private long[][] segments = new long[1][];
 
-  private final int expectedCount;
+  private long[] lastSegment = LongArrays.EMPTY_ARRAY;
   private int count;
   private long length;
 
-  /** The records before this position are part of a snapshot. */
-  private int frozenCount;
+  /** The records before this position of the {@link RecordLog} are flushed or in a snapshot. */
+  private long mutableStartPosition;
 
-  DirtyRows(int expectedCount) {
-    this.expectedCount = expectedCount;
+  DirtyRows(RecordLog log) {
+    mutableStartPosition = log.getDirtyEndPosition();
   }
 
   int getCount() {
@@ -48,23 +53,28 @@ final class DirtyRows {
   }
 
   void addRecord(long sortKey, int address, int recordLength) {
-    if (2 * count == entries.length) {
-      entries =
-          Arrays.copyOf(entries, 2 * Math.max(2 * count, expectedCount + expectedCount / 4 + 4));
+    int entry = count % SEGMENT_ENTRY_COUNT;
+    if (entry == 0) {
+      int segmentIndex = count / SEGMENT_ENTRY_COUNT;
+      if (segmentIndex == segments.length) {
+        segments = Arrays.copyOf(segments, 2 * segmentIndex);
+      }
+      lastSegment = new long[2 * SEGMENT_ENTRY_COUNT];
+      segments[segmentIndex] = lastSegment;
     }
-    entries[2 * count] = sortKey;
-    entries[2 * count + 1] = address;
+    lastSegment[2 * entry] = sortKey;
+    lastSegment[2 * entry + 1] = Integer.toUnsignedLong(address);
     count++;
     length += recordLength;
   }
 
-  /** Returns whether the record with this dirty position and address may be updated in place. */
-  boolean isMutable(int position, int address) {
-    return position >= frozenCount && position < count && entries[2 * position + 1] == address;
+  /** Returns whether this bucket's record at a position of the log may be updated in place. */
+  boolean isMutable(long position) {
+    return position >= mutableStartPosition;
   }
 
-  Snapshot freeze(RecordMemory memory) {
-    frozenCount = count;
-    return new Snapshot(memory, entries, count, length);
+  Snapshot freeze(RecordLog log) {
+    mutableStartPosition = log.getDirtyEndPosition();
+    return new Snapshot(log.getMemory(), segments, count, length);
   }
 }

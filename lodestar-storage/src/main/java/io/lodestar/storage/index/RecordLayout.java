@@ -8,17 +8,16 @@ import it.unimi.dsi.fastutil.HashCommon;
  * The encoding of a row in the cache. Records are aligned to 16 bytes.
  *
  * <pre>
- * 0 owner id (4) | 4 dirty position (4) | 8 status (1) | 9 slack (1) | 10 row
+ * 0 owner id (4) | 4 status (1) | 5 slack (1) | 6 row
  * </pre>
  *
- * The owner id names one incarnation of a bucket. The dirty position is the record's index in that
- * bucket's {@link DirtyRows}. The slack counts the 16-byte units that a shrunken row left unused.
+ * The owner id names one incarnation of a bucket. The slack counts the 16-byte units that a
+ * shrunken row left unused.
  */
 final class RecordLayout {
   static final int ALIGNMENT_SHIFT = 4;
-  static final int ROW_OFFSET = 10;
+  static final int ROW_OFFSET = 6;
   static final int MAX_SLACK_LENGTH = Byte.MAX_VALUE << ALIGNMENT_SHIFT;
-  static final int NOT_DIRTY = -1;
 
   /** Replaced by a later record, and so no longer in the address table. */
   static final byte DEAD = 0;
@@ -28,9 +27,8 @@ final class RecordLayout {
   /** Read since it was appended, which saves it from eviction once. */
   static final byte REFERENCED = 2;
 
-  private static final int DIRTY_POSITION_OFFSET = 4;
-  private static final int STATUS_OFFSET = 8;
-  private static final int SLACK_OFFSET = 9;
+  private static final int STATUS_OFFSET = 4;
+  private static final int SLACK_OFFSET = 5;
 
   private RecordLayout() {}
 
@@ -43,9 +41,9 @@ final class RecordLayout {
     return (ROW_OFFSET + rowLength + (1 << ALIGNMENT_SHIFT) - 1) & -(1 << ALIGNMENT_SHIFT);
   }
 
-  static void writeHeader(byte[] array, int offset, int ownerId, int dirtyPosition, byte status) {
+  static void writeHeader(byte[] array, int offset, int ownerId, byte status) {
     Bytes.putInt(array, offset, ownerId);
-    Bytes.putInt(array, offset + DIRTY_POSITION_OFFSET, dirtyPosition);
+
     setStatus(array, offset, status);
     setSlackLength(array, offset, 0);
   }
@@ -56,10 +54,6 @@ final class RecordLayout {
 
   static int getHash(byte[] array, int offset) {
     return computeHash(getOwnerId(array, offset), RowLayout.getSortKey(array, offset + ROW_OFFSET));
-  }
-
-  static int getDirtyPosition(byte[] array, int offset) {
-    return Bytes.getInt(array, offset + DIRTY_POSITION_OFFSET);
   }
 
   static byte getStatus(byte[] array, int offset) {

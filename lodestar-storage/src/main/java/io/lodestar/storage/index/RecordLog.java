@@ -3,10 +3,12 @@ package io.lodestar.storage.index;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.TreeMultiset;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ final class RecordLog {
   /** Zeroing a larger chunk would stall the loop, so the next one is allocated in advance. */
   private static final int MIN_PREALLOCATED_LENGTH = 1 << 20;
 
+  private static final int MAX_SPARE_COUNT = 3;
+
   private static final byte[] NO_ARRAY = new byte[0];
 
   private final Executor executor;
@@ -48,15 +52,22 @@ final class RecordLog {
   private final ArrayDeque<Chunk> dirtyChunks = new ArrayDeque<>();
   private final ArrayDeque<Chunk> evictableChunks = new ArrayDeque<>();
   private final ArrayDeque<byte[]> recycledArrays = new ArrayDeque<>();
-  private final AtomicReference<byte @Nullable []> preallocatedArray = new AtomicReference<>();
+  private final Queue<byte[]> preallocatedArrays = new ConcurrentLinkedQueue<>();
 
   /** The oldest generation that each cursor is still copying. */
   private final TreeMultiset<Long> pinnedGenerations = TreeMultiset.create();
+
+  /** By chunk id, the position of the chunk in the order of dirty records. */
+  private long[] chunkPositions = new long[1];
 
   private RecordMemory memory;
   private Chunk dirtyTail = new Chunk(0, NO_ARRAY);
   private Chunk cleanTail = dirtyTail;
   private long usedBytes;
+
+  /** The arrays that are in {@link #preallocatedArrays} or on their way there. */
+  private int preallocatedCount;
+
   private long activeGeneration = 1;
   private long durableGeneration;
 
@@ -84,12 +95,24 @@ final class RecordLog {
     return usedBytes;
   }
 
+  /** Returns the length of all records that were ever appended as dirty. */
+  long getDirtyEndPosition() {
+    return chunkPositions[dirtyTail.id] + dirtyTail.length;
+  }
+
+  /** Returns the end position before a record was appended, or a negative value for a clean one. */
+  long getDirtyPosition(int address) {
+    return chunkPositions[memory.getChunkId(address)] + memory.getOffset(address);
+  }
+
   int allocateDirty(int length) {
     if (length > dirtyTail.array.length - dirtyTail.length) {
       if (dirtyTail.length > 0) {
         (dirtyTail.generation > durableGeneration ? dirtyChunks : evictableChunks).add(dirtyTail);
       }
+      long position = getDirtyEndPosition();
       dirtyTail = createChunk(length);
+      chunkPositions[dirtyTail.id] = position;
     }
     dirtyTail.generation = activeGeneration;
     return allocate(dirtyTail, length);
@@ -101,6 +124,7 @@ final class RecordLog {
         evictableChunks.add(cleanTail);
       }
       cleanTail = createChunk(length);
+      chunkPositions[cleanTail.id] = Long.MIN_VALUE;
     }
     return allocate(cleanTail, length);
   }
@@ -139,7 +163,7 @@ final class RecordLog {
     usedBytes -= chunk.array.length;
 
     if (chunk.array.length == chunkLength
-        && recycledArrays.size() < 3
+        && recycledArrays.size() < MAX_SPARE_COUNT
         && (pinnedGenerations.isEmpty()
             || chunk.generation < pinnedGenerations.elementSet().first())) {
       recycledArrays.add(chunk.array);
@@ -159,6 +183,7 @@ final class RecordLog {
         "the row cache has exhausted its addresses at usedBytes=%s",
         usedBytes);
     usedChunkIds.set(id);
+    chunkPositions = LongArrays.grow(chunkPositions, id + 1);
     Chunk chunk = new Chunk(id, recordLength > chunkLength ? new byte[recordLength] : takeArray());
     memory = memory.withChunk(id, chunk.array);
     usedBytes += chunk.array.length;
@@ -169,10 +194,17 @@ final class RecordLog {
     if (!recycledArrays.isEmpty()) {
       return recycledArrays.removeFirst();
     }
-    byte[] array = preallocatedArray.getAndSet(null);
-    // A shard that has not filled its first chunk may never need another.
-    if (chunkLength >= MIN_PREALLOCATED_LENGTH && usedBytes > 0) {
-      executor.execute(() -> preallocatedArray.set(new byte[chunkLength]));
+    byte[] array = preallocatedArrays.poll();
+    if (array != null) {
+      preallocatedCount--;
+    }
+    // A shard with little data may never need another chunk.
+    int targetCount =
+        chunkLength < MIN_PREALLOCATED_LENGTH
+            ? 0
+            : (int) Math.min(MAX_SPARE_COUNT, 1 + usedBytes / chunkLength / 4);
+    for (; preallocatedCount < targetCount; preallocatedCount++) {
+      executor.execute(() -> preallocatedArrays.add(new byte[chunkLength]));
     }
     return array == null ? new byte[chunkLength] : array;
   }

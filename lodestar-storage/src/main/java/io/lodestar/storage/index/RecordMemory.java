@@ -13,7 +13,11 @@ record RecordMemory(byte[][] chunks, int offsetBitCount) {
   private static final int TOUCHED_LINE_COUNT = 4;
 
   byte[] getArray(int address) {
-    return chunks[address >>> offsetBitCount];
+    return chunks[getChunkId(address)];
+  }
+
+  int getChunkId(int address) {
+    return address >>> offsetBitCount;
   }
 
   int getOffset(int address) {

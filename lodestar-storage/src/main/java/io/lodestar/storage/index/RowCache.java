@@ -38,7 +38,6 @@ final class RowCache {
 
   private long activeDirtyBytes;
   private long appendedBytesSinceEviction;
-  private long evictedRowCount;
 
   /** The next record to examine in the oldest evictable chunk. */
   private int scanOffset;
@@ -62,10 +61,6 @@ final class RowCache {
 
   long getActiveDirtyBytes() {
     return activeDirtyBytes;
-  }
-
-  long getEvictedRowCount() {
-    return evictedRowCount;
   }
 
   /** Returns whether all rows in the cache can stay there. */
@@ -145,7 +140,7 @@ final class RowCache {
       int oldLength = RecordLayout.getLength(array, offset);
       if (length <= oldLength
           && oldLength - length <= RecordLayout.MAX_SLACK_LENGTH
-          && dirtyRows.isMutable(RecordLayout.getDirtyPosition(array, offset), oldAddress)) {
+          && dirtyRows.isMutable(log.getDirtyPosition(oldAddress))) {
         System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
         RecordLayout.setSlackLength(array, offset, oldLength - length);
         return;
@@ -155,7 +150,7 @@ final class RowCache {
       liveBytes -= oldLength;
     }
     int address = log.allocateDirty(length);
-    writeRecord(address, ownerId, dirtyRows.getCount(), status, row, rowOffset);
+    writeRecord(address, ownerId, status, row, rowOffset);
     dirtyRows.addRecord(sortKey, address, length);
     activeDirtyBytes += length;
     appendedBytesSinceEviction += length;
@@ -230,7 +225,6 @@ final class RowCache {
             hash, slot, appendCleanRecord(ownerId, array, offset + RecordLayout.ROW_OFFSET));
       } else {
         table.removeSlot(hash, slot);
-        evictedRowCount++;
       }
     }
     return scanOffset - startOffset;
@@ -244,16 +238,15 @@ final class RowCache {
   private int appendCleanRecord(int ownerId, byte[] row, int rowOffset) {
     int address =
         log.allocateClean(RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)));
-    writeRecord(address, ownerId, RecordLayout.NOT_DIRTY, RecordLayout.LIVE, row, rowOffset);
+    writeRecord(address, ownerId, RecordLayout.LIVE, row, rowOffset);
     return address;
   }
 
-  private void writeRecord(
-      int address, int ownerId, int dirtyPosition, byte status, byte[] row, int rowOffset) {
+  private void writeRecord(int address, int ownerId, byte status, byte[] row, int rowOffset) {
     byte[] array = log.getMemory().getArray(address);
     int offset = log.getMemory().getOffset(address);
     int rowLength = RowLayout.getLength(row, rowOffset);
-    RecordLayout.writeHeader(array, offset, ownerId, dirtyPosition, status);
+    RecordLayout.writeHeader(array, offset, ownerId, status);
     System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
     liveBytes += RecordLayout.computeLength(rowLength);
   }

@@ -91,10 +91,10 @@ abstract class IndexContract {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 4})
   void matchesModelAcrossCrashes(long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
-    try (IndexHarness harness = openHarness(MEMORY_BYTES, random)) {
+    try (IndexHarness harness = openHarness(MEMORY_BYTES << (seed % 2 * 2), random)) {
       List<ModelBucket> buckets = openBuckets(harness, 4);
       for (int round = 0; round < 6; round++) {
         for (int i = random.nextInt(12_000); i > 0; i--) {
@@ -107,8 +107,11 @@ abstract class IndexContract {
         crash(harness, random);
         harness.open();
         buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
-        checkAllRows(harness, buckets);
+        if (random.nextBoolean()) {
+          checkAllRows(harness, buckets);
+        }
       }
+      checkAllRows(harness, buckets);
     }
   }
 
@@ -224,6 +227,30 @@ abstract class IndexContract {
         }
       }
       assertThat(waitCount).isGreaterThan(3);
+    }
+  }
+
+  @Test
+  void warmsCacheAfterRestartWithoutUndoingWrites() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    try (IndexHarness harness = openHarness(8 << 20, random)) {
+      List<ModelBucket> buckets = openBuckets(harness, 2);
+      fillBuckets(harness, buckets, 4000);
+      harness.close();
+      harness.open();
+      buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+      for (int step = 0; step < 100; step++) {
+        int id = random.nextInt(4000);
+        buckets.get(0).putRow(new RowKey(id, id), 100);
+        buckets.get(1).deleteRow(new RowKey(id, id));
+        if (step % 10 == 0) {
+          buckets.get(0).index.requestFlush();
+        }
+        harness.runTasks(1);
+      }
+      harness.flush();
+      checkAllRows(harness, buckets);
+      assertThat(harness.getIndex().getStatistics().missCount()).isZero();
     }
   }
 
