@@ -1,4 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a change stream and records what it delivers. After an outage it resumes by offset. */
 public final class RecordingReader {
+  private static final Logger logger = LoggerFactory.getLogger(RecordingReader.class);
   private static final Duration REOPEN_DELAY = Duration.ofMillis(500);
 
   private final Simulation simulation;
@@ -112,6 +115,7 @@ public final class RecordingReader {
   }
 
   private void reopen(Throwable failure) {
+    logger.debug("Reopening the stream at {} after {}", positions, failure.toString());
     RecordingClient.checkFailure(simulation, failure, expectedErrors);
     closeStream();
     client.getClient().getLoop().schedule(REOPEN_DELAY.toNanos(), this::open);

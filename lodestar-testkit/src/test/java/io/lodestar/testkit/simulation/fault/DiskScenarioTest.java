@@ -1,0 +1,207 @@
+package io.lodestar.testkit.simulation.fault;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that lose power, come back old or empty, are damaged, fill up, fail or are slow. */
+class DiskScenarioTest {
+  /** With no retained WAL, indexes are flushed within seconds. */
+  private static final Map<String, String> FLUSHING = Map.of("wal.retained-size", "0");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void powerLossOnAllNodesLosesNothing(boolean keepsWitness) {
+    var scenario = new Scenario(1, 3, FLUSHING);
+    for (int round = 1; round <= 5; round++) {
+      scenario.await(scenario.client.write(Scenario.addStock(1)));
+      for (SimulatedNode node : scenario.cluster.getNodes()) {
+        node.cutPower(keepsWitness);
+        node.start();
+      }
+      // The second loss interrupts the recovery from the first, at a later point in each round.
+      scenario.runMillis(2L * round);
+      for (SimulatedNode node : scenario.cluster.getNodes()) {
+        node.cutPower(keepsWitness);
+        node.start();
+      }
+
+      assertThat(scenario.readStock(scenario.client)).isEqualTo(round);
+      scenario.runMillis(2000);
+    }
+    scenario.verify();
+  }
+
+  @Test
+  void indexesSurviveKillsDuringFlushes() {
+    var scenario = new Scenario(2, 3, FLUSHING);
+    for (int round = 0; round < 12; round++) {
+      SimulatedNode node = scenario.cluster.getNode(1 + round % 3);
+      int[] remainingCount = {round};
+      node.setDiskFault(
+          (operation, path) -> {
+            if (path.toString().contains("/index") && remainingCount[0]-- == 0) {
+              node.cutPower(false);
+            }
+          });
+      scenario.cluster.pollUntil(node + " flushes its index", () -> !node.isRunning());
+      node.start();
+      scenario.cluster.awaitHealthy();
+    }
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      scenario.makeLeader(node);
+      scenario.runMillis(500);
+    }
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldOrEmptyDiskKeepsBucketUnavailableUntilCurrentReplicaReturns(boolean empty) {
+    var scenario = new Scenario(3);
+    SimulatedNode current = scenario.awaitLeader();
+    SimulatedNode restored = scenario.listFollowers().getFirst();
+    SimulatedNode stale = scenario.listFollowers().getLast();
+    scenario.network.isolate(stale.getHostName());
+    MemoryDisk backup = empty ? new MemoryDisk() : restored.getDisk().copy();
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
+
+    current.kill();
+    restored.replaceDisk(backup);
+    scenario.network.resetConnections(stale.getHostName(), 1);
+    scenario.network.heal();
+    restored.start();
+    var lookup = scenario.client.lookup(KEY);
+    scenario.runMillis(15_000);
+
+    assertThat(lookup).isNotDone();
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
+    current.start();
+    assertThat(scenario.await(lookup).orElseThrow().row().item().stock()).isEqualTo(5);
+    scenario.verify();
+  }
+
+  @Test
+  void restartedProcessRestoresMajority() {
+    var scenario = new Scenario(4);
+    SimulatedNode follower = scenario.listFollowers().getFirst();
+    scenario.awaitLeader().kill();
+    follower.kill();
+    scenario.runMillis(3000);
+
+    follower.start();
+
+    assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(2));
+    scenario.verify();
+  }
+
+  @Test
+  void declaringNodeLostEndsTheWaitOfRebootedReplica() {
+    var scenario = new Scenario(5, 3, Map.of());
+    SimulatedNode lost = scenario.awaitLeader();
+    SimulatedNode rebooted = scenario.listFollowers().getFirst();
+    scenario.workload.allowEpochChange();
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
+    lost.destroy();
+    rebooted.cutPower(false);
+    rebooted.start();
+    scenario.runMillis(10_000);
+
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
+    var context = scenario.workload.getAdminClient().getContext();
+    ClusterStatus status = scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+    assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));
+    scenario.await(context.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(lost.getId(), true)));
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
+    scenario.cluster.addNode();
+    scenario.runMillis(10_000);
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wal, false", "wal, true", "index, false", "index, true"})
+  void damagedFileIsRepaired(String directory, boolean truncates) throws IOException {
+    var scenario = new Scenario(6, 3, FLUSHING);
+    scenario.runMillis(6000);
+    SimulatedNode node = scenario.awaitLeader();
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
+    node.kill();
+    MemoryDisk disk = node.getDisk();
+    List<Path> files =
+        disk.listAllFiles().stream().filter(file -> file.startsWith("/data/shard-0/" + directory)).toList();
+
+    assertThat(files).isNotEmpty();
+    for (Path path : files) {
+      try (DiskFile file = disk.openFile(path)) {
+        long position = Math.min(200, file.getSize() / 2);
+        if (truncates) {
+          file.truncate(position);
+        } else if (position > 0) {
+          disk.flipBit(path, 8 * position);
+        }
+      }
+    }
+    node.start();
+    scenario.cluster.awaitHealthy();
+    scenario.makeLeader(node);
+
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
+    scenario.verify();
+  }
+
+  @Test
+  void fullDiskCostsNoAvailability() {
+    var scenario = new Scenario(7);
+    SimulatedNode node = scenario.awaitLeader();
+
+    Runnable freeSpace = new DiskFaults(scenario.cluster, scenario.simulation.getRandom()).fill(node);
+    scenario.runMillis(20_000);
+
+    assertThat(scenario.awaitLeader()).isNotEqualTo(node);
+    assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(1));
+    freeSpace.run();
+    scenario.verify();
+  }
+
+  @Test
+  void failedSyncStopsTheNode() {
+    var scenario = new Scenario(8);
+    SimulatedNode node = scenario.awaitLeader();
+
+    new DiskFaults(scenario.cluster, scenario.simulation.getRandom()).failNextSync(node);
+
+    assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(1));
+    assertThat(node.isRunning()).isFalse();
+    scenario.verify();
+  }
+
+  @Test
+  void leaderWithSlowDiskHandsOver() {
+    var scenario = new Scenario(9);
+    SimulatedNode node = scenario.awaitLeader();
+
+    node.getHost().setIoLatency(Duration.ofSeconds(8));
+
+    assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(3));
+    for (int second = 0; second < 30; second++) {
+      scenario.runMillis(1000);
+      assertThat(scenario.measureWrite()).isLessThan(Duration.ofMillis(100));
+    }
+    scenario.verify();
+  }
+}

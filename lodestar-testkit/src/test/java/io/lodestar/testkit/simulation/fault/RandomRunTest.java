@@ -1,0 +1,40 @@
+package io.lodestar.testkit.simulation.fault;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Fixed seeds of the whole simulator. {@code bin/simulate SEED} shows the log of one. */
+class RandomRunTest {
+  private static final int FIXED_SEED_COUNT = 60;
+
+  /** Seeds that once failed; journal/simulator.md says why. */
+  private static final long[] REGRESSION_SEEDS = {};
+
+  @Test
+  void fixedSeedsKeepThePromises() {
+    RandomRun.Summary total =
+        LongStream.concat(LongStream.range(0, FIXED_SEED_COUNT), LongStream.of(REGRESSION_SEEDS))
+            .parallel()
+            .mapToObj(RandomRunTest::runSeed)
+            .reduce(RandomRun.Summary::add)
+            .orElseThrow();
+
+    assertThat(total.appliedWriteCount()).isGreaterThan(100L * FIXED_SEED_COUNT);
+    assertThat(total.unknownWriteCount()).isPositive();
+  }
+
+  @Test
+  void seedDeterminesTheRun() {
+    for (long seed = 0; seed < 4; seed++) {
+      assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
+    }
+  }
+
+  private static RandomRun.Summary runSeed(long seed) {
+    try {
+      return RandomRun.run(seed);
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("bin/simulate " + seed + " reproduces: " + e.getMessage(), e);
+    }
+  }
+}
