@@ -64,9 +64,12 @@ final class ControlCall<Q, R> {
       return;
     }
     int index = firstIndex + attemptCount++;
-    nextAttempt =
-        loop.schedule(
-            FIRST_HEDGE_DELAY_NANOS << Math.min(activeAttemptCount++, 8), this::startAttempt);
+    // A short timeout must leave time for other nodes, or every call would fail on a silent one.
+    long hedgeDelayNanos =
+        Math.min(
+            FIRST_HEDGE_DELAY_NANOS << Math.min(activeAttemptCount++, 8),
+            client.getConfig().requestTimeout().toNanos() / 4);
+    nextAttempt = loop.schedule(hedgeDelayNanos, this::startAttempt);
     client
         .getRpc()
         .call(nodes.getAddress(index), method, request, remainingNanos)
