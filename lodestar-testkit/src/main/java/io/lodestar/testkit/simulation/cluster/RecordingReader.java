@@ -1,6 +1,4 @@
 package io.lodestar.testkit.simulation.cluster;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Follows a change stream and records what it delivers. After an outage it resumes by offset. */
 public final class RecordingReader {

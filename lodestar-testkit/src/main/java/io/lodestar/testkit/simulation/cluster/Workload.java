@@ -147,7 +147,11 @@ public final class Workload {
   public void verify() {
     cluster.pollUntil(
         "all requests have completed",
-        () -> clients.stream().noneMatch(client -> client.getPendingCount() > 0 && client.getClient().process().isRunning()));
+        () ->
+            clients.stream()
+                .noneMatch(
+                    client ->
+                        client.getPendingCount() > 0 && client.getClient().process().isRunning()));
     cluster.awaitHealthy();
     writeToEveryBucket();
     addReader(auditor, false);

@@ -1,5 +1,8 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.rpc.Empty;
@@ -12,9 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,9 +124,11 @@ class DiskScenarioTest {
 
     assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
     var context = scenario.workload.getAdminClient().getContext();
-    ClusterStatus status = scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+    ClusterStatus status =
+        scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
     assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));
-    scenario.await(context.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(lost.getId(), true)));
+    scenario.await(
+        context.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(lost.getId(), true)));
     assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
     scenario.cluster.addNode();
     scenario.runMillis(10_000);
@@ -143,7 +145,9 @@ class DiskScenarioTest {
     node.kill();
     MemoryDisk disk = node.getDisk();
     List<Path> files =
-        disk.listAllFiles().stream().filter(file -> file.startsWith("/data/shard-0/" + directory)).toList();
+        disk.listAllFiles().stream()
+            .filter(file -> file.startsWith("/data/shard-0/" + directory))
+            .toList();
 
     assertThat(files).isNotEmpty();
     for (Path path : files) {
@@ -169,7 +173,8 @@ class DiskScenarioTest {
     var scenario = new Scenario(7);
     SimulatedNode node = scenario.awaitLeader();
 
-    Runnable freeSpace = new DiskFaults(scenario.cluster, scenario.simulation.getRandom()).fill(node);
+    Runnable freeSpace =
+        new DiskFaults(scenario.cluster, scenario.simulation.getRandom()).fill(node);
     scenario.runMillis(20_000);
 
     assertThat(scenario.awaitLeader()).isNotEqualTo(node);

@@ -1,14 +1,18 @@
 package io.lodestar.testkit.simulation.fault;
-import io.lodestar.history.blob.MemoryFileIO;
 
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.check.Item;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RecordingReader;
-import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,11 +21,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
-
-import io.lodestar.testkit.simulation.check.Operation;
-import io.lodestar.testkit.simulation.check.Operation.Kind;
 
 /** Failover with writes in flight, with readers at the hot log's start, and with a rebuild. */
 class FailoverScenarioTest {
@@ -39,7 +38,9 @@ class FailoverScenarioTest {
 
     scenario.cluster.partitionFromNodes(oldLeader);
     for (int i = 0; i < 100_000; i++) {
-      writers.get(i % 20).write(new Operation(Kind.UPSERT, new ItemKey(KEY.shop(), i % 50), 7, "truncated"));
+      writers
+          .get(i % 20)
+          .write(new Operation(Kind.UPSERT, new ItemKey(KEY.shop(), i % 50), 7, "truncated"));
     }
     scenario.runMillis(500);
     assertThat(scenario.getReplica(oldLeader).getBacklogBytes()).isGreaterThan(3 << 20);
@@ -49,7 +50,8 @@ class FailoverScenarioTest {
     scenario.network.heal();
     scenario.makeLeader(oldLeader);
     for (int item = 0; item < 50; item++) {
-      scenario.otherClient.write(new Operation(Kind.ADD_STOCK, new ItemKey(KEY.shop(), item), 1, ""));
+      scenario.otherClient.write(
+          new Operation(Kind.ADD_STOCK, new ItemKey(KEY.shop(), item), 1, ""));
     }
     scenario.verify();
 
@@ -60,7 +62,8 @@ class FailoverScenarioTest {
 
   @Test
   void readersCrossTheHotLogStartWhileLeadersChange() {
-    var scenario = new Scenario(2, 3, Map.of("wal.retained-size", "0", "tiering.interval", "300ms"));
+    var scenario =
+        new Scenario(2, 3, Map.of("wal.retained-size", "0", "tiering.interval", "300ms"));
     SplittableRandom random = scenario.simulation.getRandom();
     List<RecordingReader> readers = new ArrayList<>();
     // An upload is the moment at which a change of leader races with the publication.
@@ -75,7 +78,13 @@ class FailoverScenarioTest {
                     .findLeader(scenario.workload.getGroupId(random.nextInt(3)))
                     .ifPresent(
                         leader ->
-                            leader.listBuckets().forEach(bucket -> bucket.getReplica().transferLeadership(1 + random.nextInt(3))));
+                            leader
+                                .listBuckets()
+                                .forEach(
+                                    bucket ->
+                                        bucket
+                                            .getReplica()
+                                            .transferLeadership(1 + random.nextInt(3))));
               }
               return false;
             });
@@ -83,14 +92,17 @@ class FailoverScenarioTest {
 
     for (int step = 0; step < 40; step++) {
       Bucket bucket = scenario.cluster.getNode(1).listBuckets().get(random.nextInt(3));
-      long offset = Math.clamp(bucket.getHotStartOffset() + random.nextInt(-3, 4), 0, bucket.getEndOffset());
-      readers.add(scenario.workload.addReader(scenario.client, Map.of(bucket.getBucket(), offset), false));
+      long offset =
+          Math.clamp(bucket.getHotStartOffset() + random.nextInt(-3, 4), 0, bucket.getEndOffset());
+      readers.add(
+          scenario.workload.addReader(scenario.client, Map.of(bucket.getBucket(), offset), false));
       readers.forEach(reader -> reader.setStalled(random.nextBoolean()));
       scenario.runMillis(400);
     }
 
     assertThat(scenario.sumTerms()).isGreaterThan(termSum + 30);
-    assertThat(scenario.cluster.getNode(1).listBuckets()).allMatch(bucket -> bucket.getHotStartOffset() > 0);
+    assertThat(scenario.cluster.getNode(1).listBuckets())
+        .allMatch(bucket -> bucket.getHotStartOffset() > 0);
     scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     scenario.verify();
   }
@@ -100,7 +112,9 @@ class FailoverScenarioTest {
     Duration smallStall = killLeaderAndWipeReplica(100);
     Duration largeStall = killLeaderAndWipeReplica(10_000);
 
-    assertThat(largeStall).isLessThan(smallStall.plusMillis(100)).isLessThan(Duration.ofMillis(300));
+    assertThat(largeStall)
+        .isLessThan(smallStall.plusMillis(100))
+        .isLessThan(Duration.ofMillis(300));
   }
 
   @Test

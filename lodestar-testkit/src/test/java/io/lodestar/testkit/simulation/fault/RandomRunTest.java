@@ -1,8 +1,10 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Fixed seeds of the whole simulator. {@code bin/simulate SEED} shows the log of one. */
 class RandomRunTest {
   private static final int FIXED_SEED_COUNT = 60;

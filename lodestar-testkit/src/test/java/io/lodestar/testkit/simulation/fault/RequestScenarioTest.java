@@ -1,10 +1,16 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.check.WriteRecord.Outcome;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -16,12 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
-
-import io.lodestar.testkit.simulation.check.Operation;
-import io.lodestar.testkit.simulation.check.Operation.Kind;
-import io.lodestar.testkit.simulation.check.WriteRecord.Outcome;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,7 +32,10 @@ class RequestScenarioTest {
     var scenario = new Scenario(1);
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 100)));
     List<Consumer<SimulatedNode>> faults =
-        List.of(SimulatedNode::kill, node -> node.getProcess().pause(), scenario.cluster::partitionFromNodes);
+        List.of(
+            SimulatedNode::kill,
+            node -> node.getProcess().pause(),
+            scenario.cluster::partitionFromNodes);
     List<CompletableFuture<WriteRecord>> reservations = new ArrayList<>();
 
     for (Consumer<SimulatedNode> fault : faults) {
@@ -51,7 +54,10 @@ class RequestScenarioTest {
     scenario.awaitLeader().kill();
     scenario.verify();
 
-    assertThat(reservations.stream().collect(Collectors.groupingBy(write -> write.join().outcome(), Collectors.counting())))
+    assertThat(
+            reservations.stream()
+                .collect(
+                    Collectors.groupingBy(write -> write.join().outcome(), Collectors.counting())))
         .isEqualTo(Map.of(Outcome.APPLIED, 100L, Outcome.NOT_APPLICABLE, 900L));
     assertThat(scenario.readStock(scenario.client)).isZero();
   }
@@ -94,7 +100,9 @@ class RequestScenarioTest {
     scenario.otherClient.getClient().process().resume();
     scenario.runMillis(5);
 
-    assertThat(scenario.getReplica(oldLeader).isLeader()).as("it still believes that it leads").isTrue();
+    assertThat(scenario.getReplica(oldLeader).isLeader())
+        .as("it still believes that it leads")
+        .isTrue();
     assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(5);
     scenario.verify();
   }
@@ -105,12 +113,16 @@ class RequestScenarioTest {
     SimulatedNode leader = scenario.awaitLeader();
     SimulatedNode slowNode = scenario.listFollowers().getFirst();
     slowNode.getHost().setIoLatency(Duration.ofMillis(200));
-    scenario.workload.addReader(scenario.otherClient, false)
+    scenario
+        .workload
+        .addReader(scenario.otherClient, false)
         .setListener(change -> scenario.client.lookup(change.key()));
 
     for (int stock = 1; stock <= 6; stock++) {
       scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
-      scenario.getReplica(scenario.awaitLeader()).transferLeadership((stock % 2 == 1 ? slowNode : leader).getId());
+      scenario
+          .getReplica(scenario.awaitLeader())
+          .transferLeadership((stock % 2 == 1 ? slowNode : leader).getId());
       for (int step = 0; step < 100; step++) {
         assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
         scenario.runMillis(10);
@@ -150,7 +162,13 @@ class RequestScenarioTest {
   void dataPathSurvivesWithoutControllerMajority() {
     var scenario = new Scenario(6, 6, Map.of());
     List<Integer> controllers =
-        scenario.cluster.getNode(1).findMetadata().orElseThrow().findPlacement(GroupIds.CONTROLLER).replicas();
+        scenario
+            .cluster
+            .getNode(1)
+            .findMetadata()
+            .orElseThrow()
+            .findPlacement(GroupIds.CONTROLLER)
+            .replicas();
     List<ItemChange> changes = new ArrayList<>();
     scenario.workload.addReader(scenario.client, false).setListener(changes::add);
     scenario.runMillis(100);
@@ -182,7 +200,10 @@ class RequestScenarioTest {
   void overloadIsPushedBackWithoutElections() {
     var scenario = new Scenario(7, 3, Map.of("index.memory", "64MiB", "wal.segment-size", "4MiB"));
     scenario.workload.addReader(scenario.otherClient, false).setStalled(true);
-    scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(400)));
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(400)));
     Replica leader = scenario.getReplica(scenario.awaitLeader());
     long termSum = scenario.sumTerms();
     String note = "x".repeat(50_000);
@@ -202,7 +223,8 @@ class RequestScenarioTest {
     scenario.verify();
   }
 
-  private static void reserve(Scenario scenario, int count, List<CompletableFuture<WriteRecord>> reservations) {
+  private static void reserve(
+      Scenario scenario, int count, List<CompletableFuture<WriteRecord>> reservations) {
     for (int i = 0; i < count; i++) {
       RecordingClient client = i % 2 == 0 ? scenario.client : scenario.otherClient;
       reservations.add(client.write(new Operation(Kind.RESERVE_STOCK, KEY, 1, "")));

@@ -1,10 +1,14 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemKey;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -15,9 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.lodestar.testkit.simulation.check.Operation;
-import io.lodestar.testkit.simulation.check.Operation.Kind;
 
 /** A cluster with one table under random load, for a scripted fault. All times are simulated. */
 final class Scenario {
