@@ -1,4 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
 
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
