@@ -30,6 +30,7 @@ public final class SharedWal implements Wal {
   private final GroupCommitter committer;
   private final SegmentCollector collector;
   private final Long2ObjectAVLTreeMap<SharedGroupLog> groups = new Long2ObjectAVLTreeMap<>();
+  private final boolean hasLostData;
   private volatile boolean closed;
 
   private SharedWal(
@@ -44,6 +45,7 @@ public final class SharedWal implements Wal {
     this.environment = environment;
     this.loop = loop;
     log = recovery.log();
+    hasLostData = recovery.hasLostData();
     cache = new EntryCache(config.cacheSize());
     fileExecutor = environment.newBlockingExecutor("wal-files", 1);
     Executor readExecutor = environment.newBlockingExecutor("wal-read", READ_THREAD_COUNT);
@@ -120,6 +122,11 @@ public final class SharedWal implements Wal {
   @Override
   public boolean isCurrent() {
     return committer.isWitnessEnabled();
+  }
+
+  @Override
+  public boolean hasLostData() {
+    return hasLostData;
   }
 
   @Override

@@ -37,6 +37,12 @@ public interface Wal {
    */
   boolean isCurrent();
 
+  /**
+   * Returns whether recovery found damage, or a witness that contradicts this WAL. Unlike after a
+   * reboot, which only leaves it unproven, synced changes are then known to be missing.
+   */
+  boolean hasLostData();
+
   /** Writes a new witness with the next sync, after the changes made so far are durable. */
   void markCurrent();
 

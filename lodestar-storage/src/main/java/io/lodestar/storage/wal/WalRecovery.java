@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /** Replays the segments at startup, and decides whether they are proven to be current. */
 final class WalRecovery {
-  record Result(SegmentLog log, Collection<GroupState> groups, boolean isCurrent) {}
+  record Result(
+      SegmentLog log, Collection<GroupState> groups, boolean isCurrent, boolean hasLostData) {}
 
   /** Positions that once held synced records and hold none now. The end is exclusive. */
   private record Damage(long startPosition, long endPosition) {}
@@ -69,7 +70,8 @@ final class WalRecovery {
     if (!isIntact) {
       recordDamage(log, damagedGroupIds);
     }
-    return new Result(log, replayer.getGroups(), provenStartId != 0);
+    boolean hasLostData = !isIntact || (state != null && provenStartId == 0);
+    return new Result(log, replayer.getGroups(), provenStartId != 0, hasLostData);
   }
 
   /** The second case is a start that was proven, but crashed before it replaced the witness. */
@@ -122,16 +124,31 @@ final class WalRecovery {
    * write.
    */
   private static int findTailEnd(Segment segment) throws IOException {
-    SegmentFiles.syncFile(segment.getFile());
     var scanner = new SegmentScanner(segment, Integer.MAX_VALUE);
+    int lastFlushStart = SegmentHeader.SIZE;
     int tailEnd = SegmentHeader.SIZE;
     while (scanner.findNextRecord()) {
-      if (scanner.getOffset() == tailEnd
-          || RecordFormat.isFlushStart(scanner.getArray(), scanner.getStart())) {
+      boolean isFlushStart = RecordFormat.isFlushStart(scanner.getArray(), scanner.getStart());
+      if (isFlushStart) {
+        lastFlushStart = scanner.getOffset();
+      }
+      if (isFlushStart || scanner.getOffset() == tailEnd) {
         tailEnd = scanner.getEndOffset();
       }
     }
+    rewriteRange(segment.getFile(), lastFlushStart, tailEnd);
     return tailEnd;
+  }
+
+  /**
+   * Makes the last flush durable. An fsync alone would not: after a failed one, the kernel keeps
+   * the unwritten pages in its cache and marks them clean.
+   */
+  private static void rewriteRange(DiskFile file, int start, int end) throws IOException {
+    byte[] content = new byte[end - start];
+    file.read(start, content, 0, content.length);
+    file.write(start, content, 0, content.length);
+    SegmentFiles.syncFile(file);
   }
 
   private void replayRecord(byte[] array, int start, long position) {
