@@ -49,6 +49,7 @@ public sealed interface Message {
   /**
    * Answers a {@link RecoveryRequest} with fsynced state.
    *
+   * @param dataLost see {@link HardState#dataLost}
    * @param committed the newest configuration known to be committed
    * @param latest the newest configuration in the log
    * @param lostNodes the nodes that the sender knows to be declared lost
@@ -57,6 +58,7 @@ public sealed interface Message {
       long term,
       long nonce,
       LogPosition logEnd,
+      boolean dataLost,
       Configuration committed,
       Configuration latest,
       List<Integer> lostNodes)

@@ -83,6 +83,7 @@ public final class MessageCodec {
         writeHeader(out, RECOVERY_RESPONSE, message);
         out.writeLong(response.nonce());
         writePosition(out, response.logEnd());
+        out.writeBoolean(response.dataLost());
         response.committed().writeTo(out);
         response.latest().writeTo(out);
         Configuration.writeNodeIds(out, response.lostNodes());
@@ -118,6 +119,7 @@ public final class MessageCodec {
               term,
               in.readLong(),
               readPosition(in),
+              in.readBoolean(),
               Configuration.readFrom(in),
               Configuration.readFrom(in),
               Configuration.readNodeIds(in));

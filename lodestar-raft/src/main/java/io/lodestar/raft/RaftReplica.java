@@ -58,6 +58,8 @@ public final class RaftReplica {
     if (placement.bootstrap()
         && log.getLastIndex() == 0
         && log.getStart().configuration().voters().isEmpty()) {
+      HardState stored = log.getHardState();
+      log.setHardState(new HardState(stored.term(), stored.votedFor(), true, false, 0));
       var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
       log.reset(new LogStart(0, initial, new Snapshot(0, new byte[0])));
     }

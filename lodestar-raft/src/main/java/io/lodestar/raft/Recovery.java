@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,7 @@ final class Recovery {
         && state.durableIndex >= state.log.getStartIndex()
         && reachesBound(state.getPosition(state.durableIndex))) {
       state.recovering = false;
+      state.dataLost = false;
       state.saveHardState();
       roundOpen = false;
       answers.clear();
@@ -110,7 +112,8 @@ final class Recovery {
     if (members.isEmpty()) {
       members = new TreeSet<>(state.placement.voters());
     }
-    return members.stream().filter(this::isAwaited).toList();
+    List<Integer> silentNodes = members.stream().filter(this::isAwaited).toList();
+    return silentNodes.isEmpty() ? listMajorityWithLostData() : silentNodes;
   }
 
   /** A lost node is skipped only once no other member can lead without starting a new epoch. */
@@ -123,7 +126,9 @@ final class Recovery {
 
   private void completeRoundIfAnswered() {
     Set<Integer> members = listMembers();
-    if (members.isEmpty() || members.stream().anyMatch(this::isAwaited)) {
+    if (members.isEmpty()
+        || members.stream().anyMatch(this::isAwaited)
+        || !listMajorityWithLostData().isEmpty()) {
       return;
     }
     LogPosition bestLogEnd = LogPosition.EMPTY;
@@ -148,21 +153,41 @@ final class Recovery {
     clearMarkIfCaughtUp();
   }
 
-  /** Returns the members of the newest committed configuration and of every later one. */
+  /**
+   * Returns the voters that have lost data, if they form a majority. An entry may then be gone from
+   * every disk that held it, and only declaring one of them lost, which starts an epoch, goes on.
+   */
+  private List<Integer> listMajorityWithLostData() {
+    for (Configuration configuration : listConfigurations()) {
+      List<Integer> voters = configuration.voters().stream().filter(this::hasLostData).toList();
+      if (voters.size() > configuration.voters().size() / 2) {
+        return voters;
+      }
+    }
+    return List.of();
+  }
+
+  private boolean hasLostData(int nodeId) {
+    RecoveryResponse answer = answers.get(nodeId);
+    return nodeId == state.selfId ? state.dataLost : answer != null && answer.dataLost();
+  }
+
   private Set<Integer> listMembers() {
+    Set<Integer> members = new TreeSet<>();
+    listConfigurations().forEach(configuration -> members.addAll(configuration.listMembers()));
+    return members;
+  }
+
+  /** Returns the newest committed configuration and every later one. */
+  private List<Configuration> listConfigurations() {
     List<RecoveryResponse> reports = new ArrayList<>(answers.values());
     reports.add(createAnswer(nonce));
     long committedIndex =
         reports.stream().mapToLong(report -> report.committed().index()).max().orElseThrow();
-    Set<Integer> members = new TreeSet<>();
-    for (RecoveryResponse report : reports) {
-      for (Configuration configuration : List.of(report.committed(), report.latest())) {
-        if (configuration.index() >= committedIndex) {
-          members.addAll(configuration.listMembers());
-        }
-      }
-    }
-    return members;
+    return reports.stream()
+        .flatMap(report -> Stream.of(report.committed(), report.latest()))
+        .filter(configuration -> configuration.index() >= committedIndex)
+        .toList();
   }
 
   /** The placement names nodes to ask even if no configuration is known, or only an old one. */
@@ -187,6 +212,7 @@ final class Recovery {
         state.term,
         requestNonce,
         state.getLogEnd(),
+        state.dataLost,
         state.membership.getCommitted(state.commitIndex),
         state.membership.getLatest(),
         state.context.getLostNodes().stream().sorted().toList());

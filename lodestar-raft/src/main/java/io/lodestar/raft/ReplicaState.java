@@ -21,6 +21,7 @@ final class ReplicaState {
   long term;
   int votedFor;
   boolean recovering;
+  boolean dataLost;
   int leaderId = NodeInfo.NO_NODE;
   Placement placement;
 
@@ -65,6 +66,7 @@ final class ReplicaState {
     term = hardState.term();
     votedFor = hardState.votedFor();
     recovering = hardState.recovering();
+    dataLost = hardState.dataLost();
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
     commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
@@ -97,7 +99,7 @@ final class ReplicaState {
   }
 
   void saveHardState() {
-    log.setHardState(new HardState(term, votedFor, recovering, commitIndex));
+    log.setHardState(new HardState(term, votedFor, recovering, dataLost, commitIndex));
     syncNeeded = true;
   }
 

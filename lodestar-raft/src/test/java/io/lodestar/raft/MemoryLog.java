@@ -17,11 +17,8 @@ final class MemoryLog implements RaftLog {
             new LogStart(0, Configuration.UNKNOWN, new Snapshot(0, new byte[0])),
             List.of());
 
-    Image markRecovering() {
-      return new Image(
-          new HardState(hardState.term(), hardState.votedFor(), true, hardState.commitIndex()),
-          start,
-          entries);
+    Image markRecovering(boolean knownLoss) {
+      return new Image(hardState.markRecovering(knownLoss), start, entries);
     }
   }
 

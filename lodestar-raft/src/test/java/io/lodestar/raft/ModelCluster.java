@@ -211,6 +211,12 @@ final class ModelCluster {
     }
   }
 
+  void allowLossOfCommittedEntries() {
+    commitPoints.clear();
+    commitTerms.clear();
+    hashesByIndex.clear();
+  }
+
   void checkStateHash(long index, long hash) {
     if (hashesByIndex.computeIfAbsent(index, _ -> hash) != hash) {
       throw new AssertionError("replicas applied different entries up to index " + index);

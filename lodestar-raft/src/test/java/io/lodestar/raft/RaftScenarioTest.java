@@ -94,6 +94,24 @@ class RaftScenarioTest {
   }
 
   @Test
+  void twoWipedReplicasWaitUntilOneIsDeclaredLost() {
+    cluster.placement = new Placement(1, cluster.placement.voters(), false);
+    commitWithoutThirdThenWipeSecond();
+    first.image = MemoryLog.Image.EMPTY;
+    cluster.restart(first);
+    cluster.runTicks(100);
+
+    assertThat(cluster.findLeader()).isNull();
+    assertThat(second.raft.listAwaitedNodes()).containsExactly(first.id, second.id);
+    cluster.allowLossOfCommittedEntries();
+    first.crash();
+    second.setLostNodes(Set.of(first.id));
+    third.setLostNodes(Set.of(first.id));
+    cluster.runTicks(30);
+    assertThat(cluster.findLeader().raft.getCommittedConfiguration().epoch()).isEqualTo(1);
+  }
+
+  @Test
   void soleSurvivorContinuesAfterBothOthersAreLost() {
     first.crash();
     second.crash();

@@ -96,7 +96,7 @@ class RandomizedRaftTest {
         case 5 -> crash(node);
         case 6 -> {
           crash(node);
-          node.image = node.image.markRecovering();
+          node.image = node.image.markRecovering(false);
         }
         case 7, 8 -> loseDisk(node);
         case 9 -> changePlacement();
@@ -130,7 +130,8 @@ class RandomizedRaftTest {
       if (cluster.nodes.stream().noneMatch(other -> other.damaged && other.id != node.id)) {
         crash(node);
         MemoryLog.Image backup = random.nextBoolean() ? backups.get(node.id) : null;
-        node.image = backup == null ? MemoryLog.Image.EMPTY : backup.markRecovering();
+        node.image =
+            backup == null ? MemoryLog.Image.EMPTY : backup.markRecovering(random.nextBoolean());
         node.damaged = true;
       }
     }

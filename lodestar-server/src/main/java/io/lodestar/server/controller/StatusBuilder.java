@@ -58,6 +58,16 @@ public final class StatusBuilder {
           "Groups without a leader wait for node %d. Start it or, if its disk is gone for good, run 'lodestar node remove %d --lost'."
               .formatted(nodeId, nodeId));
     }
+    List<Integer> recoveringIds =
+        nodes.stream()
+            .filter(node -> node.recoveringCount() > 0)
+            .map(node -> node.node().id())
+            .toList();
+    if (!warnings.isEmpty() && awaitedNodes.isEmpty() && recoveringIds.size() > 1) {
+      warnings.add(
+          "Nodes %s are recovering. If this lasts, a majority of some group has lost its data: return one of the original disks, or run 'lodestar node remove ID --lost' for one of them."
+              .formatted(recoveringIds));
+    }
     return new ClusterStatus(
         metadata.clusterId(), metadata.version(), controllerLeaderId, nodes, tables, warnings);
   }

@@ -28,9 +28,7 @@ final class StoredGroups {
     for (GroupLog log : wal.listGroups()) {
       if (StoredState.decodeTombstone(log.getHardState()) == null) {
         HardState state = StoredState.decodeHardState(log.getHardState());
-        log.setHardState(
-            StoredState.encodeHardState(
-                new HardState(state.term(), state.votedFor(), true, state.commitIndex())));
+        log.setHardState(StoredState.encodeHardState(state.markRecovering(wal.hasLostData())));
       }
     }
     wal.markCurrent();
@@ -85,6 +83,7 @@ final class StoredGroups {
             tombstone.term(),
             nonce,
             LogPosition.EMPTY,
+            false,
             tombstone.committed(),
             tombstone.latest(),
             List.copyOf(lostNodes));

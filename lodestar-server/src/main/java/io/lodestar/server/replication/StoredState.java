@@ -27,6 +27,7 @@ final class StoredState {
     out.writeVarLong(state.term());
     out.writeInt(state.votedFor());
     out.writeBoolean(state.recovering());
+    out.writeBoolean(state.dataLost());
     out.writeVarLong(state.commitIndex());
     return out.toByteArray();
   }
@@ -38,7 +39,8 @@ final class StoredState {
     }
     ByteReader in = openValue(value);
     checkState(in.readByte() == REPLICA, "the hard state is a tombstone");
-    return new HardState(in.readVarLong(), in.readInt(), in.readBoolean(), in.readVarLong());
+    return new HardState(
+        in.readVarLong(), in.readInt(), in.readBoolean(), in.readBoolean(), in.readVarLong());
   }
 
   static byte[] encodeTombstone(Tombstone tombstone) {

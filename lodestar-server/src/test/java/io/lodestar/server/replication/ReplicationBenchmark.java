@@ -1,5 +1,7 @@
 package io.lodestar.server.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.NodeInfo;
@@ -19,6 +21,8 @@ import io.lodestar.storage.wal.WalConfig;
 import io.lodestar.storage.wal.Witness;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,9 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.lang.management.ManagementFactory;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -64,7 +65,10 @@ class ReplicationBenchmark {
     servers.forEach(server -> server.environment.close());
 
     long[] latencies =
-        samples.stream().flatMapToLong(sample -> LongStream.of(sample.latencies)).sorted().toArray();
+        samples.stream()
+            .flatMapToLong(sample -> LongStream.of(sample.latencies))
+            .sorted()
+            .toArray();
     assertThat(latencies).isNotEmpty();
     System.out.printf(
         "groups=%d entries/s=%d p50=%.2f ms p99=%.2f ms, CPU per loop=%.2f cores%n",
@@ -78,7 +82,8 @@ class ReplicationBenchmark {
   private record Sample(long[] latencies, long cpuNanos) {}
 
   private final class Server implements Network.Acceptor {
-    private final NettyEnvironment environment = NettyEnvironment.forServer(TransportConfig.DEFAULT);
+    private final NettyEnvironment environment =
+        NettyEnvironment.forServer(TransportConfig.DEFAULT);
     private final EventLoop loop = environment.newEventLoop("shard");
     private final List<Replica> leaders = new ArrayList<>();
     private final LongArrayList latencies = new LongArrayList();

@@ -136,6 +136,39 @@ class DiskScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTwoDisksIsReportedInsteadOfServingOldData(boolean empty) {
+    var scenario = new Scenario(10);
+    List<SimulatedNode> victims =
+        List.of(scenario.awaitLeader(), scenario.listFollowers().getFirst());
+    SimulatedNode stale = scenario.listFollowers().getLast();
+    scenario.network.isolate(stale.getHostName());
+    var backups =
+        victims.stream().map(node -> empty ? new MemoryDisk() : node.getDisk().copy()).toList();
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
+    MemoryDisk originalDisk = victims.getFirst().getDisk();
+
+    victims.getFirst().replaceDisk(backups.getFirst());
+    victims.getLast().replaceDisk(backups.getLast());
+    scenario.network.resetConnections(stale.getHostName(), 1);
+    scenario.network.heal();
+    victims.forEach(SimulatedNode::start);
+    scenario.runMillis(15_000);
+
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
+    var context = scenario.workload.getAdminClient().getContext();
+    ClusterStatus status =
+        scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+    assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));
+    // The reboot removes the witness of the other disk.
+    victims.getFirst().cutPower(false);
+    victims.getFirst().replaceDisk(originalDisk);
+    victims.getFirst().start();
+    assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
+    scenario.verify();
+  }
+
+  @ParameterizedTest
   @CsvSource({"wal, false", "wal, true", "index, false", "index, true"})
   void damagedFileIsRepaired(String directory, boolean truncates) throws IOException {
     var scenario = new Scenario(6, 3, FLUSHING);
@@ -192,6 +225,14 @@ class DiskScenarioTest {
 
     assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(1));
     assertThat(node.isRunning()).isFalse();
+
+    // The restart finds the unwritten pages in the cache; the power loss shows if it wrote them.
+    node.start();
+    scenario.cluster.awaitHealthy();
+    node.cutPower(false);
+    node.start();
+    scenario.cluster.awaitHealthy();
+    assertThat(node.getNode().getShards().getFirst().getWal().hasLostData()).isFalse();
     scenario.verify();
   }
 

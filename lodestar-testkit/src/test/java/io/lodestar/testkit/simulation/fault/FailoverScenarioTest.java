@@ -1,5 +1,4 @@
 package io.lodestar.testkit.simulation.fault;
-import io.lodestar.testkit.simulation.cluster.RecordingClient;
 
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.RecordingReader;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;

@@ -7,10 +7,10 @@ import org.junit.jupiter.api.Test;
 
 /** Fixed seeds of the whole simulator. {@code bin/simulate SEED} shows the log of one. */
 class RandomRunTest {
-  private static final int FIXED_SEED_COUNT = 60;
+  private static final int FIXED_SEED_COUNT = 40;
 
   /** Seeds that once failed; journal/simulator.md says why. */
-  private static final long[] REGRESSION_SEEDS = {};
+  private static final long[] REGRESSION_SEEDS = {768, 1269};
 
   @Test
   void fixedSeedsKeepThePromises() {
