@@ -2,9 +2,11 @@ package io.lodestar.history;
 
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.MarkerTracker;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.AsOfReader;
 import io.lodestar.parquet.ChangelogReader;
@@ -34,6 +36,17 @@ public final class HistoryReader {
   /** Returns the index of the newest head that has a commit marker. */
   public RangeIndex openIndex(TableInfo table) {
     return new RangeIndex(store.getTable(table.uuid()), markers.findHead(table));
+  }
+
+  /** Returns the index of commit {@code sequence}, or null if its marker does not exist. */
+  public @Nullable RangeIndex findIndex(TableInfo table, long sequence) {
+    TableStore tableStore = store.getTable(table.uuid());
+    if (sequence == 0) {
+      return new RangeIndex(tableStore, Head.createEmpty(table, 0));
+    }
+    return tableStore.hasMarker(sequence)
+        ? new RangeIndex(tableStore, tableStore.readHead(tableStore.readMarker(sequence).head()))
+        : null;
   }
 
   /**

@@ -8,7 +8,6 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.TableStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +18,9 @@ import org.apache.iceberg.types.Types;
 
 /**
  * The Iceberg view of a table's rows at its tiered offsets: the rows of the bases and of the later
- * changes that no later change names as its previous offset. The SQL pins one snapshot of each
- * table, so it is generated anew for each head.
+ * changes that no later change names as its previous offset. The SQL is generated anew for each
+ * head. It pins both tables to that head by the names {@code TABLE@SEQUENCE}, because Spark cannot
+ * resolve an unqualified name with {@code VERSION AS OF} in a view.
  */
 public final class CurrentRowsView {
   private CurrentRowsView() {}
@@ -76,11 +76,8 @@ public final class CurrentRowsView {
   }
 
   private static String formatTable(Head head, TableInfo table, TableKind kind, String condition) {
-    String name = "`" + table.name() + kind.getSuffix() + "`";
-    List<IcebergState.Snapshot> snapshots = kind.getState(head).snapshots();
-    return snapshots.isEmpty()
-        ? name + " WHERE false"
-        : name + " VERSION AS OF " + snapshots.getLast().sequence() + " WHERE " + condition;
+    return "`%s%s@%d` WHERE %s"
+        .formatted(table.name(), kind.getSuffix(), head.sequence(), condition);
   }
 
   /** The offsets select the changes after the bases. The timestamp only prunes files. */

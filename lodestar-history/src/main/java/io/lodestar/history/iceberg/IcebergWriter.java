@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergWriter {
   static final int FORMAT_VERSION = 2;
 
-  /** Lets a reader that pinned a snapshot still find it some minutes of commits later. */
+  /** Some minutes of commits, for readers that follow the changelog snapshot by snapshot. */
   private static final int MAX_SNAPSHOT_COUNT = 64;
 
   private static final org.apache.iceberg.Schema MANIFEST_LIST_SCHEMA =

@@ -116,6 +116,10 @@ public final class TableStore {
         SegmentIndex::estimateMemoryBytes);
   }
 
+  public boolean hasMarker(long sequence) {
+    return blobs.exists(getBlobName(ObjectNames.getMarkerName(sequence)));
+  }
+
   public Marker readMarker(long sequence) {
     return readDocument(ObjectNames.getMarkerName(sequence), Marker.class);
   }
@@ -142,7 +146,7 @@ public final class TableStore {
   public long probeLatestSequence(long knownSequence) {
     long sequence = knownSequence;
     for (long step = 1; ; ) {
-      if (blobs.exists(getBlobName(ObjectNames.getMarkerName(sequence + step)))) {
+      if (hasMarker(sequence + step)) {
         sequence += step;
         step *= 2;
       } else if (step > 1) {

@@ -1,10 +1,13 @@
 package io.lodestar.server.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
+import io.lodestar.history.HistoryReader;
 import io.lodestar.history.iceberg.CurrentRowsView;
 import io.lodestar.history.iceberg.IcebergTables;
 import io.lodestar.history.iceberg.TableKind;
@@ -22,17 +25,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
  * each table NAME, the tables {@code NAME_changelog} and {@code NAME_snapshot} and the view {@code
- * NAME}. A caller sees only the tables that it may read.
+ * NAME}. The suffix {@code @SEQUENCE} gives a table as of that commit. A caller sees only the
+ * tables that it may read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
+  private static final Pattern TABLE_SYNTAX =
+      Pattern.compile("(\\w+)(_changelog|_snapshot)(?:@(\\d{1,12}))?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -138,19 +147,27 @@ public final class IcebergCatalog implements HttpHandler {
   }
 
   private Object loadTable(HttpCall call, String name) {
-    for (TableKind kind : TableKind.values()) {
-      if (name.endsWith(kind.getSuffix())) {
-        TableInfo table =
-            findTable(call, name.substring(0, name.length() - kind.getSuffix().length()));
-        if (table != null) {
-          RangeIndex index = openIndex(table);
-          long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
-          return createResponse(
-              index,
-              kind,
-              IcebergTables.createMetadata(
-                  index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis));
-        }
+    Matcher parts = TABLE_SYNTAX.matcher(name);
+    TableInfo table = parts.matches() ? findTable(call, parts.group(1)) : null;
+    if (table != null) {
+      TableKind kind =
+          parts.group(2).equals(TableKind.CHANGELOG.getSuffix())
+              ? TableKind.CHANGELOG
+              : TableKind.SNAPSHOT;
+      String sequence = parts.group(3);
+      RangeIndex index =
+          readHistory(
+              reader ->
+                  sequence == null
+                      ? reader.openIndex(table)
+                      : reader.findIndex(table, Long.parseLong(sequence)));
+      if (index != null) {
+        long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
+        return createResponse(
+            index,
+            kind,
+            IcebergTables.createMetadata(
+                index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis));
       }
     }
     throw new CatalogException(404, "NoSuchTableException", "Table does not exist: " + name);
@@ -161,7 +178,7 @@ public final class IcebergCatalog implements HttpHandler {
     if (table == null) {
       throw new CatalogException(404, "NoSuchViewException", "View does not exist: " + name);
     }
-    RangeIndex index = openIndex(table);
+    RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
     return createResponse(
         index,
         TableKind.CHANGELOG,
@@ -193,9 +210,9 @@ public final class IcebergCatalog implements HttpHandler {
         : null;
   }
 
-  private RangeIndex openIndex(TableInfo table) {
+  private @Nullable RangeIndex readHistory(Function<HistoryReader, @Nullable RangeIndex> opener) {
     try {
-      return history.getReader().openIndex(table);
+      return opener.apply(history.getReader());
     } catch (RuntimeException e) {
       throw new CatalogException(
           503, "ServiceUnavailableException", "cannot read the blob store: " + e.getMessage());

@@ -60,6 +60,7 @@ public final class Simulation {
   private long nowNanos;
   private long nextSequence;
   private long fingerprint;
+  private @Nullable SimulatedProcess currentProcess;
   private @Nullable AssertionError failure;
 
   public Simulation(long seed) {
@@ -78,6 +79,11 @@ public final class Simulation {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Returns the process whose event is running, or null. */
+  public @Nullable SimulatedProcess getCurrentProcess() {
+    return currentProcess;
   }
 
   public long getNanoTime() {
@@ -164,6 +170,7 @@ public final class Simulation {
           .setName(
               "%.6f %s".formatted(nowNanos / 1e9, event.process == null ? "-" : event.process));
     }
+    currentProcess = event.process;
     if (event.process == null) {
       event.run();
     } else {

@@ -1,0 +1,94 @@
+package io.lodestar.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.S3Options;
+import io.lodestar.parquet.HttpFileOpener;
+import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gaul.s3proxy.S3Proxy;
+import org.gaul.s3proxy.auth.AuthenticationType;
+import org.gaul.s3proxy.nio2blob.TransientNio2BlobStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster whose history is in an S3 service, which clients read through presigned URLs. */
+class S3HistoryIT {
+  @TempDir Path directory;
+
+  private S3Proxy proxy;
+
+  @BeforeEach
+  void startProxy() throws Exception {
+    var store = new TransientNio2BlobStore();
+    store.createContainer("history");
+    proxy =
+        S3Proxy.builder()
+            .blobStore(store)
+            .endpoint(URI.create("http://127.0.0.1:0"))
+            .awsAuthentication(AuthenticationType.AWS_V2_OR_V4, "access", "secret")
+            .build();
+    proxy.start();
+  }
+
+  @AfterEach
+  void stopProxy() throws Exception {
+    proxy.stop();
+  }
+
+  @Test
+  void coldReadsSurviveFailedAndUnansweredRequests() throws IOException {
+    var s3 = new S3Options("http://127.0.0.1:" + proxy.getPort(), "us-east-1", "access", "secret");
+    ClusterSpec spec =
+        ProcessCluster.createTestSpec(3)
+            .withSettings(ModelTable.FAST_HISTORY)
+            .withSetting("history.plan-lifetime", "3s")
+            .withSetting("blob.location", "s3://history/cluster")
+            .withSetting("blob.s3.endpoint", s3.endpoint())
+            .withSetting("blob.s3.region", s3.region())
+            .withSetting("blob.s3.access-key", s3.accessKey())
+            .withSetting("blob.s3.secret-key", s3.secretKey())
+            .withJvmOptions(List.of("-Daws.disableEc2Metadata=true"));
+    try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
+        ModelTable model = ModelTable.create(cluster, "stock", Map.of());
+        BlobStore blobs = BlobStore.open("s3://history/cluster", s3);
+        var silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      for (int round = 0; round < 3; round++) {
+        model.writeRandomRows(1000);
+        model.awaitColdOnly();
+      }
+      model.verifyViews();
+      new BlobInspector(blobs, model.getTable().getInfo()).awaitMaintenance();
+
+      var opener = new HttpFileOpener(Duration.ofMillis(500));
+      var openCount = new AtomicInteger();
+      String silentUrl = "http://127.0.0.1:" + silentServer.getLocalPort() + "/file";
+      model
+          .getClient()
+          .getContext()
+          .setFileOpener(
+              (location, length) ->
+                  switch (openCount.incrementAndGet()) {
+                    case 1 -> opener.open(silentUrl, length);
+                    case 3 -> opener.open(s3.endpoint() + "/history/unsigned", length);
+                    default -> opener.open(location, length);
+                  });
+      model.verifyViews();
+      openCount.set(0);
+      model.verifyScan(model.getEndOffsets());
+      assertThat(openCount).hasValueGreaterThan(3);
+    }
+  }
+}

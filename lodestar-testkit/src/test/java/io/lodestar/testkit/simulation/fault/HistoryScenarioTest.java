@@ -1,0 +1,262 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.StoredRow;
+import io.lodestar.client.Table;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.testkit.simulation.SimulatedProcess;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.ItemChange;
+import io.lodestar.testkit.simulation.check.Operation.Kind;
+import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits, outages, compaction and restore under load. {@code -Dseed=N} varies the schedules. */
+class HistoryScenarioTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "wal.retained-size", "0",
+          "tiering.interval", "500ms",
+          "history.compaction-interval", "2s",
+          "history.base-interval", "3s",
+          "history.plan-lifetime", "2s");
+
+  /** A blob request of the controller's leader, and so a step of a commit. */
+  enum CommitStep {
+    BEFORE_ACCEPTANCE(Operation.WRITE_RESPONSE, ".*/changelog/.*"),
+    WRITING_METADATA(Operation.WRITE, ".*\\.index"),
+    BEFORE_PUBLICATION(Operation.WRITE_RESPONSE, ".*\\.head"),
+    BEFORE_MARKER(Operation.WRITE, ".*/commits/.*"),
+    AFTER_MARKER(Operation.WRITE_RESPONSE, ".*/commits/.*"),
+    COLLECTING(Operation.DELETE, ".*");
+
+    private final Operation operation;
+    private final String locationPattern;
+
+    CommitStep(Operation operation, String locationPattern) {
+      this.operation = operation;
+      this.locationPattern = locationPattern;
+    }
+  }
+
+  private Scenario scenario;
+
+  @ParameterizedTest
+  @EnumSource
+  void controllerLeaderDiesAtCommitStep(CommitStep step) {
+    startScenario(3, Map.of());
+    // The later kills fall within the replication of the step's controller entry.
+    for (long delayMicros : new long[] {0, 300, 1500}) {
+      List<SimulatedNode> killed = new ArrayList<>();
+      setFault(
+          (operation, location) -> {
+            if (operation != step.operation || !location.matches(step.locationPattern)) {
+              return false;
+            }
+            setFault(MemoryFileIO.FaultInjector.NONE);
+            SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+            scenario.simulation.schedule(
+                Duration.ofNanos(delayMicros * 1000),
+                () -> {
+                  leader.cutPower(true);
+                  killed.add(leader);
+                });
+            return delayMicros == 0;
+          });
+      scenario.cluster.pollUntil("the leader is killed " + step, () -> !killed.isEmpty());
+      awaitCommits(3);
+      killed.getFirst().start();
+      scenario.cluster.awaitHealthy();
+    }
+    verifyScenario();
+  }
+
+  @Test
+  void responsesOfUploadsAndCommitsAreLost() {
+    startScenario(3, Map.of());
+    RandomGenerator random = scenario.simulation.getRandom().split();
+    setFault((operation, _) -> operation == Operation.WRITE_RESPONSE && random.nextInt(8) == 0);
+    for (int round = 0; round < 60; round++) {
+      scenario.runMillis(random.nextInt(400));
+      scenario
+          .cluster
+          .findLeader(GroupIds.CONTROLLER)
+          .ifPresent(leader -> scenario.network.resetConnections(leader.getHostName(), 0.3));
+    }
+    awaitCommits(3);
+    verifyScenario();
+  }
+
+  @Test
+  void blobOutageRefusesWritesAndLosesNothing() {
+    startScenario(3, Map.of("wal.max-size", "512KiB"));
+    setFault((_, _) -> true);
+    var large =
+        new io.lodestar.testkit.simulation.check.Operation(
+            Kind.UPSERT, Scenario.KEY, 1, "x".repeat(10_000));
+    int appliedCount = -1;
+    CompletableFuture<WriteRecord> write;
+    do {
+      assertThat(++appliedCount).isLessThan(100);
+      write = scenario.client.write(large);
+      scenario.runMillis(200);
+    } while (write.isDone());
+    scenario.runMillis(10_000);
+    assertThat(appliedCount).isPositive();
+    assertThat(write).isNotDone();
+    assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(1);
+
+    setFault(MemoryFileIO.FaultInjector.NONE);
+    assertThat(scenario.await(write).outcome()).isEqualTo(WriteRecord.Outcome.APPLIED);
+    verifyScenario();
+  }
+
+  @Test
+  void coldReadsSurviveFailedRequests() {
+    startScenario(3, Map.of());
+    awaitCommits(10);
+    var failureCount = new AtomicInteger();
+    RandomGenerator random = scenario.simulation.getRandom().split();
+    setFault(
+        (operation, location) ->
+            operation == Operation.READ
+                && location.endsWith(".parquet")
+                && random.nextInt(10) == 0
+                && failureCount.incrementAndGet() > 0);
+    for (int round = 0; round < 10; round++) {
+      scenario.workload.addReader(scenario.client, true);
+      scenario.runMillis(500);
+    }
+    assertThat(failureCount).hasPositiveValue();
+    verifyScenario();
+  }
+
+  /** A short pause delays the commit. After a long one the task has moved to another node. */
+  @ParameterizedTest
+  @ValueSource(longs = {900, 15_000})
+  void compactionPausesBeforeItsCommit(long pauseMillis) {
+    startScenario(4, Map.of("history.file-size", "16KiB"));
+    List<SimulatedProcess> paused = new ArrayList<>();
+    var lastReadNanos = new AtomicLong();
+    setFault(
+        (operation, location) -> {
+          // Only a compaction reads changelog files and writes one at the same instant.
+          long now = scenario.simulation.getNanoTime();
+          boolean isChangelog = location.contains("/changelog/");
+          if (isChangelog && operation == Operation.READ) {
+            lastReadNanos.set(now);
+          } else if (isChangelog
+              && operation == Operation.WRITE_RESPONSE
+              && lastReadNanos.get() == now
+              && paused.isEmpty()) {
+            paused.add(scenario.simulation.getCurrentProcess());
+            paused.getFirst().pause();
+          }
+          return false;
+        });
+    scenario.cluster.pollUntil("a compaction is paused", () -> !paused.isEmpty());
+    for (long elapsed = 0; elapsed < pauseMillis; elapsed += 300) {
+      scenario.workload.scanRandomHistory();
+      scenario.runMillis(300);
+    }
+    paused.getFirst().resume();
+    for (int round = 0; round < 30; round++) {
+      scenario.workload.scanRandomHistory();
+      scenario.runMillis(300);
+    }
+    assertThat(openReader().openIndex(scenario.workload.getTable()).getHead().segments())
+        .anyMatch(Segment::compacted);
+    assertThat(scenario.workload.getHistory().countScans()).isGreaterThan(10);
+    verifyScenario();
+  }
+
+  @Test
+  void tableIsRestoredAfterEveryNodeIsLost() {
+    startScenario(3, Map.of());
+    awaitCommits(20);
+    verifyScenario();
+    TableInfo original = scenario.workload.getTable();
+
+    var simulation = new Simulation(SEED + 1);
+    var cluster = new SimulatedCluster(simulation, 3, SETTINGS);
+    cluster.getBlobs().getObjects().putAll(scenario.cluster.getBlobs().getObjects());
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    TableInfo restored =
+        simulation.await(
+            "the table is restored",
+            SimulatedCluster.TIMEOUT,
+            client.getAdmin().restoreTableAsync(original.name(), original.name(), null, 0));
+    Table table =
+        simulation.await(
+            "it opens", SimulatedCluster.TIMEOUT, client.openTableAsync(original.name()));
+
+    assertThat(restored.uuid()).isNotEqualTo(original.uuid());
+    for (ItemChange change : scenario.workload.getHistory().findLastChanges().values()) {
+      Row key = Row.of("shop", change.key().shop()).withValue("item", change.key().item());
+      Optional<StoredRow> row =
+          simulation.await("a lookup ends", SimulatedCluster.TIMEOUT, table.lookupRowAsync(key));
+      assertThat(row.map(stored -> List.of(stored.version(), stored.row().getValue("write_id"))))
+          .isEqualTo(
+              Optional.ofNullable(change.after())
+                  .map(item -> List.of(change.offset(), item.writeId())));
+    }
+  }
+
+  private void startScenario(int nodeCount, Map<String, String> overrides) {
+    Map<String, String> settings = new TreeMap<>(SETTINGS);
+    settings.putAll(overrides);
+    scenario = new Scenario(SEED, nodeCount, settings);
+    checkBlobsPeriodically();
+  }
+
+  private void checkBlobsPeriodically() {
+    new BlobChecker(scenario.cluster, scenario.workload.getTable()).checkHistory();
+    scenario.simulation.schedule(Duration.ofMillis(200), this::checkBlobsPeriodically);
+  }
+
+  private void setFault(MemoryFileIO.FaultInjector fault) {
+    scenario.cluster.getBlobs().setFaultInjector(fault);
+  }
+
+  private HistoryReader openReader() {
+    return new BlobChecker(scenario.cluster, scenario.workload.getTable()).getReader();
+  }
+
+  private void awaitCommits(int count) {
+    TableInfo table = scenario.workload.getTable();
+    long sequence = openReader().openIndex(table).getHead().sequence() + count;
+    scenario.cluster.pollUntil(
+        "commit " + sequence + " has a marker",
+        () -> openReader().openIndex(table).getHead().sequence() >= sequence);
+  }
+
+  private void verifyScenario() {
+    setFault(MemoryFileIO.FaultInjector.NONE);
+    scenario.verify();
+  }
+}
