@@ -1,4 +1,5 @@
 package io.lodestar.history.blob;
+import com.google.common.collect.Comparators;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -27,7 +28,8 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 /** Connects a {@link BlobStore} to an S3-compatible service. */
 final class S3BlobStores {
   private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/]+)/?(.*)");
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_SIGNATURE_LIFETIME = Duration.ofDays(7);
+private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   private record PresigningSigner(S3Presigner presigner) implements BlobStore.Signer {
@@ -38,7 +40,7 @@ final class S3BlobStores {
           .presignGetObject(
               request ->
                   request
-                      .signatureDuration(lifetime)
+                      .signatureDuration(Comparators.min(lifetime, MAX_SIGNATURE_LIFETIME))
                       .getObjectRequest(
                           object -> object.bucket(parts.group(1)).key(parts.group(2))))
           .url()

@@ -280,7 +280,7 @@ public final class Settings {
           ofDuration("1s"),
           "1h",
           "How long superseded files stay readable. A query through the Iceberg catalog must end"
-              + " within this time. S3 limits it to 7 days.");
+              + " within this time. ");
 
   public static final Setting<Duration> HISTORY_COMPACTION_INTERVAL =
       define(

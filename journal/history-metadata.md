@@ -1,0 +1,76 @@
+# History metadata: segments, markers and stamps
+
+## Problem
+
+4,000 buckets on 60 nodes, tiered every 30 s, make 170,000 files and 11.5 million (bucket, file)
+ranges a day, with a commit every 5 s for 18 months. A reader must find one offset in a second. Min/max
+statistics cannot do that, because a tiered file spans scattered buckets. The controller must not
+grow with the history.
+
+## The range index
+
+| Option | Assessment |
+|---|---|
+| A copy-on-write B-tree by (bucket, offset) | Not built. Each commit touches a sixth of all buckets, so it would rewrite about 670 leaves. |
+| Ranges in the controller's state | Not built. 59 million ranges remain after compaction. |
+| Time-ordered segments with a cumulative frontier each | Built. Offsets and timestamps grow with the commit order in every bucket, so one binary search serves both. |
+
+A segment is also one Iceberg manifest, so one size-tiered merge bounds both. Simulated 2 PB (the
+command and all figures are in `docs/performance.md`): 243 segments, a head of 111 KB, and a seek in
+15 or 16 requests.
+
+Day partitioning came from Iceberg's side. Its manifest list has bounds only for partition values, so
+an unpartitioned table makes an engine open every manifest for a one-day query. Ending each tiered
+file at midnight UTC cost a few lines; Iceberg then plans a day in 15 or 16 requests.
+
+## Iceberg without its commit path
+
+The plan was custom `TableOperations` under `newAppend` and `newRewrite`. I dropped it after reading
+the source, without measuring it:
+
+- Those operations name files with `UUID.randomUUID`, read the system clock and use a shared thread
+  pool. The simulator allows none of these.
+- Their manifest merging would be a second structure beside the range index, with its own cleanup.
+
+Manifests now come from Iceberg's `ManifestWriter`, manifest lists from its Avro writer, and the table
+metadata is about 50 lines of JSON building. Nothing reads them back. The risk is a format mistake, so
+the tests open them with Iceberg's Java reader, Spark and PyIceberg.
+
+**Wrong guess:** the view first pinned its snapshots with `VERSION AS OF`. Spark 4.1 with Iceberg 1.12
+failed with `TABLE_OR_VIEW_NOT_FOUND`: it qualifies the view's plain table names with the catalog, but
+not those under a time-travel clause, and the server cannot know the client's name for the catalog.
+The catalog now serves `TABLE@SEQUENCE`. That also keeps a cached table from lacking the snapshot.
+
+## Replicas read markers
+
+The obvious design has the controller tell every node its tiered offsets. Nodes read the marker
+instead. "No WAL is deleted before the marker exists" then holds by construction, and plans need no
+controller. The price is a few blob requests per node and active table every few seconds.
+
+That made one misconfiguration dangerous: with a separate local directory on each machine, the
+controller's node would see markers for files that exist only elsewhere. The controller therefore
+checks that it can see a file before it accepts it.
+
+## One collector for all garbage
+
+A log of superseded files does not cover orphans, and deleting orphans by age trusts a clock with
+data. Names carry a commit sequence instead, and the controller refuses those below a replicated
+fence. One mark and sweep then handles both kinds, and a clock only decides when a reader must plan
+again. It lists the whole table once per cycle: about 5,000 requests at 2 PB.
+
+I considered a shorter cycle: note the head, wait, and then raise the fence. That deletes
+a file that was committed and compacted during the wait, before its plans have expired. The fence has
+to come first.
+
+## Maintenance priority
+
+Tasks run on one thread per node, or on worker nodes. I did not lower that thread's OS priority: a
+descheduled Java thread delays every safepoint, so on a saturated node it would lengthen the pauses of
+the event loops. That is reasoning, not a measurement.
+
+## Smaller findings
+
+- `S3FileIO` cannot read an empty object (status 416 from S3Proxy). The empty objects in `names/` are
+  only listed.
+- Closing an `S3FileIO` stream after a failed write uploads the partial content, so `BlobStore.write`
+  does not close it then.
