@@ -1,8 +1,8 @@
 package io.lodestar.history.blob;
-import com.google.common.collect.Comparators;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.net.URI;
 import java.time.Duration;
@@ -29,7 +29,7 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 final class S3BlobStores {
   private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/]+)/?(.*)");
   private static final Duration MAX_SIGNATURE_LIFETIME = Duration.ofDays(7);
-private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   private record PresigningSigner(S3Presigner presigner) implements BlobStore.Signer {

@@ -1,5 +1,8 @@
 package io.lodestar.server.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lodestar.core.rpc.Json;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
@@ -7,8 +10,7 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class TableHistoryTest {
   private final TableHistory history = new TableHistory(2);
 
