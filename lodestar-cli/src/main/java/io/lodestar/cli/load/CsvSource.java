@@ -8,13 +8,18 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file with a header. It skips empty rows and repetitions of the header. */
 final class CsvSource implements RowSource {
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("\\s*(grand )?(totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
+
   private final TextInput input;
   private final Schema schema;
   private final InputOptions options;
@@ -26,6 +31,12 @@ final class CsvSource implements RowSource {
 
   private final TextConverter converter;
   private final CsvRecords records;
+
+  /** A record that was read only to see whether its predecessor was the last. */
+  private @Nullable List<@Nullable String> nextRecord;
+
+  /** The line of that predecessor while it is the current row, else 0. */
+  private long heldLine;
 
   CsvSource(TextInput input, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
@@ -59,13 +70,24 @@ final class CsvSource implements RowSource {
 
   @Override
   public boolean readRow(RowBuilder row) throws IOException {
-    List<@Nullable String> fields;
-    do {
-      fields = records.readRecord();
-      if (fields == null) {
+    List<@Nullable String> fields = nextRecord != null ? nextRecord : readDataRecord();
+    nextRecord = null;
+    heldLine = 0;
+    if (fields == null) {
+      return false;
+    }
+    if (options.totalRow != InputOptions.TotalRow.IMPORT && hasTotalLabel(fields)) {
+      fields = new ArrayList<>(fields);
+      long line = records.getLine();
+      nextRecord = readDataRecord();
+      heldLine = line;
+      if (nextRecord == null) {
+        checkArgument(
+            options.totalRow != null,
+            "the last row looks like a total; pass --total-row skip or --total-row import");
         return false;
       }
-    } while (isEmptyRecord(fields) || isHeaderRecord(fields));
+    }
     checkArgument(
         fields.size() >= requiredFieldCount,
         "the row has %s fields; the header has %s",
@@ -92,7 +114,7 @@ final class CsvSource implements RowSource {
 
   @Override
   public long getPosition() {
-    return header.lineIndex() + 1 + records.getLine();
+    return header.lineIndex() + 1 + (heldLine > 0 ? heldLine : records.getLine());
   }
 
   @Override
@@ -113,6 +135,23 @@ final class CsvSource implements RowSource {
       return needsText ? "" : null;
     }
     return field.equals(options.nullText) ? null : converter.convert(column, field);
+  }
+
+  private @Nullable List<@Nullable String> readDataRecord() throws IOException {
+    List<@Nullable String> fields;
+    do {
+      fields = records.readRecord();
+    } while (fields != null && (isEmptyRecord(fields) || isHeaderRecord(fields)));
+    return fields;
+  }
+
+  private static boolean hasTotalLabel(List<@Nullable String> fields) {
+    for (String field : fields) {
+      if (field != null && !field.isBlank()) {
+        return TOTAL_LABEL.matcher(field).matches();
+      }
+    }
+    return false;
   }
 
   private static boolean isEmptyRecord(List<@Nullable String> fields) {

@@ -12,6 +12,11 @@ final class InputOptions {
     MDY
   }
 
+  enum TotalRow {
+    SKIP,
+    IMPORT
+  }
+
   enum DecimalSeparator {
     POINT,
     COMMA
@@ -40,6 +45,12 @@ final class InputOptions {
       paramLabel = "TEXT",
       description = "A CSV field that means null, besides an empty one.")
   @Nullable String nullText;
+
+  @Option(
+      names = "--total-row",
+      paramLabel = "skip|import",
+      description = "Decides a last CSV row that starts with Total or Sum.")
+  @Nullable TotalRow totalRow;
 
   @Option(
       names = "--ignore-unknown-columns",

@@ -2,6 +2,7 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.cli.load.InputOptions.DecimalSeparator;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.util.Objects;
@@ -20,53 +21,66 @@ final class NumberText {
   private static final Pattern NON_DIGIT = Pattern.compile("[^\\d+-]");
   private static final int MAX_LENGTH = 400;
 
-  private final InputOptions.@Nullable DecimalSeparator separator;
+  private final @Nullable DecimalSeparator declared;
 
   /** Whether the file may come from a locale in which 1.234 is above a thousand. */
-  private boolean suspectsDecimalComma;
+  private final boolean suspectsDecimalComma;
+
+  // What the unambiguous numbers so far have shown.
+  private boolean sawDecimalPoint;
+  private boolean sawDecimalComma;
 
   NumberText(InputOptions options, boolean suspectsDecimalComma) {
-    separator = options.decimalSeparator;
+    declared = options.decimalSeparator;
     this.suspectsDecimalComma = suspectsDecimalComma;
   }
 
   /** Returns the plain form of {@code text}, or the text itself if it is no number. */
   String normalize(Column column, String text) {
     boolean isInteger = column.type().equals(DataType.INT) || column.type().equals(DataType.BIGINT);
-    boolean hasPoint = false;
+    int pointCount = 0;
     boolean isPlain = true;
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
-      hasPoint |= next == '.';
+      pointCount += next == '.' ? 1 : 0;
       isPlain &= (next >= '0' && next <= '9') || next == '.' || next == '-';
     }
-    boolean pointIsDecimal =
-        separator == InputOptions.DecimalSeparator.POINT
-            || (separator == null && !isInteger && !suspectsDecimalComma);
-    if (text.length() > MAX_LENGTH
-        || (isPlain
-            && (!hasPoint || (pointIsDecimal && text.indexOf('.') == text.lastIndexOf('.'))))) {
+    if (text.length() > MAX_LENGTH || (isPlain && pointCount == 0)) {
+      return text;
+    }
+    DecimalSeparator known = findSeparator();
+    boolean pointIsDefault = !isInteger && !suspectsDecimalComma && !sawDecimalComma;
+    if (isPlain
+        && pointCount == 1
+        && (known == null ? pointIsDefault : known == DecimalSeparator.POINT)) {
+      sawDecimalPoint = true;
       return text;
     }
     String signed = text.replace('\u2212', '-');
-    checkArgument(
-        separator != null || !AMBIGUOUS.matcher(signed).matches(),
-        "column '%s' has the ambiguous number '%s'; pass --decimal-separator point or --decimal-separator comma",
-        column.name(),
-        text);
+    DecimalSeparator separator = declared;
+    if (AMBIGUOUS.matcher(signed).matches()) {
+      checkArgument(
+          known != null,
+          "column '%s' has the ambiguous number '%s'; pass --decimal-separator point or --decimal-separator comma",
+          column.name(),
+          text);
+      separator = known;
+    } else if (separator == null) {
+      separator =
+          WITH_DECIMAL_POINT.matcher(signed).matches()
+              ? DecimalSeparator.POINT
+              : DecimalSeparator.COMMA;
+    }
     Matcher number =
-        (separator == InputOptions.DecimalSeparator.COMMA ? WITH_DECIMAL_COMMA : WITH_DECIMAL_POINT)
+        (separator == DecimalSeparator.COMMA ? WITH_DECIMAL_COMMA : WITH_DECIMAL_POINT)
             .matcher(signed);
     if (!number.matches()) {
       checkArgument(
-          separator != InputOptions.DecimalSeparator.COMMA || !hasPoint,
+          declared != DecimalSeparator.COMMA || pointCount == 0,
           "column '%s' has '%s', which is no number with a decimal comma",
           column.name(),
           text);
-      if (separator != null || !number.usePattern(WITH_DECIMAL_COMMA).matches()) {
-        return text;
-      }
-      suspectsDecimalComma = true;
+      return text;
     }
     String exponent = Objects.requireNonNullElse(number.group("exponent"), "");
     checkArgument(
@@ -75,9 +89,18 @@ final class NumberText {
         column.name(),
         text);
     String fraction = number.group("fraction");
+    sawDecimalPoint |= fraction != null && separator == DecimalSeparator.POINT;
+    sawDecimalComma |= fraction != null && separator == DecimalSeparator.COMMA;
     return NON_DIGIT.matcher(number.group("integer")).replaceAll("")
         + (fraction == null ? "" : "." + fraction)
         + exponent;
+  }
+
+  private @Nullable DecimalSeparator findSeparator() {
+    if (declared != null || sawDecimalPoint == sawDecimalComma) {
+      return declared;
+    }
+    return sawDecimalPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
   }
 
   private static Pattern compileSyntax(char groupSeparator, char decimalSeparator) {

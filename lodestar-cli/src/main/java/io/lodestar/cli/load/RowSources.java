@@ -56,7 +56,7 @@ final class RowSources {
   static @Nullable String describeInvalidInput(Exception failure) {
     return switch (failure) {
       case IllegalArgumentException e -> e.getMessage();
-      case JsonProcessingException e -> e.getOriginalMessage();
+      case JsonProcessingException e -> e.getOriginalMessage().replaceFirst(": enable `.*", "");
       case CharacterCodingException _ ->
           "the text from here on is not in the expected encoding; save the file as UTF-8, or name its encoding, as in --encoding windows-1252";
       default -> null;

@@ -50,6 +50,8 @@ class RowSourcesTest {
         "\ufeff" + CLEAN.replace("\n", "\r\n"),
         CLEAN.replace('\n', '\r'),
         CLEAN.strip(),
+        "sku;stock;unit_price;note\nmilk;12;1,89;crème, 1 l\neggs;1.200;1234,500;\n",
+        "sku;stock;unit_price;note\nmilk;12;1.89;crème, 1 l\neggs;1,200;1234.5;\n",
         "Stock \"report, June\n,,,\nsku\n" + CLEAN.replace("\neggs", "\n\n,,,\neggs") + "\n\n",
         CLEAN.replace("\neggs", "\nsku,stock,unit_price,note\neggs"),
         "sep=;\nSKU;Stock;Unit Price;Note;\nmilk;12;1,89;crème, 1 l;\neggs;1 200;1.234,50;;\n",
@@ -79,6 +81,17 @@ class RowSourcesTest {
   }
 
   @Test
+  void skipsOrImportsATotalRowAsTold() throws IOException {
+    String text = "sku,stock\nsum,1\nb,2\nTotal,3\n";
+    options.totalRow = InputOptions.TotalRow.SKIP;
+    assertThat(readRows(text, StandardCharsets.UTF_8))
+        .extracting(row -> row.getValue("sku"))
+        .containsExactly("sum", "b");
+    options.totalRow = InputOptions.TotalRow.IMPORT;
+    assertThat(readRows(text, StandardCharsets.UTF_8)).hasSize(3);
+  }
+
+  @Test
   void keepsEmptyStringsPaddingAndLineBreaks() throws IOException {
     assertThat(readRows("sku,note\na,\"\"\nb, x \nc,\"1\r\n2\"\nd,NULL\n", StandardCharsets.UTF_8))
         .extracting(row -> row.getValue("note"))
@@ -95,6 +108,7 @@ class RowSourcesTest {
       sku,stock|a,1|b                  @ line 3: the row has 1 fields; the header has 2
       sku,note|a,x, y                  @ line 2: the row has 3 fields; the header has 2
       sku,note|a,"x|b,y                @ line 2: Missing closing quote
+      sku,stock|sum,1|b,2|Total,3|,    @ line 4: the last row looks like a total
       sku,stock|,1                     @ line 2: key column 'sku'
       sku,stock|a,1.000                @ line 2: column 'stock' has the ambiguous number '1.000'
       sku,stock|a,1.23E+5              @ scientific notation
