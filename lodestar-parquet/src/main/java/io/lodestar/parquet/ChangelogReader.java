@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangelogReader implements ChangeSource {
   /** Keeps the batches' arrays below the size that a garbage collector treats as a large object. */
   private static final int MAX_ARRAY_BYTES = 256 << 10;
+
+  private static final int MAX_PREFIX_LENGTH = 5;
 
   private final @Nullable BitSet columns;
   private final PageScanner scanner;
@@ -132,6 +135,8 @@ public final class ChangelogReader implements ChangeSource {
         rows.hasValueColumns() ? scanner.readField(FileLayout.CHANGED_INDEX) : null;
     output.clear();
     changeOffsets.clear();
+    // Neighboring values mostly have length prefixes of the same length.
+    int valuePrefixLength = 1;
     for (int endRow = scanner.getEndRow();
         nextRow < endRow && output.getLength() < MAX_ARRAY_BYTES;
         nextRow++) {
@@ -141,19 +146,34 @@ public final class ChangelogReader implements ChangeSource {
           output,
           type,
           type == ChangeType.INSERT ? ChangeReader.NO_OFFSET : previousOffsets.getLong(nextRow));
-      int lengthOffset = output.reserve(1);
-      rows.writeKey(nextRow, output);
-      output.finishSizedSection(lengthOffset);
-      lengthOffset = output.reserve(1);
-      rows.writeValue(nextRow, output);
-      output.finishSizedSection(lengthOffset);
+      int position = output.reserve(rows.getMaxRowLength() + 3 * MAX_PREFIX_LENGTH);
+      byte[] array = output.getArray();
+      position = finishSection(array, position, 1, rows.writeKey(nextRow, array, position + 1));
+      int valueOffset = position + valuePrefixLength;
+      int valueEnd = rows.writeValue(nextRow, array, valueOffset);
+      position = finishSection(array, position, valuePrefixLength, valueEnd);
+      valuePrefixLength = Bytes.getVarIntLength(valueEnd - valueOffset);
       if (type == ChangeType.UPDATE) {
-        lengthOffset = output.reserve(1);
-        rows.writeUndo(nextRow, masks, output);
-        output.finishSizedSection(lengthOffset);
+        position =
+            finishSection(array, position, 1, rows.writeUndo(nextRow, masks, array, position + 1));
       }
+      output.truncate(position);
     }
     changeOffsets.add(output.getLength());
+  }
+
+  /**
+   * Writes the length prefix of a section, moves the section if the prefix needs other than {@code
+   * reservedLength} bytes, and returns its end.
+   */
+  private static int finishSection(byte[] array, int prefixOffset, int reservedLength, int end) {
+    int length = end - prefixOffset - reservedLength;
+    int prefixLength = Bytes.getVarIntLength(length);
+    if (prefixLength != reservedLength) {
+      System.arraycopy(
+          array, prefixOffset + reservedLength, array, prefixOffset + prefixLength, length);
+    }
+    return Bytes.putVarLong(array, prefixOffset, length) + length;
   }
 
   /**

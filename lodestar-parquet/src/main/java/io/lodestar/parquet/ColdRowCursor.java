@@ -2,7 +2,6 @@ package io.lodestar.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
@@ -22,7 +21,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private final IntFunction<SupersededVersions> buckets;
   private final PageScanner scanner;
   private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
-  private final ByteWriter encodedRow = new ByteWriter();
+  private byte[] encodedRow = new byte[0];
   private final Int2LongOpenHashMap examinedEndOffsets = new Int2LongOpenHashMap();
   private List<ColumnFilter> filters = List.of();
   private boolean isBase;
@@ -34,6 +33,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private int bucket;
   private int row;
   private int keyLength;
+  private int valueLength;
 
   ColdRowCursor(
       FooterCache footers,
@@ -79,10 +79,11 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
     }
     row = selectedRows[nextIndex++];
     RowAssembler rows = requireNonNull(assembler);
-    encodedRow.clear();
-    rows.writeKey(row, encodedRow);
-    keyLength = encodedRow.getLength();
-    rows.writeValue(row, encodedRow);
+    if (encodedRow.length < rows.getMaxRowLength()) {
+      encodedRow = new byte[2 * rows.getMaxRowLength()];
+    }
+    keyLength = rows.writeKey(row, encodedRow, 0);
+    valueLength = rows.writeValue(row, encodedRow, keyLength) - keyLength;
     return true;
   }
 
@@ -107,7 +108,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
 
   @Override
   public byte[] getArray() {
-    return encodedRow.getArray();
+    return encodedRow;
   }
 
   @Override
@@ -127,7 +128,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
 
   @Override
   public int getValueLength() {
-    return encodedRow.getLength() - keyLength;
+    return valueLength;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.lodestar.parquet;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.row.Cells;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.schema.DataType;
@@ -21,7 +20,7 @@ final class ColumnFilter {
   /** The column's field, or -1 if the file predates the column. */
   private final int field;
 
-  private final ByteWriter cell = new ByteWriter();
+  private byte[] cell = new byte[0];
 
   ColumnFilter(Comparison comparison, DataType type, FileLayout layout) {
     this.comparison = comparison;
@@ -73,6 +72,9 @@ final class ColumnFilter {
       return operator == Comparison.Operator.IS_NULL ? count : 0;
     }
     ColumnVector column = scanner.readField(field);
+    if (cell.length < column.getMaxCellLength() + ColumnVector.PADDING) {
+      cell = new byte[column.getMaxCellLength() + ColumnVector.PADDING];
+    }
     int matchCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -92,8 +94,7 @@ final class ColumnFilter {
     if (!operator.hasOperand()) {
       return operator == Comparison.Operator.IS_NOT_NULL;
     }
-    cell.clear();
-    column.copyCell(row, cell);
-    return operator.accepts(Cells.compare(type, cell.getArray(), 0, comparison.cell(), 0));
+    column.copyCell(row, cell, 0);
+    return operator.accepts(Cells.compare(type, cell, 0, comparison.cell(), 0));
   }
 }

@@ -195,7 +195,7 @@ final class PageScanner implements Closeable {
     int[] offsets = requireNonNull(fetcher.getChunkOffsets(group));
     List<ChunkInfo> chunks = currentFooter.groups().get(group).chunks();
     for (int field = fields.nextSetBit(0); field >= 0; field = fields.nextSetBit(field + 1)) {
-      readers.get(field).wrap(fetcher.getArray(), offsets[field], chunks.get(field).length());
+      readers.get(field).wrap(chunks.get(field), fetcher.getArray(), offsets[field]);
     }
     wrappedGroup = group;
   }

@@ -1,6 +1,5 @@
 package io.lodestar.parquet;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ColumnVector;
@@ -26,7 +25,11 @@ final class RowAssembler {
 
   private final ColumnVector[] keys;
   private final ColumnVector[] values;
+
+  /** Indexed by slot, unlike {@link #values}. */
   private final ColumnVector[] oldValues;
+
+  private int maxRowLength;
 
   /** {@code columns} is null for all columns of the file. */
   RowAssembler(FileLayout layout, @Nullable BitSet columns) {
@@ -50,7 +53,7 @@ final class RowAssembler {
     }
     keys = new ColumnVector[keyCount];
     values = new ColumnVector[slots.length];
-    oldValues = new ColumnVector[slots.length];
+    oldValues = new ColumnVector[slotCount];
   }
 
   boolean hasValueColumns() {
@@ -74,66 +77,88 @@ final class RowAssembler {
     }
   }
 
+  /**
+   * Returns the room that the key, value and undo section of any loaded row need, padding included.
+   */
+  int getMaxRowLength() {
+    return maxRowLength;
+  }
+
   void loadRows(PageScanner scanner) throws IOException {
+    maxRowLength = Bytes.getVarIntLength(slotCount) + 3 * bitmapLength + ColumnVector.PADDING;
     for (int slot = 0; slot < keys.length; slot++) {
-      keys[slot] = scanner.readField(getKeyField(slot));
+      keys[slot] = loadField(scanner, getKeyField(slot));
     }
     for (int index = 0; index < slots.length; index++) {
-      values[index] = scanner.readField(getValueField(slots[index]));
+      values[index] = loadField(scanner, getValueField(slots[index]));
     }
   }
 
   void loadOldValues(PageScanner scanner) throws IOException {
-    for (int index = 0; index < slots.length; index++) {
-      oldValues[index] = scanner.readField(layout.getOldValueField(slots[index]));
+    for (int slot : slots) {
+      oldValues[slot] = loadField(scanner, layout.getOldValueField(slot));
     }
   }
 
-  void writeKey(int row, ByteWriter output) {
+  /** Writes at {@code position} and returns the end, as do the two methods below. */
+  int writeKey(int row, byte[] target, int position) {
     for (ColumnVector key : keys) {
-      key.copyCell(row, output);
+      position = key.copyCell(row, target, position);
     }
+    return position;
   }
 
-  void writeValue(int row, ByteWriter output) {
-    output.writeVarInt(slotCount);
-    int nullsOffset = output.reserve(bitmapLength);
+  int writeValue(int row, byte[] target, int position) {
+    int nullsOffset = Bytes.putVarLong(target, position, slotCount);
     for (int index = 0; index < bitmapLength; index++) {
-      output.getArray()[nullsOffset + index] = excludedSlots[index];
+      target[nullsOffset + index] = excludedSlots[index];
     }
+    position = nullsOffset + bitmapLength;
     for (int index = 0; index < values.length; index++) {
       ColumnVector column = values[index];
       if (column.isNull(row)) {
-        Bytes.setBit(output.getArray(), nullsOffset, slots[index]);
+        Bytes.setBit(target, nullsOffset, slots[index]);
       } else {
-        column.copyCell(row, output);
+        position = column.copyCell(row, target, position);
       }
     }
+    return position;
   }
 
   /**
    * Writes the undo section of an update. {@code masks} is null if no value column is projected.
    */
-  void writeUndo(int row, @Nullable ColumnVector masks, ByteWriter output) {
-    int changedOffset = output.writeZeros(2 * bitmapLength);
-    if (masks == null) {
-      return;
-    }
-    byte[] contents = masks.getContents();
-    int maskOffset = masks.getContentOffset(row);
+  int writeUndo(int row, @Nullable ColumnVector masks, byte[] target, int changedOffset) {
+    int nullsOffset = changedOffset + bitmapLength;
+    int position = nullsOffset + bitmapLength;
     // The mask of a change that predates an added column can be shorter than the file's.
-    int maskBitCount = masks.getContentLength(row) * Byte.SIZE;
-    for (int index = 0; index < slots.length && slots[index] < maskBitCount; index++) {
-      int slot = slots[index];
-      if (Bytes.getBit(contents, maskOffset, slot)) {
-        Bytes.setBit(output.getArray(), changedOffset, slot);
-        if (oldValues[index].isNull(row)) {
-          Bytes.setBit(output.getArray(), changedOffset + bitmapLength, slot);
+    int maskLength = masks == null ? 0 : masks.getContentLength(row);
+    for (int index = 0; index < bitmapLength; index++) {
+      int changed =
+          masks != null && index < maskLength
+              ? masks.getContents()[masks.getContentOffset(row) + index]
+                  & ~excludedSlots[index]
+                  & 0xff
+              : 0;
+      int nulls = 0;
+      for (int bits = changed; bits != 0; bits &= bits - 1) {
+        ColumnVector column = oldValues[index * Byte.SIZE + Integer.numberOfTrailingZeros(bits)];
+        if (column.isNull(row)) {
+          nulls |= Integer.lowestOneBit(bits);
         } else {
-          oldValues[index].copyCell(row, output);
+          position = column.copyCell(row, target, position);
         }
       }
+      target[changedOffset + index] = (byte) changed;
+      target[nullsOffset + index] = (byte) nulls;
     }
+    return position;
+  }
+
+  private ColumnVector loadField(PageScanner scanner, int field) throws IOException {
+    ColumnVector column = scanner.readField(field);
+    maxRowLength += column.getMaxCellLength();
+    return column;
   }
 
   private int getKeyField(int slot) {

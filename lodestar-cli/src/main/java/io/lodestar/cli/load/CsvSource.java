@@ -148,7 +148,7 @@ final class CsvSource implements RowSource {
   private static boolean hasTotalLabel(List<@Nullable String> fields) {
     for (String field : fields) {
       if (field != null && !field.isBlank()) {
-        return TOTAL_LABEL.matcher(field).matches();
+        return !Character.isDigit(field.charAt(0)) && TOTAL_LABEL.matcher(field).matches();
       }
     }
     return false;

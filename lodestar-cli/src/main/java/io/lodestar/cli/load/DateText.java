@@ -50,6 +50,10 @@ final class DateText {
 
   /** Returns the value of a DATE or TIMESTAMP column. A time without an offset is UTC. */
   Object parse(Column column, String text) {
+    Object value = IsoTimes.tryParse(column.type(), text);
+    if (value != null) {
+      return value;
+    }
     for (Pattern syntax : SYNTAXES) {
       Matcher fields = syntax.matcher(text);
       if (fields.matches()) {

@@ -96,17 +96,8 @@ public final class ByteWriter {
 
   /** Writes a long in 1 to 10 bytes. Negative values take 10. */
   public void writeVarLong(long value) {
-    length = putVarLong(reserve(10), value);
-  }
-
-  @CanIgnoreReturnValue
-  private int putVarLong(int offset, long value) {
-    while ((value & ~0x7fL) != 0) {
-      array[offset++] = (byte) (value | 0x80);
-      value >>>= 7;
-    }
-    array[offset] = (byte) value;
-    return offset + 1;
+    int offset = reserve(10);
+    length = Bytes.putVarLong(array, offset, value);
   }
 
   public void writeBytes(byte[] source) {
@@ -148,7 +139,7 @@ public final class ByteWriter {
       reserve(prefixLength - 1);
       System.arraycopy(array, lengthOffset + 1, array, lengthOffset + prefixLength, count);
     }
-    putVarLong(lengthOffset, count);
+    Bytes.putVarLong(array, lengthOffset, count);
   }
 
   public byte[] toByteArray() {

@@ -1,5 +1,6 @@
 package io.lodestar.core.bytes;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -27,6 +28,17 @@ public final class Bytes {
 
   public static void putLong(byte[] array, int offset, long value) {
     LONGS.set(array, offset, value);
+  }
+
+  /** Writes an unsigned varint at {@code offset}, and returns its end. */
+  @CanIgnoreReturnValue
+  public static int putVarLong(byte[] array, int offset, long value) {
+    while ((value & ~0x7fL) != 0) {
+      array[offset++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    array[offset] = (byte) value;
+    return offset + 1;
   }
 
   /** Decodes an unsigned varint from bytes that were already validated. */

@@ -6,8 +6,6 @@ import java.util.Arrays;
 
 /** Packs integers into a fixed number of bits each, least significant bit first. */
 final class BitPacking {
-  /** The number of readable bytes that {@link #unpack} needs after the packed values. */
-  static final int PADDING = 16;
 
   private BitPacking() {}
 
@@ -36,6 +34,7 @@ final class BitPacking {
 
   /**
    * Reads {@code count} values of {@code width} bits into {@code values}, starting at {@code from}.
+   * It reads up to 9 bytes past the last value.
    */
   static void unpack(byte[] array, int offset, int width, long[] values, int from, int count) {
     if (width == 0) {

@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.Bytes;
 import java.util.Arrays;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Statistics;
 
 /**
@@ -14,7 +15,13 @@ import org.apache.parquet.format.Statistics;
  *     bounds
  */
 public record ChunkInfo(
-    long position, int length, int checksum, long nullCount, long minValue, long maxValue) {
+    long position,
+    int length,
+    int checksum,
+    boolean isCompressed,
+    long nullCount,
+    long minValue,
+    long maxValue) {
   public static ChunkInfo fromFooter(ColumnChunk chunk, int checksum) {
     ColumnMetaData metadata = chunk.getMeta_data();
     Statistics statistics = metadata.getStatistics();
@@ -25,13 +32,10 @@ public record ChunkInfo(
             : metadata.getData_page_offset(),
         Math.toIntExact(metadata.getTotal_compressed_size()),
         checksum,
+        metadata.getCodec() == CompressionCodec.ZSTD,
         statistics.getNull_count(),
         hasBounds ? decodeBound(statistics.getMin_value()) : Long.MAX_VALUE,
         hasBounds ? decodeBound(statistics.getMax_value()) : Long.MIN_VALUE);
-  }
-
-  public boolean hasBounds() {
-    return minValue <= maxValue;
   }
 
   /** Returns the little-endian integer of 4 or 8 bytes. */

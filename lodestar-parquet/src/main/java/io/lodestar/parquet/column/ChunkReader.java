@@ -26,7 +26,9 @@ public final class ChunkReader {
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter dictionaryBody = new ByteWriter();
   private final LongArrayList dictionary = new LongArrayList();
+  private int maxEntryLength;
   private byte[] chunk = new byte[0];
+  private boolean isCompressed;
   private int chunkStart;
   private int chunkEnd;
   private int nextHeaderOffset;
@@ -41,11 +43,12 @@ public final class ChunkReader {
     Arrays.fill(vector.presence, -1L);
   }
 
-  /** Switches to the chunk in {@code array[offset, offset + length)}. */
-  public void wrap(byte[] array, int offset, int length) {
+  /** Switches to the chunk that was fetched to {@code offset} of {@code array}. */
+  public void wrap(ChunkInfo info, byte[] array, int offset) {
+    isCompressed = info.isCompressed();
     chunk = array;
     chunkStart = offset;
-    chunkEnd = offset + length;
+    chunkEnd = offset + info.length();
     rewind();
   }
 
@@ -92,16 +95,22 @@ public final class ChunkReader {
   private ByteReader decompress(PageHeader header, int bodyOffset, ByteWriter output) {
     int length = header.getUncompressed_page_size();
     output.clear();
-    output.reserve(length + BitPacking.PADDING);
-    decompressor.decompressByteArray(
-        output.getArray(), 0, length, chunk, bodyOffset, header.getCompressed_page_size());
+    output.reserve(length + ColumnVector.PADDING);
+    if (isCompressed) {
+      decompressor.decompressByteArray(
+          output.getArray(), 0, length, chunk, bodyOffset, header.getCompressed_page_size());
+    } else {
+      System.arraycopy(chunk, bodyOffset, output.getArray(), 0, length);
+    }
     return new ByteReader(output.getArray(), 0, length);
   }
 
   private void decodeDictionary(ByteReader input) {
     dictionary.clear();
+    maxEntryLength = 0;
     while (input.hasRemaining()) {
       int length = input.readInt();
+      maxEntryLength = Math.max(maxEntryLength, length);
       dictionary.add(ColumnVector.toContentReference(input.skip(length), length));
     }
   }
@@ -139,13 +148,16 @@ public final class ChunkReader {
     }
   }
 
-  private static void decodeByteArrays(ByteReader input, long[] values, int count) {
+  private void decodeByteArrays(ByteReader input, long[] values, int count) {
+    int maxLength = 0;
     DeltaEncoding.decode(input, values, count);
     for (int index = 0, offset = input.getPosition(); index < count; index++) {
       int length = (int) values[index];
       values[index] = ColumnVector.toContentReference(offset, length);
       offset += length;
+      maxLength = Math.max(maxLength, length);
     }
+    vector.maxContentLength = maxLength;
   }
 
   private void decodeDictionaryIds(ByteReader input, long[] values, int count) {
@@ -157,6 +169,7 @@ public final class ChunkReader {
       values[index] = entries[(int) values[index]];
     }
     vector.contents = dictionaryBody.getArray();
+    vector.maxContentLength = maxEntryLength;
   }
 
   private void decodePlain(ByteReader input, long[] values, int count) {

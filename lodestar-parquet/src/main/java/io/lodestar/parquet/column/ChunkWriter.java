@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of one column, and keeps them until their row group is complete. */
 public final class ChunkWriter {
-  /** The number of chunks for which no dictionary is tried after one has overflowed. */
-  private static final int DICTIONARY_BACKOFF = 16;
+  /**
+   * The number of chunks for which a dictionary, or compression, is not tried again after it did
+   * not pay.
+   */
+  private static final int BACKOFF_CHUNK_COUNT = 16;
+
+  /** A smaller chunk says too little about its column. */
+  private static final int MIN_SAMPLE_BYTES = 1024;
 
   private final String name;
   private final Type type;
@@ -33,6 +39,7 @@ public final class ChunkWriter {
   private final ByteWriter dataPages = new ByteWriter();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
   private int dictionaryBackoff;
+  private int compressionBackoff;
   private long rowCount;
   private long nullCount;
   private long uncompressedLength;
@@ -77,7 +84,7 @@ public final class ChunkWriter {
         new PageHeader()
             .setData_page_header(
                 new DataPageHeader(pageRowCount, encoding, Encoding.RLE, Encoding.RLE));
-    uncompressedLength += compressor.writePage(header, body, dataPages);
+    uncompressedLength += compressor.writePage(header, body, getCodec(), dataPages);
     rowCount += pageRowCount;
     nullCount += pageRowCount - page.valueCount;
     page.clear();
@@ -93,7 +100,8 @@ public final class ChunkWriter {
             new PageHeader()
                 .setDictionary_page_header(
                     new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
-        uncompressedLength += compressor.writePage(header, dictionary.getEntries(), output);
+        uncompressedLength +=
+            compressor.writePage(header, dictionary.getEntries(), getCodec(), output);
         encodings.add(Encoding.PLAIN);
         metadata.setDictionary_page_offset(position);
       }
@@ -114,11 +122,18 @@ public final class ChunkWriter {
         .setType(type)
         .setEncodings(List.copyOf(encodings))
         .setPath_in_schema(List.of(name))
-        .setCodec(CompressionCodec.ZSTD)
+        .setCodec(getCodec())
         .setNum_values(rowCount)
         .setTotal_uncompressed_size(uncompressedLength)
         .setTotal_compressed_size(output.getLength() - start)
         .setStatistics(statistics);
+    if (compressionBackoff > 0) {
+      compressionBackoff--;
+    } else if (uncompressedLength >= MIN_SAMPLE_BYTES
+        && metadata.getTotal_compressed_size() > uncompressedLength * 9 / 10) {
+      // Bit-packed random numbers and random bytes do not compress.
+      compressionBackoff = BACKOFF_CHUNK_COUNT;
+    }
     dataPages.clear();
     encodings.clear();
     rowCount = 0;
@@ -129,12 +144,16 @@ public final class ChunkWriter {
     return new ColumnChunk(0).setMeta_data(metadata);
   }
 
+  private CompressionCodec getCodec() {
+    return compressionBackoff == 0 ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
+  }
+
   private Encoding encodeValues(ByteWriter body) {
     if (dictionary != null && dictionaryBackoff == 0) {
       if (dictionary.encode(page, compressor.scratchValues, body)) {
         return Encoding.RLE_DICTIONARY;
       }
-      dictionaryBackoff = DICTIONARY_BACKOFF;
+      dictionaryBackoff = BACKOFF_CHUNK_COUNT;
     }
     long[] values = page.values;
     int count = page.valueCount;

@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
@@ -14,27 +15,27 @@ import org.apache.parquet.format.Util;
 public final class PageCompressor implements AutoCloseable {
   private static final int LEVEL = 1;
 
+  // On text, fewer and longer matches from a larger table are both faster and smaller than the
+  // level's defaults.
+  private static final int MIN_MATCH_LENGTH = 6;
+  private static final int HASH_BITS = 15;
+
   final ByteWriter body = new ByteWriter();
   final long[] scratchValues = new long[ColumnBuffer.MAX_ROW_COUNT];
 
-  private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+  private final ZstdCompressCtx context =
+      new ZstdCompressCtx().setLevel(LEVEL).setMinMatch(MIN_MATCH_LENGTH).setHashLog(HASH_BITS);
   private final ByteWriter compressed = new ByteWriter();
   private final ByteArrayOutputStream headerBytes = new ByteArrayOutputStream();
   private final CRC32 checksum = new CRC32();
 
-  /**
-   * Completes {@code header}, appends it and the compressed body, and returns their uncompressed
-   * length.
-   */
-  int writePage(PageHeader header, ByteWriter pageBody, ByteWriter output) throws IOException {
-    int bound = (int) Zstd.compressBound(pageBody.getLength());
-    compressed.clear();
-    compressed.reserve(bound);
-    int length =
-        context.compressByteArray(
-            compressed.getArray(), 0, bound, pageBody.getArray(), 0, pageBody.getLength());
+  /** Completes {@code header}, appends it and the body, and returns their uncompressed length. */
+  int writePage(PageHeader header, ByteWriter pageBody, CompressionCodec codec, ByteWriter output)
+      throws IOException {
+    ByteWriter stored = codec == CompressionCodec.ZSTD ? compress(pageBody) : pageBody;
+    int length = stored.getLength();
     checksum.reset();
-    checksum.update(compressed.getArray(), 0, length);
+    checksum.update(stored.getArray(), 0, length);
     header
         .setType(header.isSetData_page_header() ? PageType.DATA_PAGE : PageType.DICTIONARY_PAGE)
         .setUncompressed_page_size(pageBody.getLength())
@@ -43,12 +44,22 @@ public final class PageCompressor implements AutoCloseable {
     headerBytes.reset();
     Util.writePageHeader(header, headerBytes);
     output.writeBytes(headerBytes.toByteArray());
-    output.writeBytes(compressed.getArray(), 0, length);
+    output.writeBytes(stored);
     return headerBytes.size() + pageBody.getLength();
   }
 
   @Override
   public void close() {
     context.close();
+  }
+
+  private ByteWriter compress(ByteWriter input) {
+    int bound = (int) Zstd.compressBound(input.getLength());
+    compressed.clear();
+    compressed.reserve(bound);
+    compressed.truncate(
+        context.compressByteArray(
+            compressed.getArray(), 0, bound, input.getArray(), 0, input.getLength()));
+    return compressed;
   }
 }
