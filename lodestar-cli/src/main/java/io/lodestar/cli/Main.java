@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -79,6 +80,14 @@ public final class Main {
 
   /** Runs one command line and returns its exit code. */
   public static int run(StandardStreams streams, String... args) {
+    if (!"UTF-8".equals(System.getProperty("native.encoding"))
+        && Arrays.stream(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+      streams
+          .err()
+          .println(
+              "error: the locale cannot decode an argument; set LC_ALL to an installed UTF-8 locale");
+      return ExitCodes.INVALID_INPUT;
+    }
     var commandLine = new CommandLine(new Main(streams));
     selectCommands(args).forEach(commandLine::addSubcommand);
     return commandLine
