@@ -90,6 +90,10 @@ final class ControlCall<Q, R> {
   }
 
   private void handleFailure(RpcException failure) {
+    if (mutation && failure.getError() == RpcError.INTERNAL) {
+      result.completeExceptionally(new OutcomeUnknownException(failure.getMessage(), failure));
+      return;
+    }
     if (!failure.getError().isRetriable()) {
       result.completeExceptionally(
           new LodestarException(toErrorCode(failure.getError()), failure.getMessage(), failure));

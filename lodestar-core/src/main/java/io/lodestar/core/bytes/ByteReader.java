@@ -9,12 +9,14 @@ import java.util.Arrays;
  * {@link MalformedDataException} on input that is truncated or out of range.
  */
 public final class ByteReader {
+  private static final byte[] EMPTY = new byte[0];
+
   private byte[] array;
   private int position;
   private int limit;
 
   public ByteReader() {
-    this(new byte[0]);
+    this(EMPTY);
   }
 
   public ByteReader(byte[] array) {
@@ -33,6 +35,11 @@ public final class ByteReader {
     position = offset;
     limit = offset + length;
     return this;
+  }
+
+  /** Drops the reference to the array, so that a long-lived reader does not keep it in memory. */
+  public void clear() {
+    wrap(EMPTY, 0, 0);
   }
 
   public byte[] getArray() {

@@ -2,7 +2,7 @@ package io.lodestar.core.net;
 
 import io.lodestar.core.bytes.MalformedDataException;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,20 +10,24 @@ import org.jspecify.annotations.Nullable;
  * and that many bytes. A negative length marks a {@link CloseNotice}.
  */
 final class FrameDecoder {
-  /** A longer frame's array grows as its bytes arrive, so that a length alone costs no memory. */
-  private static final int MAX_INITIAL_CAPACITY = 256 << 10;
+  private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   private final int maxFrameBytes;
+  private final IntPredicate reserveMemory;
   private int header;
   private int headerLength;
   private byte @Nullable [] frame;
   private int filledLength;
 
-  FrameDecoder(int maxFrameBytes) {
+  /**
+   * {@code reserveMemory} admits the length of a frame that must be held while the rest arrives.
+   */
+  FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory) {
     this.maxFrameBytes = maxFrameBytes;
+    this.reserveMemory = reserveMemory;
   }
 
-  /** Returns the next frame, or null after consuming all of {@code input}. */
+  /** Returns the next frame, or null once {@code input} is consumed or memory was refused. */
   byte @Nullable [] decode(ByteBuf input) throws CloseNotice {
     if (frame == null) {
       if (!readHeader(input)) {
@@ -33,17 +37,16 @@ final class FrameDecoder {
         throw new MalformedDataException(
             "frame length " + header + " is outside 1.." + maxFrameBytes);
       }
-      frame = new byte[Math.min(Math.abs(header), MAX_INITIAL_CAPACITY)];
+      if (header > Math.max(MAX_UNRESERVED_BYTES, input.readableBytes())
+          && !reserveMemory.test(header)) {
+        return null;
+      }
+      frame = new byte[Math.abs(header)];
     }
-    int frameLength = Math.abs(header);
-    int count = Math.min(input.readableBytes(), frameLength - filledLength);
-    if (filledLength + count > frame.length) {
-      int capacity = Math.max(filledLength + count, 4 * frame.length);
-      frame = Arrays.copyOf(frame, Math.min(capacity, frameLength));
-    }
+    int count = Math.min(input.readableBytes(), frame.length - filledLength);
     input.readBytes(frame, filledLength, count);
     filledLength += count;
-    if (filledLength < frameLength) {
+    if (filledLength < frame.length) {
       return null;
     }
     byte[] complete = frame;
@@ -59,10 +62,6 @@ final class FrameDecoder {
   }
 
   private boolean readHeader(ByteBuf input) {
-    if (headerLength == 0 && input.readableBytes() >= Integer.BYTES) {
-      header = input.readIntLE();
-      return true;
-    }
     while (headerLength < Integer.BYTES && input.isReadable()) {
       header |= input.readUnsignedByte() << (Byte.SIZE * headerLength++);
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 abstract class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private static final int TIMEOUT_SECONDS = 10;
 
-  private final FrameDecoder decoder = new FrameDecoder(Hello.MAX_BYTES);
+  private final FrameDecoder decoder = new FrameDecoder(Hello.MAX_BYTES, length -> true);
   private @Nullable ScheduledFuture<?> timer;
   private boolean finished;
 

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +38,8 @@ final class InboundHandshake extends HandshakeHandler {
     if (!(acceptor.getEventLoop(hello.endpoint()) instanceof NettyEventLoop loop)) {
       throw new CloseNotice("this node does not serve endpoint " + hello.endpoint(), false);
     }
-    // Clients must not be able to use up the connections that replication needs.
-    if (!hello.node() || !caller.isNode()) {
-      network.admitClient(channel);
-    }
+    // Clients must not be able to use up the connections and memory that replication needs.
+    ClientMemory memory = hello.node() && caller.isNode() ? null : network.admitClient(channel);
     channel.config().setAutoRead(false);
     var guard = new EarlyFrameGuard();
     channel.pipeline().addLast(guard);
@@ -54,7 +53,8 @@ final class InboundHandshake extends HandshakeHandler {
                         registration -> {
                           if (registration.isSuccess() && channel.isActive()) {
                             channel.pipeline().remove(guard);
-                            loop.runTask(() -> accept(channel, loop, caller, hello.endpoint()));
+                            loop.runTask(
+                                () -> accept(channel, loop, caller, memory, hello.endpoint()));
                           }
                         }));
   }
@@ -71,9 +71,14 @@ final class InboundHandshake extends HandshakeHandler {
     }
   }
 
-  private void accept(Channel channel, NettyEventLoop loop, Caller caller, int endpoint) {
+  private void accept(
+      Channel channel,
+      NettyEventLoop loop,
+      Caller caller,
+      @Nullable ClientMemory memory,
+      int endpoint) {
     channel.writeAndFlush(network.createHello(endpoint, "").encode());
-    var connection = new NettyConnection(loop, caller, /* inbound= */ true);
+    var connection = new NettyConnection(loop, caller, memory);
     connection.setListener(acceptor.accept(endpoint, connection));
     connection.attach(channel);
   }

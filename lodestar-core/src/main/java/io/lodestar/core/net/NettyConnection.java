@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Caller;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -25,38 +25,44 @@ import org.slf4j.LoggerFactory;
 /** Carries frames over a channel whose handshake is complete, and queues them until then. */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
-  private static final int CHUNK_BYTES = 128 << 10;
-  private static final int LOW_WATER_MARK_BYTES = 1 << 20;
-  private static final int HIGH_WATER_MARK_BYTES = 2 << 20;
 
-  /** Above this backlog of responses, an inbound connection's requests are no longer read. */
+  /** Above this backlog of responses, a client's requests are no longer read. */
   private static final int READ_PAUSE_BYTES = 8 << 20;
 
-  private static final int MAX_QUEUED_BYTES = 256 << 20;
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NettyEventLoop loop;
   private final Caller caller;
-  private final boolean inbound;
-  private final FrameDecoder decoder = new FrameDecoder(Network.MAX_FRAME_BYTES);
-  private final ArrayDeque<ByteBuf> outputChunks = new ArrayDeque<>();
+
+  /** Null unless this is the inbound connection of a client. */
+  private final @Nullable ClientMemory memory;
+
+  private final FrameDecoder decoder;
+  private final SendQueue output;
   private final ArrayDeque<ByteBuf> inputChunks = new ArrayDeque<>();
+  private final Runnable writtenTask = this::handleWritten;
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
-
-  /** Bytes that were sent and that the socket has not accepted yet. */
-  private long queuedBytes;
-
+  private EventLoop.@Nullable Timer reservationTimer;
+  private int reservedBytes;
   private boolean writable = true;
   private boolean reading = true;
   private boolean backlogged;
+  private boolean awaitingMemory;
   private boolean flushRequested;
   private boolean closed;
 
-  NettyConnection(NettyEventLoop loop, Caller caller, boolean inbound) {
+  NettyConnection(NettyEventLoop loop, Caller caller, @Nullable ClientMemory memory) {
     this.loop = loop;
     this.caller = caller;
-    this.inbound = inbound;
+    this.memory = memory;
+    decoder =
+        new FrameDecoder(
+            memory == null ? Network.MAX_FRAME_BYTES : Network.MAX_CLIENT_FRAME_BYTES,
+            this::reserveMemory);
+    output = new SendQueue(memory);
     loop.addConnection(this);
   }
 
@@ -89,19 +95,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (closed) {
       return;
     }
-    int byteCount = Integer.BYTES + length;
-    ByteBuf chunk = outputChunks.peekLast();
-    if (chunk == null || chunk.writableBytes() < byteCount) {
-      // A chunk that stays queued behind a slow reader should be about as large as its contents.
-      int capacity = chunk == null ? 0 : Math.min(4 * chunk.capacity(), CHUNK_BYTES);
-      chunk = ByteBufAllocator.DEFAULT.directBuffer(Math.max(byteCount, capacity));
-      outputChunks.add(chunk);
+    // The frame itself does not count, so that a connection that keeps up is never closed.
+    if (output.isOverflowing()) {
+      abort(new IOException("the other side has left " + output.getByteCount() + " bytes unread"));
+      return;
     }
-    chunk.writeIntLE(length).writeBytes(frame, offset, length);
-    queuedBytes += byteCount;
+    output.add(frame, offset, length);
     requestFlush();
-    if (queuedBytes > HIGH_WATER_MARK_BYTES) {
-      handleBacklog();
+    if (output.isAboveHighWaterMark()) {
+      writable = false;
+      if (memory != null && !backlogged && output.getByteCount() > READ_PAUSE_BYTES) {
+        backlogged = true;
+        updateAutoRead();
+      }
     }
   }
 
@@ -140,18 +146,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void flush() {
     flushRequested = false;
-    if (channel == null || outputChunks.isEmpty()) {
-      return;
+    if (channel != null) {
+      output.flush(channel, writtenTask);
     }
-    int byteCount = 0;
-    while (outputChunks.size() > 1) {
-      ByteBuf chunk = outputChunks.remove();
-      byteCount += chunk.readableBytes();
-      channel.write(chunk, channel.voidPromise());
-    }
-    ByteBuf lastChunk = outputChunks.remove();
-    int totalByteCount = byteCount + lastChunk.readableBytes();
-    channel.writeAndFlush(lastChunk).addListener(unused -> handleWritten(totalByteCount));
   }
 
   /** Takes ownership of {@code input}, and delivers its frames. */
@@ -179,14 +176,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     abort(cause);
   }
 
+  private boolean isDelivering() {
+    return reading && !backlogged && !awaitingMemory;
+  }
+
   private void deliverFrames() {
     try {
-      while (reading && !backlogged && !inputChunks.isEmpty()) {
+      while (isDelivering() && !inputChunks.isEmpty()) {
         byte[] frame = decoder.decode(inputChunks.element());
-        if (frame == null) {
-          inputChunks.remove().release();
-        } else {
+        if (frame != null) {
+          releaseMemory();
           requireNonNull(listener).onFrame(this, frame);
+        } else if (!awaitingMemory) {
+          inputChunks.remove().release();
         }
       }
     } catch (CloseNotice notice) {
@@ -200,19 +202,54 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void handleBacklog() {
-    writable = false;
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      abort(new IOException("the send queue exceeds its limit of " + MAX_QUEUED_BYTES + " bytes"));
-    } else if (inbound && !backlogged && queuedBytes > READ_PAUSE_BYTES) {
-      backlogged = true;
-      updateAutoRead();
+  private boolean reserveMemory(int frameLength) {
+    if (memory == null) {
+      return true;
+    }
+    if (memory.tryReserveInput(frameLength)) {
+      reservedBytes = frameLength;
+      scheduleReservationCheck(memory);
+      return true;
+    }
+    awaitingMemory = true;
+    updateAutoRead();
+    loop.schedule(
+        MEMORY_RETRY_NANOS,
+        () -> {
+          // Reading resumes only after a reservation, or each retry would buffer one more chunk.
+          awaitingMemory = false;
+          deliverFrames();
+          updateAutoRead();
+        });
+    return false;
+  }
+
+  /** A client that stalls within a frame must not keep the others waiting for its memory. */
+  private void scheduleReservationCheck(ClientMemory shared) {
+    reservationTimer =
+        loop.schedule(
+            RESERVATION_TIMEOUT_NANOS,
+            () -> {
+              if (shared.isInputFull()) {
+                abort(
+                    new IOException(
+                        "a frame of " + reservedBytes + " bytes is arriving too slowly"));
+              } else {
+                scheduleReservationCheck(shared);
+              }
+            });
+  }
+
+  private void releaseMemory() {
+    if (reservationTimer != null) {
+      reservationTimer.cancel();
+      reservationTimer = null;
+      requireNonNull(memory).releaseInput(reservedBytes);
     }
   }
 
-  private void handleWritten(int byteCount) {
-    queuedBytes -= byteCount;
-    if (writable || closed || queuedBytes > LOW_WATER_MARK_BYTES) {
+  private void handleWritten() {
+    if (writable || closed || !output.isBelowLowWaterMark()) {
       return;
     }
     writable = true;
@@ -230,8 +267,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void updateAutoRead() {
     if (channel != null && !closed) {
-      channel.config().setAutoRead(reading && !backlogged);
-      if (reading && !backlogged && !inputChunks.isEmpty()) {
+      channel.config().setAutoRead(isDelivering());
+      if (isDelivering() && !inputChunks.isEmpty()) {
         loop.execute(this::deliverFrames);
       }
     }
@@ -262,14 +299,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void finish(@Nullable Throwable cause) {
     closed = true;
-    releaseAll(outputChunks);
-    releaseAll(inputChunks);
+    output.discardUnflushed();
+    inputChunks.forEach(ByteBuf::release);
+    inputChunks.clear();
+    releaseMemory();
     loop.removeConnection(this);
     loop.execute(() -> requireNonNull(listener).onClose(this, cause));
-  }
-
-  private static void releaseAll(ArrayDeque<ByteBuf> chunks) {
-    chunks.forEach(ByteBuf::release);
-    chunks.clear();
   }
 }

@@ -54,6 +54,7 @@ final class NettyNetwork implements Network {
   private final @Nullable SslContext clientTls;
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
+  private final ClientMemory clientMemory = new ClientMemory(Runtime.getRuntime().maxMemory());
   private volatile @Nullable UUID clusterId;
   private volatile boolean node;
   private volatile boolean pinning;
@@ -76,7 +77,7 @@ final class NettyNetwork implements Network {
   public Connection connect(
       EventLoop eventLoop, Address address, int endpoint, ConnectionListener listener) {
     NettyEventLoop loop = (NettyEventLoop) eventLoop;
-    var connection = new NettyConnection(loop, Caller.UNRESTRICTED, /* inbound= */ false);
+    var connection = new NettyConnection(loop, Caller.UNRESTRICTED, null);
     connection.setListener(listener);
     boolean literal =
         NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
@@ -161,13 +162,15 @@ final class NettyNetwork implements Network {
     }
   }
 
-  void admitClient(Channel channel) throws CloseNotice {
+  /** Counts a client's connection, and returns the memory that it shares with the others. */
+  ClientMemory admitClient(Channel channel) throws CloseNotice {
     if (clientConnectionCount.incrementAndGet() > config.maxConnections()) {
       clientConnectionCount.decrementAndGet();
       throw new CloseNotice(
           "the node is at its limit of " + config.maxConnections() + " client connections", false);
     }
     channel.closeFuture().addListener(unused -> clientConnectionCount.decrementAndGet());
+    return clientMemory;
   }
 
   private void openChannel(

@@ -97,6 +97,13 @@ public final class OperationReader {
     return kind;
   }
 
+  /** Drops the references to the last input. */
+  public void releaseInput() {
+    input.clear();
+    conditions.clear();
+    validator.releaseInput();
+  }
+
   public byte[] getArray() {
     return input.getArray();
   }

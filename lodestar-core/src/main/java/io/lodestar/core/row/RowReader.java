@@ -77,6 +77,12 @@ public final class RowReader {
     }
   }
 
+  /** Drops the references to the arrays. The row must be wrapped again before it is read. */
+  public void releaseArrays() {
+    keyArray = EMPTY;
+    valueArray = EMPTY;
+  }
+
   /** Makes every value column null, as in a row that does not exist yet. */
   public void clearValue() {
     for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {

@@ -60,4 +60,9 @@ public final class RowValidator {
           "the " + partName + " has " + input.getRemaining() + " bytes after its last column");
     }
   }
+
+  /** Drops the reference to the last input. */
+  public void releaseInput() {
+    input.clear();
+  }
 }

@@ -61,7 +61,8 @@ class NettyEnvironmentTest {
     var random = new Random(1);
     List<byte[]> frames = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
-      frames.add(new byte[i == 7 ? Network.MAX_FRAME_BYTES : 1 + random.nextInt(2 << (i % 20))]);
+      frames.add(
+          new byte[i == 7 ? Network.MAX_CLIENT_FRAME_BYTES : 1 + random.nextInt(2 << (i % 20))]);
       random.nextBytes(frames.get(i));
     }
     frames.forEach(peer::send);
@@ -152,9 +153,9 @@ class NettyEnvironmentTest {
       byte[] hello = ByteBufUtil.getBytes(new Hello(0, false, null, "").encode());
       socket.getOutputStream().write(hello);
       assertThat(socket.getInputStream().readNBytes(hello.length)).isEqualTo(hello);
-      socket.getOutputStream().write(new byte[] {1, 0, 0, 2});
+      socket.getOutputStream().write(new byte[] {1, 0, (byte) 0x80, 0});
       assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
-          .contains("frame length 33554433 is outside 1..33554432");
+          .contains("frame length 8388609 is outside 1..8388608");
     }
     try (var socket = new Socket(address.host(), address.port())) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));

@@ -63,7 +63,6 @@ final class BucketRows {
   private final BucketIndex index;
   private final Changelog changelog;
   private final Runnable readinessListener;
-  private final ChangeReader changes = new ChangeReader();
   private long indexedOffset;
   private boolean ready;
   private @Nullable Recovery recovery;
@@ -152,7 +151,7 @@ final class BucketRows {
   private void writeChanges(ChangeBatch batch) {
     Schema schema = changelog.getTable().schema();
     byte[] array = batch.array();
-    changes.wrap(batch);
+    ChangeReader changes = new ChangeReader().wrap(batch);
     while (changes.next()) {
       long hash = schema.hashBucketKey(array, changes.getKeyOffset(), changes.getKeyLength());
       if (changes.getType() == ChangeType.DELETE) {

@@ -83,6 +83,16 @@ final class Evaluator {
     return status != null;
   }
 
+  /**
+   * Drops the references to the last frame and row, which each idle bucket would otherwise keep.
+   */
+  void releaseInput() {
+    operation.releaseInput();
+    before.releaseArrays();
+    after.releaseArrays();
+    current.setAbsent();
+  }
+
   /** Starts the disk reads that the write will need, so that they overlap with those of others. */
   void prefetch(byte[] array, int offset, int length) {
     try {

@@ -46,5 +46,7 @@ final class KeyAnnouncer {
     } catch (MalformedDataException e) {
       // Evaluation rejects the write.
     }
+    operations.clear();
+    operation.clear();
   }
 }

@@ -183,6 +183,8 @@ final class Leader {
       }
     }
     loader.discardLoadedRows();
+    input.clear();
+    evaluator.releaseInput();
   }
 
   private boolean admitRun(PendingRun pending) {

@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class Shard {
-  private static final long WRITE_BUDGET_BYTES = 48 << 20;
-  private static final long LOOKUP_BUDGET_BYTES = 24 << 20;
 
   private final EventLoop loop;
   private final NodeInfo self;
@@ -88,8 +86,8 @@ public final class Shard {
             listeners,
             indexRecovery,
             historyFence,
-            new RequestBudget(WRITE_BUDGET_BYTES),
-            new RequestBudget(LOOKUP_BUDGET_BYTES),
+            new RequestBudget(options.requestBytes()),
+            new RequestBudget(options.requestBytes() / 2),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
