@@ -10,6 +10,7 @@ import io.lodestar.cli.cluster.ServerCommand;
 import io.lodestar.cli.data.AuditCommand;
 import io.lodestar.cli.data.ChangesCommand;
 import io.lodestar.cli.data.GetCommand;
+import io.lodestar.cli.data.ReadersCommand;
 import io.lodestar.cli.data.ScanCommand;
 import io.lodestar.cli.data.TableCommand;
 import io.lodestar.cli.data.WriteCommand;
@@ -50,6 +51,7 @@ public final class Main {
           WriteCommand.class,
           GetCommand.class,
           ChangesCommand.class,
+          ReadersCommand.class,
           ScanCommand.class,
           AuditCommand.class,
           ImportCommand.class,

@@ -9,6 +9,7 @@ import io.lodestar.client.dispatch.WriteRequest;
 import io.lodestar.client.history.TableScan;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowBuilder;
@@ -201,6 +202,11 @@ public final class Table {
   /** Returns the internals on which streams, scans and tools are built. Not a stable API. */
   public TableContext getContext() {
     return context;
+  }
+
+  /** Returns the committed offsets of this table's named stream readers. */
+  public NamedReaders getReaders() {
+    return new NamedReaders(context);
   }
 
   /** Opens a stream of this table's changes. Its start and end are fixed when this returns. */

@@ -39,6 +39,13 @@ public final class ChangesCommand implements Callable<Integer> {
       description = "Waits for new changes instead of stopping at the current end.")
   private boolean follow;
 
+  @Option(
+      names = "--reader",
+      paramLabel = "READER",
+      description =
+          "Resumes from the offsets committed under this name, if any, and commits what was printed.")
+  private @Nullable String readerName;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
@@ -46,7 +53,7 @@ public final class ChangesCommand implements Callable<Integer> {
   public Integer call() {
     try (Lodestar client = clientOptions.connect();
         var sink = new PrinterSink(output)) {
-      new ChangeQuery(from, columns, follow).run(client.openTable(tableName), sink);
+      new ChangeQuery(from, columns, follow, readerName).run(client.openTable(tableName), sink);
     }
     return ExitCodes.SUCCESS;
   }

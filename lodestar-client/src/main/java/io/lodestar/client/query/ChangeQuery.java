@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  *     or {@code snapshot}, for the current rows as inserts and then every later change
  * @param columns null for all
  * @param follow whether to wait for new changes, instead of stopping at the current end
+ * @param readerName resumes from this named reader's offsets instead of {@code from}, where it has
+ *     any, and commits the results that the sink has flushed
  */
-public record ChangeQuery(String from, @Nullable List<String> columns, boolean follow) {
+public record ChangeQuery(
+    String from, @Nullable List<String> columns, boolean follow, @Nullable String readerName) {
   public static final List<String> FIELD_NAMES =
       List.of("bucket", "offset", "timestamp", "op", "before", "after");
 
@@ -40,26 +43,33 @@ public record ChangeQuery(String from, @Nullable List<String> columns, boolean f
 
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
+  public ChangeQuery(String from, @Nullable List<String> columns, boolean follow) {
+    this(from, columns, follow, null);
+  }
+
   public void run(Table table, ResultSink sink) {
     checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
-    boolean fromSnapshot = from.equalsIgnoreCase("snapshot");
+    boolean fromSnapshot =
+        from.equalsIgnoreCase("snapshot")
+            && (readerName == null || table.getReaders().findOffsets(readerName).isEmpty());
     var formatter = new ChangeFormatter(sink);
     StreamStart start = fromSnapshot ? emitSnapshot(table, sink, formatter) : parseStart();
     StreamOptions options =
         StreamOptions.DEFAULT
-            .withStart(start)
+            .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
             .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
             .withColumns(columns);
     try (ChangeStream stream = table.openStream(options)) {
       if (!fromSnapshot) {
         sink.begin(FIELD_NAMES);
       }
-      emitStream(stream, table.getContext().getClient().getLoop(), sink, formatter);
+      emitStream(table, stream, sink, formatter);
     }
   }
 
   private StreamStart parseStart() {
-    if (from.equalsIgnoreCase("earliest")) {
+    // A reader that has resumed takes no second snapshot.
+    if (from.equalsIgnoreCase("earliest") || from.equalsIgnoreCase("snapshot")) {
       return StreamStart.EARLIEST;
     }
     if (from.equalsIgnoreCase("latest")) {
@@ -93,10 +103,13 @@ public record ChangeQuery(String from, @Nullable List<String> columns, boolean f
     return new StreamStart.AtOffsets(plan.getEndOffsets());
   }
 
-  private static void emitStream(
-      ChangeStream stream, EventLoop clock, ResultSink sink, ChangeFormatter formatter) {
+  private void emitStream(
+      Table table, ChangeStream stream, ResultSink sink, ChangeFormatter formatter) {
+    EventLoop clock = table.getContext().getClient().getLoop();
+    var committer = new OffsetCommitter(table, readerName, stream);
     Supplier<String> position = () -> Positions.formatOffsets(stream.getPositions());
     sink.checkpoint(position);
+    committer.commitIfDue();
     long checkpointNanos = clock.getNanoTime();
     Duration timeout = CHECKPOINT_INTERVAL;
     while (!stream.isFinished()) {
@@ -119,6 +132,7 @@ public record ChangeQuery(String from, @Nullable List<String> columns, boolean f
           || stream.isFinished()
           || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
         sink.checkpoint(position);
+        committer.commitIfDue();
         checkpointNanos = clock.getNanoTime();
       }
     }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
               : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
       var finder = new OffsetFinder(table);
       // The end is found second, so that it is not below a start at the latest change.
-      return findStartOffsets(finder, buckets, options.start())
+      return findStartOffsets(table, buckets, options.start())
           .thenCompose(
               starts ->
                   findEndOffsets(finder, buckets, options.end())
@@ -67,7 +68,11 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
 
   private static List<Integer> selectBuckets(TableInfo table, StreamOptions options) {
     List<Integer> buckets = options.buckets();
-    if (options.start() instanceof StreamStart.AtOffsets start) {
+    StreamStart initialStart =
+        options.start() instanceof StreamStart.Committed committed
+            ? committed.fallback()
+            : options.start();
+    if (initialStart instanceof StreamStart.AtOffsets start) {
       buckets = buckets != null ? buckets : List.copyOf(start.offsets().keySet());
       checkCovered(start.offsets(), buckets, "start");
     } else if (buckets == null) {
@@ -76,14 +81,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
     if (options.end() instanceof StreamEnd.AtOffsets end) {
       checkCovered(end.offsets(), buckets, "end");
     }
-    for (int bucket : buckets) {
-      checkArgument(
-          bucket >= 0 && bucket < table.bucketCount(),
-          "bucket %s is outside 0..%s of table '%s'",
-          bucket,
-          table.bucketCount() - 1,
-          table.name());
-    }
+    buckets.forEach(table::checkBucket);
     return buckets;
   }
 
@@ -94,7 +92,24 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
   }
 
   private static CompletableFuture<Map<Integer, Long>> findStartOffsets(
-      OffsetFinder finder, List<Integer> buckets, StreamStart start) {
+      TableContext table, List<Integer> buckets, StreamStart start) {
+    var finder = new OffsetFinder(table);
+    if (start instanceof StreamStart.Committed committed) {
+      return new NamedReaders(table)
+          .findOffsetsAsync(committed.readerName())
+          .thenCompose(
+              offsets -> {
+                List<Integer> others =
+                    buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
+                return findStartOffsets(table, others, committed.fallback())
+                    .thenApply(
+                        fallbacks -> {
+                          Map<Integer, Long> merged = new TreeMap<>(fallbacks);
+                          merged.putAll(offsets);
+                          return merged;
+                        });
+              });
+    }
     if (start instanceof StreamStart.AtOffsets atOffsets) {
       return CompletableFuture.completedFuture(atOffsets.offsets());
     }

@@ -2,6 +2,7 @@ package io.lodestar.client.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.stream.ReaderRpcs;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Map;
@@ -23,6 +24,18 @@ public sealed interface StreamStart {
 
   /** The first change at or after {@code time}, or the current end if there is none. */
   record AtTime(Instant time) implements StreamStart {}
+
+  /**
+   * The offsets that a named reader has committed; see {@link NamedReaders}.
+   *
+   * @param fallback the start of the buckets without a committed offset
+   */
+  record Committed(String readerName, StreamStart fallback) implements StreamStart {
+    public Committed {
+      ReaderRpcs.checkReaderName(readerName);
+      checkArgument(!(fallback instanceof Committed), "the fallback is another named reader");
+    }
+  }
 
   /** The first offset to read, by bucket. Only these buckets are read. */
   record AtOffsets(Map<Integer, Long> offsets) implements StreamStart {

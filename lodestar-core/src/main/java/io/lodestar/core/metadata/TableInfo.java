@@ -43,6 +43,15 @@ public record TableInfo(
     return new TableInfo(id, uuid, name, schema, bucketCount, replicaCount, newOptions);
   }
 
+  public void checkBucket(int bucket) {
+    checkArgument(
+        bucket >= 0 && bucket < bucketCount,
+        "bucket %s is outside 0..%s of table '%s'",
+        bucket,
+        bucketCount - 1,
+        name);
+  }
+
   public long getGroupId(int bucket) {
     return GroupIds.of(id, bucket);
   }

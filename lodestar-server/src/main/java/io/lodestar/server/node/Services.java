@@ -6,6 +6,7 @@ import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.server.stream.ReaderRegistry;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
 import io.lodestar.server.tiering.TieringService;
@@ -26,6 +27,7 @@ final class Services {
     streams = new StreamService(node.environment(), node.self().shardCount());
     history = new HistoryService(node, resources.blobs());
     controller.addModule(history.getControllerModule());
+    controller.addModule(new ReaderRegistry());
     tiering = new TieringService(node, history);
     tiering.start();
     rebuildExecutor =

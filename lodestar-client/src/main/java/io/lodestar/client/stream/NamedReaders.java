@@ -1,0 +1,112 @@
+package io.lodestar.client.stream;
+
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The offsets that a table's readers have committed under their names. Committing after processing
+ * gives at-least-once delivery across restarts; see {@link StreamStart.Committed}. Readers of
+ * different buckets may share a name. Every call needs a controller majority.
+ */
+public final class NamedReaders {
+  /**
+   * One reader's progress in one bucket.
+   *
+   * @param endOffset null if the bucket's leader did not answer
+   */
+  public record BucketLag(int bucket, long committedOffset, @Nullable Long endOffset) {
+    public @Nullable Long countLag() {
+      return endOffset == null ? null : Math.max(0, endOffset - committedOffset);
+    }
+  }
+
+  /** One reader's progress in the buckets for which it has committed an offset. */
+  public record ReaderLag(String name, Instant commitTime, List<BucketLag> buckets) {
+    /** Returns the changes after the committed offsets, or null if a leader did not answer. */
+    public @Nullable Long countLag() {
+      List<@Nullable Long> lags =
+          buckets.stream().<@Nullable Long>map(BucketLag::countLag).toList();
+      return lags.contains(null) ? null : lags.stream().mapToLong(Objects::requireNonNull).sum();
+    }
+  }
+
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TableContext table;
+  private final ClientContext client;
+  private final TableReference reference;
+
+  public NamedReaders(TableContext table) {
+    this.table = table;
+    client = table.getClient();
+    reference = TableReference.of(table.getInfo());
+  }
+
+  /** Stores the next offsets, such as {@link ChangeStream#getPositions}. They may move backward. */
+  public void commitOffsets(String name, Map<Integer, Long> offsets) {
+    client.await(() -> commitOffsetsAsync(name, offsets));
+  }
+
+  /** Concurrent commits of one bucket apply in any order. */
+  public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
+    var request = new ReaderRpcs.Commit(reference, name, new TreeMap<>(offsets));
+    return client.callMutation(ReaderRpcs.COMMIT, unused -> request);
+  }
+
+  /** Returns a reader's committed offsets by bucket; none if the name is unknown. */
+  public Map<Integer, Long> findOffsets(String name) {
+    return client.await(() -> findOffsetsAsync(name));
+  }
+
+  public CompletableFuture<Map<Integer, Long>> findOffsetsAsync(String name) {
+    ReaderRpcs.checkReaderName(name);
+    return client
+        .call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, name))
+        .thenApply(list -> list.readers().isEmpty() ? Map.of() : list.readers().get(0).offsets());
+  }
+
+  /** Returns every reader with its lag, sorted by name. */
+  public List<ReaderLag> listLags() {
+    List<ReaderOffsets> readers =
+        client
+            .await(() -> client.call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, null)))
+            .readers();
+    List<Integer> buckets =
+        readers.stream().flatMap(reader -> reader.offsets().keySet().stream()).distinct().toList();
+    Map<Integer, BucketStatus> statuses =
+        client.await(() -> new OffsetFinder(table).findStatuses(buckets, LEADER_TIMEOUT));
+    return readers.stream().map(reader -> computeLag(reader, statuses)).toList();
+  }
+
+  /** Forgets a reader. Does nothing if the name is unknown. */
+  public void deleteReader(String name) {
+    var request = new ReaderRpcs.Selection(reference, name);
+    client.await(() -> client.callMutation(ReaderRpcs.DELETE, unused -> request));
+  }
+
+  private static ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {
+    List<BucketLag> buckets = new ArrayList<>();
+    reader
+        .offsets()
+        .forEach(
+            (bucket, offset) -> {
+              BucketStatus status = statuses.get(bucket);
+              buckets.add(
+                  new BucketLag(bucket, offset, status == null ? null : status.endOffset()));
+            });
+    return new ReaderLag(reader.name(), Timestamps.toInstant(reader.commitTimeMicros()), buckets);
+  }
+}

@@ -1,0 +1,144 @@
+package io.lodestar.testkit.stream;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.bucket.Epoch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A changelog of inserts, whose {@code id} column equals their offset. */
+final class FakeChangelog implements Changelog {
+  TableInfo table;
+  Epoch epoch = new Epoch(0, 0);
+  boolean leading = true;
+  int readCount;
+
+  private final int bucket;
+  private final ChangelogListener listener;
+  private final List<ChangeBatch> batches = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  FakeChangelog(TableInfo table, int bucket, ChangelogListener listener) {
+    this.table = table;
+    this.bucket = bucket;
+    this.listener = listener;
+    listener.onOpen(this);
+  }
+
+  void commitChanges(int changeCount, int dataLength) {
+    Schema schema = table.schema();
+    var output = new ByteWriter();
+    for (int i = 0; i < changeCount; i++) {
+      byte[] data = new byte[dataLength];
+      random.nextBytes(data);
+      RowBuilder row = new RowBuilder(schema).set("id", getEndOffset() + i).set("data", data);
+      if (schema.hasColumn("note")) {
+        row.set("note", "added");
+      }
+      ChangeWriter.writeChange(output, schema, -1, row.toKey(), null, row.toValue());
+    }
+    batches.add(
+        new ChangeBatch(
+            bucket, getEndOffset(), 1, changeCount, output.getArray(), 0, output.getLength()));
+    listener.onChanges(this, batches.getLast());
+  }
+
+  void setLeading(boolean newValue) {
+    leading = newValue;
+    listener.onLeadershipChange(this);
+  }
+
+  @Override
+  public TableInfo getTable() {
+    return table;
+  }
+
+  @Override
+  public int getBucket() {
+    return bucket;
+  }
+
+  @Override
+  public Epoch getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leading;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leading ? 1 : NodeInfo.NO_NODE;
+  }
+
+  @Override
+  public long getHotStartOffset() {
+    return 0;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return batches.isEmpty() ? 0 : batches.getLast().getEndOffset();
+  }
+
+  @Override
+  public long getLastTimestampMicros() {
+    return 1;
+  }
+
+  @Override
+  public long getTieredOffset() {
+    return 0;
+  }
+
+  @Override
+  public void readChanges(long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
+    readCount++;
+    List<ChangeBatch> result = new ArrayList<>();
+    int byteCount = 0;
+    for (ChangeBatch batch : batches) {
+      if (batch.getEndOffset() > fromOffset && byteCount < maxBytes) {
+        result.add(batch.slice(fromOffset, Long.MAX_VALUE));
+        byteCount += batch.byteCount();
+      }
+    }
+    callback.accept(result);
+  }
+
+  @Override
+  public void confirmEndOffset(LongConsumer callback) {
+    callback.accept(leading ? getEndOffset() : NOT_LEADER);
+  }
+
+  @Override
+  public long estimateBytesFrom(long offset) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void advanceTieredOffset(long offset) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void findOffset(long timestampMicros, LongConsumer callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
+    throw new UnsupportedOperationException();
+  }
+}
