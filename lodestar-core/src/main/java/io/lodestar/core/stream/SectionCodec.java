@@ -1,7 +1,5 @@
 package io.lodestar.core.stream;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -37,26 +35,14 @@ final class SectionCodec {
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
-  /** For the comparison of codecs only, on one thread: none, pack, lz4 or zstd. */
-  static String codec = "lz4";
-
-  static final ZstdCompressCtx ZSTD_COMPRESSOR = new ZstdCompressCtx().setLevel(1);
-  static final ZstdDecompressCtx ZSTD_DECOMPRESSOR = new ZstdDecompressCtx();
-
   private SectionCodec() {}
 
   /** Appends {@code values}, each of {@code width} bytes or {@link DataType#VARIABLE_WIDTH}. */
   static void encodeSection(ByteWriter values, int width, ByteWriter output) {
     int length = values.getLength();
     boolean isInteger = width == 1 || width == Integer.BYTES || width == Long.BYTES;
-    if ((isInteger
-            && !codec.equals("none")
-            && length >= MIN_PACKED_BYTES
-            && tryPack(values, width, output))
-        || (length >= MIN_LZ4_BYTES
-            && !codec.equals("none")
-            && !codec.equals("pack")
-            && tryCompress(values, output))) {
+    if ((isInteger && length >= MIN_PACKED_BYTES && tryPack(values, width, output))
+        || (length >= MIN_LZ4_BYTES && tryCompress(values, output))) {
       return;
     }
     output.writeByte(PLAIN);
@@ -88,11 +74,7 @@ final class SectionCodec {
     int capacity = COMPRESSOR.maxCompressedLength(length);
     int offset = output.reserve(capacity);
     int compressedLength =
-        codec.equals("zstd")
-            ? ZSTD_COMPRESSOR.compressByteArray(
-                output.getArray(), offset, capacity, values.getArray(), 0, length)
-            : COMPRESSOR.compress(
-                values.getArray(), 0, length, output.getArray(), offset, capacity);
+        COMPRESSOR.compress(values.getArray(), 0, length, output.getArray(), offset, capacity);
     if (compressedLength > length - length / 8) {
       output.truncate(start);
       return false;
@@ -108,11 +90,8 @@ final class SectionCodec {
     int target = output.reserve(length);
     try {
       int actualLength =
-          codec.equals("zstd")
-              ? ZSTD_DECOMPRESSOR.decompressByteArray(
-                  output.getArray(), target, length, input.getArray(), source, compressedLength)
-              : DECOMPRESSOR.decompress(
-                  input.getArray(), source, compressedLength, output.getArray(), target, length);
+          DECOMPRESSOR.decompress(
+              input.getArray(), source, compressedLength, output.getArray(), target, length);
       if (actualLength != length) {
         throw new MalformedDataException(
             "an LZ4 section has " + actualLength + " bytes; expected " + length);
