@@ -1,33 +1,54 @@
 package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of any Parquet file. DuckDB reads it, because Lodestar's own reader knows only the
- * encodings that it writes.
+ * encodings that it writes. Its driver converts values slowly, so several threads fetch consecutive
+ * pages of rows ahead.
  */
 final class ParquetSource implements RowSource {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
+  private static final int THREAD_COUNT = 3;
+  private static final int PAGE_BYTES = 4 << 20;
+  private static final int MAX_PAGE_ROW_COUNT = 32_768;
 
+  private final EmbeddedDatabase database;
+  private final String path;
   private final Schema schema;
   private final TextConverter converter;
-  private final EmbeddedDatabase database;
-  private final ResultSet results;
   private final int[] columns;
   private final long rowCount;
+  private final long pageRowCount;
+  private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+  private final ArrayDeque<CompletableFuture<List<@Nullable Object[]>>> pages = new ArrayDeque<>();
+  private Iterator<@Nullable Object[]> rows = Collections.emptyIterator();
+  private long requestedCount;
   private long position;
 
   /** Takes ownership of {@code database} if it succeeds. */
@@ -40,14 +61,23 @@ final class ParquetSource implements RowSource {
       throws SQLException {
     this.database = database;
     this.schema = schema;
+    path = GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
     converter = new TextConverter(options, /* suspectsDecimalComma= */ false);
-    ResultSet count = queryFile("count(*)", file);
-    count.next();
-    rowCount = count.getLong(1);
-    results = queryFile("*", file);
+    database.execute("SET GLOBAL parquet_metadata_cache = true");
+    Connection connection = database.getConnection();
+    rowCount = queryNumber(connection, "SELECT num_rows FROM parquet_file_metadata(?)");
+    long byteCount =
+        queryNumber(
+            connection, "SELECT sum(total_uncompressed_size)::BIGINT FROM parquet_metadata(?)");
+    pageRowCount =
+        Math.clamp((long) ((double) PAGE_BYTES * rowCount / byteCount), 1, MAX_PAGE_ROW_COUNT);
     List<String> names = new ArrayList<>();
-    for (int field = 1; field <= results.getMetaData().getColumnCount(); field++) {
-      names.add(results.getMetaData().getColumnLabel(field));
+    try (PreparedStatement statement =
+        connection.prepareStatement("DESCRIBE FROM read_parquet(?, hive_partitioning = false)")) {
+      statement.setString(1, path);
+      for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
+        names.add(fields.getString(1));
+      }
     }
     columns = new ColumnMatcher(schema, options).resolveHeader(names, notes);
   }
@@ -55,7 +85,7 @@ final class ParquetSource implements RowSource {
   static ParquetSource open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
     try {
-      EmbeddedDatabase database = EmbeddedDatabase.openStreaming();
+      EmbeddedDatabase database = new EmbeddedDatabase();
       try {
         return new ParquetSource(database, file, schema, options, notes);
       } catch (SQLException | RuntimeException e) {
@@ -69,27 +99,23 @@ final class ParquetSource implements RowSource {
 
   @Override
   public boolean readRow(RowBuilder row) {
-    position++;
-    try {
-      if (!results.next()) {
-        checkArgument(
-            position > rowCount, "the file is damaged: its footer announces %s rows", rowCount);
-        return false;
-      }
-      for (int field = 0; field < columns.length; field++) {
-        if (columns[field] != ColumnMatcher.NO_COLUMN) {
-          Object value = EmbeddedDatabase.readValue(results, field + 1);
-          row.set(
-              columns[field],
-              value instanceof String text
-                  ? converter.convert(schema.getColumn(columns[field]), text)
-                  : value);
-        }
-      }
-      return true;
-    } catch (SQLException e) {
-      throw new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e);
+    if (position++ == rowCount) {
+      return false;
     }
+    if (!rows.hasNext()) {
+      rows = awaitNextPage().iterator();
+    }
+    @Nullable Object[] values = rows.next();
+    for (int field = 0; field < columns.length; field++) {
+      if (columns[field] != ColumnMatcher.NO_COLUMN) {
+        row.set(
+            columns[field],
+            values[field] instanceof String text
+                ? converter.convert(schema.getColumn(columns[field]), text)
+                : values[field]);
+      }
+    }
+    return true;
   }
 
   @Override
@@ -109,22 +135,57 @@ final class ParquetSource implements RowSource {
 
   @Override
   public void close() throws IOException {
-    try {
-      database.close();
+    try (database) {
+      threads.close();
     } catch (SQLException e) {
       throw new IOException(e);
     }
   }
 
-  /** The statement is closed with the database. */
-  private ResultSet queryFile(String selectList, Path file) throws SQLException {
-    PreparedStatement statement =
-        database
-            .getConnection()
-            .prepareStatement(
-                "SELECT " + selectList + " FROM read_parquet(?, hive_partitioning = false)");
-    statement.setString(
-        1, GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]"));
-    return statement.executeQuery();
+  private List<@Nullable Object[]> awaitNextPage() {
+    while (pages.size() <= THREAD_COUNT && requestedCount < rowCount) {
+      long startRow = requestedCount;
+      long endRow = Math.min(rowCount, startRow + pageRowCount);
+      pages.add(CompletableFuture.supplyAsync(() -> fetchPage(startRow, endRow), threads));
+      requestedCount = endRow;
+    }
+    try {
+      return pages.remove().join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
+  }
+
+  private List<@Nullable Object[]> fetchPage(long startRow, long endRow) {
+    String query =
+        "FROM read_parquet(?, hive_partitioning = false, file_row_number = true) WHERE file_row_number >= "
+            + startRow
+            + " AND file_row_number < "
+            + endRow;
+    List<@Nullable Object[]> page = new ArrayList<>();
+    try (Connection connection =
+            database.getConnection().unwrap(DuckDBConnection.class).duplicate();
+        PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setString(1, path);
+      for (ResultSet results = statement.executeQuery(); results.next(); ) {
+        page.add(EmbeddedDatabase.readRow(results, columns.length));
+      }
+    } catch (SQLException e) {
+      throw new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e);
+    }
+    checkArgument(
+        page.size() == endRow - startRow,
+        "the file is damaged: its footer announces %s rows",
+        rowCount);
+    return page;
+  }
+
+  private long queryNumber(Connection connection, String query) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setString(1, path);
+      ResultSet result = statement.executeQuery();
+      return result.next() ? result.getLong(1) : 0;
+    }
   }
 }

@@ -29,30 +29,21 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private final Path spillDirectory;
   private final Connection connection;
 
-  private EmbeddedDatabase(boolean streamsResults) throws IOException, SQLException {
+  public EmbeddedDatabase() throws IOException, SQLException {
     spillDirectory = Files.createTempDirectory("lodestar-sql");
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
     settings.setProperty("temp_directory", spillDirectory.toString());
-    settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, String.valueOf(streamsResults));
-    connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
-    execute("SET TimeZone = 'UTC'");
-  }
 
-  /** Opens a database that holds each result in memory. */
-  public static EmbeddedDatabase open() throws IOException, SQLException {
-    return new EmbeddedDatabase(false);
+    connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
+    execute("SET GLOBAL TimeZone = 'UTC'");
   }
 
   /**
-   * Opens a database that streams results. The driver ends such a result silently on an error, so
-   * the caller must check its row count.
+   * Returns a connection that holds each result in memory. The driver would end a streamed result
+   * silently on an error.
    */
-  public static EmbeddedDatabase openStreaming() throws IOException, SQLException {
-    return new EmbeddedDatabase(true);
-  }
-
   public Connection getConnection() {
     return connection;
   }
@@ -64,10 +55,18 @@ public final class EmbeddedDatabase implements AutoCloseable {
   }
 
   /**
-   * Reads a result column, numbered from 1, as a column value, a list, a map or another object with
+   * Reads the first columns of the current row, as column values, lists, maps or other objects with
    * a text form.
    */
-  public static @Nullable Object readValue(ResultSet results, int column) throws SQLException {
+  public static @Nullable Object[] readRow(ResultSet results, int columnCount) throws SQLException {
+    @Nullable Object[] values = new Object[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      values[index] = readValue(results, index + 1);
+    }
+    return values;
+  }
+
+  private static @Nullable Object readValue(ResultSet results, int column) throws SQLException {
     Object value = results.getObject(column);
     // A Timestamp depends on the JVM's time zone, in which the time may not exist.
     return value instanceof Timestamp

@@ -46,7 +46,7 @@ public final class SqlCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(!query.isBlank(), "the query is empty");
     try (Lodestar client = clientOptions.connect();
-        EmbeddedDatabase database = EmbeddedDatabase.open()) {
+        EmbeddedDatabase database = new EmbeddedDatabase()) {
       SqlCatalog catalog = new SqlCatalog(client, database);
       catalog.defineTables(query);
       try {
@@ -70,13 +70,20 @@ public final class SqlCommand implements Callable<Integer> {
     String select = "FROM query('" + query.replace("'", "''") + "')";
     List<String> names = findColumnNames(database, select);
     try (Statement statement = database.getConnection().createStatement()) {
+      // Otherwise DuckDB reads a table function on one thread. ORDER BY is still honored.
+      statement.execute("SET preserve_insertion_order = false");
       if (names != null) {
         // Numbered columns cannot hide the rowid.
         String columns =
             IntStream.range(0, names.size())
                 .mapToObj(index -> "c" + index)
                 .collect(Collectors.joining(", "));
-        statement.execute("CREATE TEMPORARY TABLE _result (" + columns + ") AS " + select);
+        statement.execute(
+            "CREATE SCHEMA _lodestar; CREATE TABLE _lodestar.result ("
+                + columns
+                + ") AS "
+                + select);
+        statement.execute("SET preserve_insertion_order = true");
         printTemporaryTable(statement, names);
       } else if (statement.execute(query)) {
         ResultSet results = statement.getResultSet();
@@ -88,14 +95,18 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   private void printTemporaryTable(Statement statement, List<String> names) throws SQLException {
-    ResultSet end = statement.executeQuery("SELECT coalesce(max(rowid) + 1, 0) FROM _result");
+    ResultSet end =
+        statement.executeQuery("SELECT coalesce(max(rowid) + 1, 0) FROM _lodestar.result");
     end.next();
     long endRow = end.getLong(1);
     try (ResultPrinter printer = output.openPrinter(names)) {
       for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
         printRows(
             statement.executeQuery(
-                "FROM _result WHERE rowid >= " + row + " AND rowid < " + (row + PAGE_ROW_COUNT)),
+                "FROM _lodestar.result WHERE rowid >= "
+                    + row
+                    + " AND rowid < "
+                    + (row + PAGE_ROW_COUNT)),
             printer);
       }
     }
@@ -129,11 +140,7 @@ public final class SqlCommand implements Callable<Integer> {
   private static void printRows(ResultSet results, ResultPrinter printer) throws SQLException {
     int columnCount = results.getMetaData().getColumnCount();
     while (results.next()) {
-      @Nullable Object[] values = new Object[columnCount];
-      for (int index = 0; index < columnCount; index++) {
-        values[index] = EmbeddedDatabase.readValue(results, index + 1);
-      }
-      printer.print(values);
+      printer.print(EmbeddedDatabase.readRow(results, columnCount));
     }
   }
 }

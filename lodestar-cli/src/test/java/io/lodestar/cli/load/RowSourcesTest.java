@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,7 +181,7 @@ class RowSourcesTest {
   @Test
   void readsAParquetFileWhoseNameLooksLikeAPattern() throws IOException, SQLException {
     Path file = directory.resolve("stock[1]*.bin");
-    try (EmbeddedDatabase database = EmbeddedDatabase.open()) {
+    try (EmbeddedDatabase database = new EmbeddedDatabase()) {
       database.execute(
           "COPY (FROM (VALUES ('milk', 12::TINYINT, 1.89::DOUBLE, 'crème, 1 l'), ('eggs', 1200, 1234.5, NULL)) t(SKU, stock, unit_price, note)) TO '"
               + file
@@ -190,6 +192,23 @@ class RowSourcesTest {
               + "' (FORMAT parquet)");
     }
     assertThat(readRows(file)).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void readsParquetPagesInOrderAndRefusesATruncatedFile() throws IOException, SQLException {
+    Path file = directory.resolve("many.parquet");
+    try (EmbeddedDatabase database = new EmbeddedDatabase()) {
+      database.execute(
+          "COPY (SELECT 'k' AS sku, i AS stock FROM range(150000) t(i)) TO '"
+              + file
+              + "' (ROW_GROUP_SIZE 50000)");
+    }
+    assertThat(readRows(file).stream().mapToInt(row -> (Integer) row.getValue("stock")).toArray())
+        .isEqualTo(IntStream.range(0, 150_000).toArray());
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1000));
+    assertThatThrownBy(() -> readRows(file))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("magic bytes");
   }
 
   private List<Row> readRows(String text, Charset charset) throws IOException {
