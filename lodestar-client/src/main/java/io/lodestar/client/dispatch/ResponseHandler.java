@@ -3,6 +3,7 @@ package io.lodestar.client.dispatch;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.runtime.LatencyEstimate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,16 @@ final class ResponseHandler implements Responses.Handler {
   /** An estimate that only decides whether writes are coalesced. */
   private int awaitedWriteCount;
 
+  private final LatencyEstimate writeLatency = new LatencyEstimate();
+
+  /**
+   * The results that must still arrive before the frame sent at {@link #sampleStartNanos} counts as
+   * answered.
+   */
+  private int sampledWriteCount;
+
+  private long sampleStartNanos;
+
   ResponseHandler(Dispatcher dispatcher, ShardLink link) {
     this.dispatcher = dispatcher;
     this.link = link;
@@ -32,6 +43,14 @@ final class ResponseHandler implements Responses.Handler {
 
   void recordSentWrites(int count) {
     awaitedWriteCount = Math.max(0, awaitedWriteCount) + count;
+    if (sampledWriteCount <= 0) {
+      sampledWriteCount = awaitedWriteCount;
+      sampleStartNanos = dispatcher.getLoop().getNanoTime();
+    }
+  }
+
+  long getWriteLatencyNanos() {
+    return writeLatency.getNanos();
   }
 
   boolean isAwaitingWrites() {
@@ -45,6 +64,7 @@ final class ResponseHandler implements Responses.Handler {
   /** Returns the unanswered lookups to their queues. */
   void abandonRequests() {
     awaitedWriteCount = 0;
+    sampledWriteCount = 0;
     lookups.values().forEach(lookup -> lookup.getQueue().requeue(lookup));
     lookups.clear();
   }
@@ -63,6 +83,9 @@ final class ResponseHandler implements Responses.Handler {
   public void onWriteResult(
       long tag, long sequence, WriteStatus status, long offset, String error) {
     awaitedWriteCount--;
+    if (--sampledWriteCount == 0) {
+      writeLatency.addSample(dispatcher.getLoop().getNanoTime() - sampleStartNanos);
+    }
     WriteQueue queue = dispatcher.findWriteQueue(tag);
     if (queue != null) {
       queue.handleResult(sequence, status, offset, error);
@@ -73,6 +96,7 @@ final class ResponseHandler implements Responses.Handler {
   public void onWriteRefusal(
       long tag, long firstSequence, int count, Refusal refusal, long detail, String message) {
     awaitedWriteCount -= count;
+    sampledWriteCount = 0;
     WriteQueue queue = dispatcher.findWriteQueue(tag);
     if (queue != null) {
       queue.handleRefusal(link, tag, firstSequence, count, refusal, detail, message);

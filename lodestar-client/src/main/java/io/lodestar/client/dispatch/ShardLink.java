@@ -40,6 +40,7 @@ final class ShardLink implements ConnectionListener {
 
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final byte[] PING = {FrameType.PING};
 
   private final Dispatcher dispatcher;
@@ -102,7 +103,7 @@ final class ShardLink implements ConnectionListener {
       if (coalescingTimer != null) {
         return;
       }
-      long delayNanos = lastWriteNanos + coalescingNanos - loop.getNanoTime();
+      long delayNanos = lastWriteNanos + getCoalescingNanos() - loop.getNanoTime();
       if (delayNanos > 0) {
         coalescingTimer = loop.schedule(delayNanos, this::flush);
         return;
@@ -172,6 +173,15 @@ final class ShardLink implements ConnectionListener {
   @Override
   public String toString() {
     return address.toString();
+  }
+
+  /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
+  private long getCoalescingNanos() {
+    return coalescingNanos == 0
+        ? 0
+        : Math.max(
+            coalescingNanos,
+            Math.min(responses.getWriteLatencyNanos() / 2, MAX_ADAPTIVE_COALESCING_NANOS));
   }
 
   private void fail(State newState, String reason) {

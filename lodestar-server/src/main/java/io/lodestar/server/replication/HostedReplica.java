@@ -51,7 +51,7 @@ final class HostedReplica implements Replica {
 
   private long lastProposedIndex;
   private long backlogBytes;
-  private boolean sealRequested;
+
   private int reportedLeaderId = NodeInfo.NO_NODE;
   private long reportedConfigurationIndex = -1;
   private long announcedTerm;
@@ -133,16 +133,9 @@ final class HostedReplica implements Replica {
     }
   }
 
-  boolean isSealRequested() {
-    return sealRequested;
-  }
-
   void sealEntries() {
-    if (sealRequested) {
-      sealRequested = false;
-      if (isServingTermCurrent()) {
-        getStateMachine().sealEntries();
-      }
+    if (isServingTermCurrent()) {
+      getStateMachine().sealEntries();
     }
   }
 
@@ -188,8 +181,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public void requestSeal() {
-    sealRequested = true;
-    host.scheduleFlush(this);
+    host.scheduleSeal(this);
   }
 
   @Override

@@ -54,6 +54,7 @@ final class OutboundLink implements ConnectionListener {
   private boolean reachable = true;
 
   private int unansweredRounds;
+  private long lastHeartbeatNanos;
   private int ticksSinceAnswer;
   private int ticksSinceHeartbeat;
   private int ticksSinceUse;
@@ -173,7 +174,9 @@ final class OutboundLink implements ConnectionListener {
       throw new MalformedDataException("frame type=" + type + " is not a heartbeat reply");
     }
     long round = reader.readVarLong();
-    unansweredRounds--;
+    if (--unansweredRounds == 0) {
+      peers.getRoundTrip().addSample(peers.getNanoTime() - lastHeartbeatNanos);
+    }
     ticksSinceAnswer = 0;
     if (!reachable) {
       reachable = true;
@@ -230,6 +233,7 @@ final class OutboundLink implements ConnectionListener {
     drainTerms(unsentConfirmations);
     connections.heartbeats.send(heartbeatFrame);
     unansweredRounds++;
+    lastHeartbeatNanos = peers.getNanoTime();
     ticksSinceHeartbeat = 0;
   }
 

@@ -8,6 +8,7 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.LatencyEstimate;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.RaftOptions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -44,6 +45,7 @@ final class Peers {
   /** How nodes have described themselves, for those that the directory does not know yet. */
   private final Int2ObjectMap<NodeInfo> greetedNodes = new Int2ObjectOpenHashMap<>();
 
+  private final LatencyEstimate roundTrip = new LatencyEstimate();
   private Set<Integer> lostNodes = Set.of();
   private long lastRound;
   private boolean closed;
@@ -118,6 +120,15 @@ final class Peers {
         listener.onLeaderAnnounced(link.getNodeId(), groupId, term);
       }
     }
+  }
+
+  /** Returns the round trip of heartbeats, over all links. */
+  LatencyEstimate getRoundTrip() {
+    return roundTrip;
+  }
+
+  long getNanoTime() {
+    return loop.getNanoTime();
   }
 
   long getNextRound() {

@@ -52,6 +52,8 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ReplicaQueue nextSyncQueue = new ReplicaQueue(2);
   private final ReplicaQueue currentSyncQueue = new ReplicaQueue(3);
   private final ReplicaQueue tickQueue = new ReplicaQueue(4);
+  private final ReplicaQueue sealQueue = new ReplicaQueue(5);
+  private final SealPacer sealPacer;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private long backlogBytes;
@@ -83,6 +85,7 @@ public final class RaftReplicaHost implements ReplicaHost {
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
     disk = new DiskMonitor(wal, options.stallTicks());
     processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
+    sealPacer = new SealPacer(loop, options.sealIntervalNanos(), this::requestFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
   }
@@ -199,6 +202,13 @@ public final class RaftReplicaHost implements ReplicaHost {
     requestFlush();
   }
 
+  void scheduleSeal(HostedReplica replica) {
+    sealQueue.add(replica);
+    if (sealPacer.isDue()) {
+      requestFlush();
+    }
+  }
+
   private void requestFlush() {
     if (!flushing) {
       flushTask.request();
@@ -210,11 +220,14 @@ public final class RaftReplicaHost implements ReplicaHost {
       return;
     }
     flushing = true;
-    flushQueue.visit(HostedReplica::sealEntries);
+    if (!sealQueue.isEmpty() && sealPacer.isDue()) {
+      sealPacer.recordRound(sealQueue.size(), peers.getRoundTrip().getNanos());
+      sealQueue.drain(HostedReplica::sealEntries);
+    }
     flushQueue.drain(this::flushReplica);
     peers.flushMessages();
     flushing = false;
-    if (!flushQueue.isEmpty()) {
+    if (!flushQueue.isEmpty() || (!sealQueue.isEmpty() && sealPacer.isDue())) {
       requestFlush();
     }
     if (!syncing && !nextSyncQueue.isEmpty()) {
@@ -232,9 +245,6 @@ public final class RaftReplicaHost implements ReplicaHost {
     replica.getRaft().flush();
     if (replica.getRaft().needsSync()) {
       nextSyncQueue.add(replica);
-    }
-    if (replica.isSealRequested()) {
-      flushQueue.add(replica);
     }
   }
 

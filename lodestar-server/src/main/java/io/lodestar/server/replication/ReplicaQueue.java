@@ -26,13 +26,8 @@ final class ReplicaQueue {
     }
   }
 
-  /** Visits the waiting replicas without removing them. The action may add more. */
-  void visit(Consumer<HostedReplica> action) {
-    for (int i = 0; i < waiting.size(); i++) {
-      if (!waiting.get(i).isClosed()) {
-        action.accept(waiting.get(i));
-      }
-    }
+  int size() {
+    return waiting.size();
   }
 
   /**

@@ -9,6 +9,8 @@ import io.lodestar.raft.RaftOptions;
  *
  * @param tickNanos the unit of all timeouts. They count ticks, not elapsed time, so that a process
  *     that was paused does not blame its peers.
+ * @param sealIntervalNanos the time between two entries of a group when many groups are busy. A
+ *     round trip above half of it raises it.
  * @param flushIntervalNanos the average time between frames and WAL syncs under load. An idle shard
  *     flushes at once.
  * @param confirmationIntervalNanos the same for rounds that confirm leadership for reads
@@ -17,13 +19,15 @@ import io.lodestar.raft.RaftOptions;
  */
 public record ReplicationOptions(
     long tickNanos,
+    long sealIntervalNanos,
     long flushIntervalNanos,
     long confirmationIntervalNanos,
     int stallTicks,
     long maxUnsyncedBytes,
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(50_000_000, 1_000_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
+      new ReplicationOptions(
+          50_000_000, 4_000_000, 250_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);

@@ -1,0 +1,52 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.runtime.EventLoop;
+
+/**
+ * Decides when a shard's leaders turn their pending changes into entries. Every entry and every
+ * frame has a fixed cost on three nodes, so each round earns a pause in proportion to the groups
+ * that it sealed. One busy group or a few writes never wait; many busy groups get fewer, larger
+ * entries.
+ */
+final class SealPacer {
+  private static final long MIN_DELAY_PER_GROUP_NANOS = 100_000;
+  private static final long MAX_DELAY_NANOS = 10_000_000;
+
+  private final EventLoop loop;
+  private final long loadedDelayNanos;
+  private final Runnable onDue;
+  private long dueNanos;
+  private boolean timerSet;
+
+  /** Runs {@code onDue} when a pause that {@link #isDue} has reported ends. */
+  SealPacer(EventLoop loop, long loadedDelayNanos, Runnable onDue) {
+    this.loop = loop;
+    this.loadedDelayNanos = loadedDelayNanos;
+    this.onDue = onDue;
+    dueNanos = loop.getNanoTime();
+  }
+
+  boolean isDue() {
+    long delayNanos = dueNanos - loop.getNanoTime();
+    if (delayNanos > 0 && !timerSet) {
+      timerSet = true;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            timerSet = false;
+            onDue.run();
+          });
+    }
+    return delayNanos <= 0;
+  }
+
+  /**
+   * Starts the pause after a round. A long round trip makes it longer, since it costs less in
+   * proportion.
+   */
+  void recordRound(int groupCount, long roundTripNanos) {
+    long limitNanos = Math.min(Math.max(loadedDelayNanos, 2 * roundTripNanos), MAX_DELAY_NANOS);
+    long delayNanos = (groupCount - 1) * Math.max(MIN_DELAY_PER_GROUP_NANOS, roundTripNanos / 4);
+    dueNanos = loop.getNanoTime() + Math.min(delayNanos, limitNanos);
+  }
+}
