@@ -87,7 +87,9 @@ final class RequestSender {
       hasMore = source.client.sendBatch(source.kind, rowCount, nowNanos);
       source.dueNanos = nowNanos;
     } else {
-      dispatchLag.recordValue(Math.max(0, nowNanos - source.dueNanos) / 1000);
+      if (source.dueNanos == source.scheduledNanos) {
+        dispatchLag.recordValue(Math.max(0, nowNanos - source.dueNanos) / 1000);
+      }
       hasMore = source.client.sendBatch(source.kind, rowCount, source.scheduledNanos);
       source.scheduledNanos = drawNextArrival(source, source.scheduledNanos);
       source.dueNanos = Math.max(source.dueNanos, source.scheduledNanos);
