@@ -18,6 +18,7 @@
     <module>lodestar-testkit</module>
     <module>lodestar-bench</module>
     <module>lodestar-cli</module>
+    <module>lodestar-flink</module>
   </modules>
 
   <properties>

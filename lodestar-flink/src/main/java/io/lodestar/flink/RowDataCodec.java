@@ -1,0 +1,158 @@
+package io.lodestar.flink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.Row;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.DataType.Kind;
+import io.lodestar.core.schema.Schema;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.apache.flink.table.data.DecimalData;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.StringData;
+import org.apache.flink.table.data.TimestampData;
+import org.apache.flink.table.types.logical.DecimalType;
+import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a table's rows and Flink's internal rows. Thread-safe. */
+public final class RowDataCodec {
+  private final Schema schema;
+  private final List<String> fieldNames;
+  private final int[] columns;
+  private final Kind[] kinds;
+  private final LogicalType[] types;
+  private final RowData.FieldGetter[] getters;
+
+  /** Throws {@link IllegalArgumentException} if a field has no column, or one of another type. */
+  public RowDataCodec(Schema schema, RowType rowType) {
+    this.schema = schema;
+    fieldNames = rowType.getFieldNames();
+    columns = fieldNames.stream().mapToInt(schema::getColumnIndex).toArray();
+    types = rowType.getChildren().toArray(LogicalType[]::new);
+    kinds = new Kind[columns.length];
+    getters = new RowData.FieldGetter[columns.length];
+    for (int field = 0; field < columns.length; field++) {
+      TypeMapping.checkCompatible(schema.getColumn(columns[field]), types[field]);
+      kinds[field] = schema.getType(columns[field]).kind();
+      getters[field] = RowData.createFieldGetter(types[field].copy(true), field);
+    }
+  }
+
+  public List<String> getFieldNames() {
+    return fieldNames;
+  }
+
+  /** Returns the index in the table of the column of {@code field}. */
+  public int getColumn(int field) {
+    return columns[field];
+  }
+
+  public GenericRowData decodeRow(RowReader reader, RowKind rowKind) {
+    GenericRowData row = new GenericRowData(rowKind, columns.length);
+    for (int field = 0; field < columns.length; field++) {
+      row.setField(field, decodeField(reader, field));
+    }
+    return row;
+  }
+
+  /** Decodes the before-image of an update. Unchanged fields share the after-image's values. */
+  public GenericRowData decodeBeforeImage(
+      RowReader before, RowReader after, GenericRowData decodedAfter) {
+    GenericRowData row = new GenericRowData(RowKind.UPDATE_BEFORE, columns.length);
+    for (int field = 0; field < columns.length; field++) {
+      row.setField(
+          field,
+          before.hasSameCell(columns[field], after)
+              ? decodedAfter.getField(field)
+              : decodeField(before, field));
+    }
+    return row;
+  }
+
+  public GenericRowData convertRow(Row values) {
+    GenericRowData row = new GenericRowData(columns.length);
+    for (int field = 0; field < columns.length; field++) {
+      Object value = values.getValue(fieldNames.get(field));
+      row.setField(field, value == null ? null : toFlinkValue(field, value));
+    }
+    return row;
+  }
+
+  /** Assigns one field of {@code row} to its column. */
+  public void encodeField(RowData row, int field, RowBuilder builder) {
+    if (kinds[field] == Kind.STRING && !row.isNullAt(field)) {
+      byte[] utf8 = row.getString(field).toBytes();
+      builder.setBytes(columns[field], utf8, 0, utf8.length);
+    } else {
+      builder.set(columns[field], getJavaValue(row, field));
+    }
+  }
+
+  /** Returns a field as an object that the client accepts for its column. */
+  public @Nullable Object getJavaValue(RowData row, int field) {
+    Object value = getters[field].getFieldOrNull(row);
+    if (value == null) {
+      return null;
+    }
+    return switch (kinds[field]) {
+      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
+      case DECIMAL -> ((DecimalData) value).toBigDecimal();
+      case STRING -> value.toString();
+      case UUID -> Values.parse(schema.getColumn(columns[field]), value.toString());
+      case DATE -> LocalDate.ofEpochDay((Integer) value);
+      case TIMESTAMP -> ((TimestampData) value).toInstant();
+    };
+  }
+
+  private @Nullable Object decodeField(RowReader reader, int field) {
+    int column = columns[field];
+    if (reader.isNull(column)) {
+      return null;
+    }
+    return switch (kinds[field]) {
+      case INT, DATE -> Integer.valueOf(reader.getInt(column));
+      case BIGINT -> Long.valueOf(reader.getLong(column));
+      case TIMESTAMP -> toTimestamp(field, reader.getLong(column));
+      case STRING -> {
+        // Flink keeps strings as UTF-8 too, so they are only copied.
+        int offset = reader.getContentOffset(column);
+        yield StringData.fromBytes(
+            Arrays.copyOfRange(
+                reader.getArray(column), offset, offset + reader.getContentLength(column)));
+      }
+      default -> toFlinkValue(field, requireNonNull(reader.getObject(column)));
+    };
+  }
+
+  private Object toFlinkValue(int field, Object value) {
+    return switch (kinds[field]) {
+      case BOOLEAN, INT, BIGINT, FLOAT, DOUBLE, BYTES -> value;
+      case DECIMAL -> {
+        var type = (DecimalType) types[field];
+        yield DecimalData.fromBigDecimal((BigDecimal) value, type.getPrecision(), type.getScale());
+      }
+      case STRING, UUID -> StringData.fromString(value.toString());
+      case DATE -> Integer.valueOf((int) ((LocalDate) value).toEpochDay());
+      case TIMESTAMP -> toTimestamp(field, Timestamps.toMicros((Instant) value));
+    };
+  }
+
+  private TimestampData toTimestamp(int field, long micros) {
+    // Flink's binary rows have no room for sub-millisecond digits at these precisions.
+    boolean millisOnly = TimestampData.isCompact(TypeMapping.getTimestampPrecision(types[field]));
+    return TimestampData.fromEpochMillis(
+        Math.floorDiv(micros, 1000), millisOnly ? 0 : Math.floorMod(micros, 1000) * 1000);
+  }
+}

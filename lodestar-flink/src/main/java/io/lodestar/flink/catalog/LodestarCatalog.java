@@ -1,0 +1,180 @@
+package io.lodestar.flink.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.flink.ClusterAddress;
+import io.lodestar.flink.TypeMapping;
+import io.lodestar.flink.table.ConnectorOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.flink.table.catalog.CatalogBaseTable;
+import org.apache.flink.table.catalog.CatalogTable;
+import org.apache.flink.table.catalog.ObjectPath;
+import org.apache.flink.table.catalog.ResolvedCatalogTable;
+import org.apache.flink.table.catalog.ResolvedSchema;
+import org.apache.flink.table.catalog.TableChange;
+import org.apache.flink.table.catalog.TableDistribution;
+import org.apache.flink.table.catalog.exceptions.CatalogException;
+import org.apache.flink.table.catalog.exceptions.DatabaseNotExistException;
+import org.apache.flink.table.catalog.exceptions.TableAlreadyExistException;
+import org.apache.flink.table.catalog.exceptions.TableNotExistException;
+import org.jspecify.annotations.Nullable;
+
+/** Lists, creates and drops a cluster's tables, and adds columns to them. */
+final class LodestarCatalog extends TableOnlyCatalog {
+  private static final String REPLICAS_OPTION = "replicas";
+
+  private final ClusterAddress cluster;
+  private final Map<String, String> connectorOptions;
+  private @Nullable Lodestar client;
+
+  LodestarCatalog(String name, ClusterAddress cluster, Map<String, String> connectorOptions) {
+    super(name);
+    this.cluster = cluster;
+    this.connectorOptions = connectorOptions;
+  }
+
+  @Override
+  public void open() {
+    client = cluster.connect();
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  @Override
+  public List<String> listTables(String database) throws DatabaseNotExistException {
+    checkDatabaseExists(database);
+    return getClient().getAdmin().listTables().stream().map(TableInfo::name).toList();
+  }
+
+  @Override
+  public boolean tableExists(ObjectPath path) {
+    return findSchema(path).isPresent();
+  }
+
+  @Override
+  public CatalogBaseTable getTable(ObjectPath path) throws TableNotExistException {
+    Schema schema = findSchema(path).orElseThrow(() -> new TableNotExistException(getName(), path));
+    var builder = org.apache.flink.table.api.Schema.newBuilder();
+    schema
+        .getColumns()
+        .forEach(column -> builder.column(column.name(), TypeMapping.toFlinkType(column)));
+    Map<String, String> options = new HashMap<>(connectorOptions);
+    options.put(ConnectorOptions.TABLE.key(), path.getObjectName());
+    return CatalogTable.newBuilder()
+        .schema(builder.primaryKey(schema.getPrimaryKey()).build())
+        .options(options)
+        .build();
+  }
+
+  @Override
+  public void createTable(ObjectPath path, CatalogBaseTable table, boolean ignoreIfExists)
+      throws TableAlreadyExistException, DatabaseNotExistException {
+    checkDatabaseExists(path.getDatabaseName());
+    if (!(table instanceof ResolvedCatalogTable resolved)) {
+      throw newUnsupportedException("views");
+    }
+    try {
+      getClient().createTable(toTableSpec(path.getObjectName(), resolved));
+    } catch (LodestarException e) {
+      if (e.getCode() != ErrorCode.ALREADY_EXISTS) {
+        throw new CatalogException(e.getMessage(), e);
+      }
+      if (!ignoreIfExists) {
+        throw new TableAlreadyExistException(getName(), path, e);
+      }
+    }
+  }
+
+  private static TableSpec toTableSpec(String name, ResolvedCatalogTable table) {
+    ResolvedSchema schema = table.getResolvedSchema();
+    checkArgument(schema.getPrimaryKey().isPresent(), "table '%s' needs a PRIMARY KEY", name);
+    checkArgument(
+        schema.getWatermarkSpecs().isEmpty() && !table.isPartitioned(),
+        "the catalog stores no watermarks or partitions; declare a TEMPORARY table LIKE '%s' for them",
+        name);
+    Map<String, String> options = new HashMap<>(table.getOptions());
+    String replicas = options.remove(REPLICAS_OPTION);
+    TableSpec defaults = TableSpec.of(name);
+    return new TableSpec(
+        name,
+        schema.getColumns().stream().map(LodestarCatalog::toColumn).toList(),
+        schema.getPrimaryKey().get().getColumns(),
+        table.getDistribution().map(TableDistribution::getBucketKeys).orElse(List.of()),
+        table
+            .getDistribution()
+            .flatMap(TableDistribution::getBucketCount)
+            .orElse(defaults.bucketCount()),
+        replicas == null ? defaults.replicaCount() : Integer.parseInt(replicas),
+        options);
+  }
+
+  private static Column toColumn(org.apache.flink.table.catalog.Column column) {
+    checkArgument(
+        column.isPhysical(), "the catalog cannot store the computed column '%s'", column.getName());
+    return TypeMapping.toColumn(column.getName(), column.getDataType().getLogicalType());
+  }
+
+  @Override
+  public void dropTable(ObjectPath path, boolean ignoreIfNotExists) throws TableNotExistException {
+    if (tableExists(path)) {
+      getClient().getAdmin().dropTable(path.getObjectName());
+    } else if (!ignoreIfNotExists) {
+      throw new TableNotExistException(getName(), path);
+    }
+  }
+
+  @Override
+  public void alterTable(
+      ObjectPath path,
+      CatalogBaseTable newTable,
+      List<TableChange> changes,
+      boolean ignoreIfNotExists)
+      throws TableNotExistException {
+    if (!tableExists(path)) {
+      if (ignoreIfNotExists) {
+        return;
+      }
+      throw new TableNotExistException(getName(), path);
+    }
+    List<Column> addedColumns = new ArrayList<>();
+    for (TableChange change : changes) {
+      if (!(change instanceof TableChange.AddColumn addition) || addition.getPosition() != null) {
+        throw newUnsupportedException("changes to a table other than appending columns");
+      }
+      addedColumns.add(toColumn(addition.getColumn()));
+    }
+    addedColumns.forEach(column -> getClient().getAdmin().addColumn(path.getObjectName(), column));
+  }
+
+  private Optional<Schema> findSchema(ObjectPath path) {
+    if (!databaseExists(path.getDatabaseName())) {
+      return Optional.empty();
+    }
+    // The planner also asks for names that are not valid for a table.
+    return getClient().getAdmin().listTables().stream()
+        .filter(table -> table.name().equals(path.getObjectName()))
+        .map(TableInfo::schema)
+        .findFirst();
+  }
+
+  private Lodestar getClient() {
+    return requireNonNull(client, "the catalog is not open");
+  }
+}

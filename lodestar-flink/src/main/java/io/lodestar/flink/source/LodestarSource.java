@@ -1,0 +1,139 @@
+package io.lodestar.flink.source;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.TableConnection;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.connector.source.Source;
+import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.java.typeutils.ResultTypeQueryable;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table exactly once, across restarts and rescaling. Each record's timestamp is that of its
+ * change.
+ *
+ * <pre>{@code
+ * TableBinding stock = ClusterAddress.of("localhost:7400").bindTable("inventory", "sku", "stock");
+ * env.fromSource(LodestarSource.forChanges(stock, StartupMode.SNAPSHOT), WatermarkStrategy.noWatermarks(), "stock");
+ * }</pre>
+ */
+public final class LodestarSource
+    implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
+  private static final long serialVersionUID = 1L;
+
+  private final TableBinding binding;
+  private final StartupMode mode;
+  private final @Nullable Instant time;
+  private final boolean followsChanges;
+
+  private LodestarSource(
+      TableBinding binding, StartupMode mode, @Nullable Instant time, boolean followsChanges) {
+    this.binding = binding;
+    this.mode = mode;
+    this.time = time;
+    this.followsChanges = followsChanges;
+  }
+
+  /** Follows the changes. An update is an {@code UPDATE_BEFORE} and an {@code UPDATE_AFTER}. */
+  public static LodestarSource forChanges(TableBinding binding, StartupMode mode) {
+    checkArgument(mode != StartupMode.TIMESTAMP, "to start at a time, use forChangesSince");
+    return new LodestarSource(binding, mode, null, true);
+  }
+
+  /** Follows the changes from the first one at or after {@code time}. */
+  public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
+    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true);
+  }
+
+  /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
+  public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
+    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false);
+  }
+
+  @Override
+  public Boundedness getBoundedness() {
+    return followsChanges ? Boundedness.CONTINUOUS_UNBOUNDED : Boundedness.BOUNDED;
+  }
+
+  @Override
+  public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
+    return new BucketSourceReader(() -> new BucketFetcher(binding, followsChanges), context);
+  }
+
+  @Override
+  public SplitEnumerator<BucketSplit, EnumeratorState> createEnumerator(
+      SplitEnumeratorContext<BucketSplit> context) {
+    return restoreEnumerator(context, new EnumeratorState(false, List.of()));
+  }
+
+  @Override
+  public SplitEnumerator<BucketSplit, EnumeratorState> restoreEnumerator(
+      SplitEnumeratorContext<BucketSplit> context, EnumeratorState state) {
+    return new BucketEnumerator(context, this::planSplits, state);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<BucketSplit> getSplitSerializer() {
+    return CheckpointSerializers.SPLIT;
+  }
+
+  @Override
+  public SimpleVersionedSerializer<EnumeratorState> getEnumeratorCheckpointSerializer() {
+    return CheckpointSerializers.ENUMERATOR;
+  }
+
+  @Override
+  public TypeInformation<RowData> getProducedType() {
+    return InternalTypeInfo.of(binding.rowType());
+  }
+
+  List<BucketSplit> planSplits() {
+    try (TableConnection connection = binding.connect()) {
+      Table table = connection.table();
+      UUID uuid = table.getInfo().uuid();
+      return resolveOffsets(table).entrySet().stream()
+          .map(
+              offset ->
+                  mode == StartupMode.SNAPSHOT
+                      ? new BucketSplit(uuid, offset.getKey(), 0, offset.getValue())
+                      : new BucketSplit(uuid, offset.getKey(), offset.getValue(), 0))
+          .toList();
+    }
+  }
+
+  /** Returns each bucket's first offset to stream, which is also where its snapshot ends. */
+  private Map<Integer, Long> resolveOffsets(Table table) {
+    return switch (mode) {
+      case SNAPSHOT ->
+          (time == null ? table.newScan() : table.newScan().asOfTime(time)).plan().getEndOffsets();
+      case EARLIEST -> resolveStart(table, StreamStart.EARLIEST);
+      case LATEST -> resolveStart(table, StreamStart.LATEST);
+      case TIMESTAMP -> resolveStart(table, new StreamStart.AtTime(requireNonNull(time)));
+    };
+  }
+
+  private static Map<Integer, Long> resolveStart(Table table, StreamStart start) {
+    try (ChangeStream stream =
+        table.openStream(StreamOptions.DEFAULT.withStart(start).withColumns(List.of()))) {
+      return stream.getStartOffsets();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.lodestar.flink.table;
+
+import io.lodestar.flink.ClusterAddress;
+import io.lodestar.flink.source.StartupMode;
+import java.time.Duration;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.ReadableConfig;
+
+/** The options of the connector and of the catalog. {@code docs/flink.md} describes them. */
+public final class ConnectorOptions {
+  public static final String IDENTIFIER = "lodestar";
+
+  public static final ConfigOption<String> SERVERS =
+      ConfigOptions.key("servers").stringType().noDefaultValue();
+  public static final ConfigOption<String> CREDENTIALS =
+      ConfigOptions.key("credentials").stringType().noDefaultValue();
+  public static final ConfigOption<Duration> REQUEST_TIMEOUT =
+      ConfigOptions.key("request-timeout").durationType().defaultValue(Duration.ofSeconds(30));
+  public static final ConfigOption<String> TABLE =
+      ConfigOptions.key("table").stringType().noDefaultValue();
+
+  static final ConfigOption<StartupMode> STARTUP_MODE =
+      ConfigOptions.key("scan.startup.mode")
+          .enumType(StartupMode.class)
+          .defaultValue(StartupMode.SNAPSHOT);
+  static final ConfigOption<String> STARTUP_TIMESTAMP =
+      ConfigOptions.key("scan.startup.timestamp").stringType().noDefaultValue();
+  static final ConfigOption<Boolean> BOUNDED =
+      ConfigOptions.key("scan.bounded").booleanType().defaultValue(false);
+  static final ConfigOption<String> AS_OF =
+      ConfigOptions.key("scan.as-of").stringType().noDefaultValue();
+
+  private ConnectorOptions() {}
+
+  public static ClusterAddress getClusterAddress(ReadableConfig options) {
+    return new ClusterAddress(
+        options.get(SERVERS), options.get(CREDENTIALS), options.get(REQUEST_TIMEOUT));
+  }
+}

@@ -1,0 +1,2 @@
+/** The Flink SQL connector {@code lodestar}. */
+package io.lodestar.flink.table;

@@ -1,0 +1,241 @@
+package io.lodestar.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import io.lodestar.client.Assignment;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.TableResult;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class SqlIT {
+  private static TestCluster cluster;
+  private final TableEnvironment streaming =
+      cluster.createEnvironment(Map.of("table.local-time-zone", "UTC"));
+  private final TableEnvironment batch =
+      cluster.createEnvironment(
+          Map.of("execution.runtime-mode", "batch", "table.local-time-zone", "UTC"));
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void everyTypeRoundTripsThroughSinkScanAndLookup() throws Exception {
+    cluster.createTable(
+        "types",
+        "id UUID, a BOOLEAN, b INT, c BIGINT, d FLOAT, e DOUBLE, f DECIMAL(30,2), g STRING, h BYTES, i DATE, j TIMESTAMP",
+        "id");
+    String id = "123e4567-e89b-12d3-a456-426614174000";
+
+    batch
+        .executeSql(
+            "INSERT INTO types VALUES ('"
+                + id
+                + "', TRUE, 1, 2, 1.5, 2.5, 3.25, 'näh', x'07', DATE '1969-12-31',"
+                + " CAST(TIMESTAMP '1969-12-31 23:59:59.000001' AS TIMESTAMP_LTZ(6)))")
+        .await();
+
+    Row stored = cluster.scanRows("types").iterator().next();
+    assertThat(stored.getValue("j")).isEqualTo(Instant.parse("1969-12-31T23:59:59.000001Z"));
+    String expected =
+        "+I["
+            + id
+            + ", true, 1, 2, 1.5, 2.5, 3.25, näh, [7], 1969-12-31, 1969-12-31T23:59:59.000001Z]";
+    assertThat(collectRows(batch, "SELECT * FROM types", 9)).containsExactly(expected);
+    assertThat(
+            collectRows(
+                streaming,
+                "SELECT t.* FROM (SELECT *, PROCTIME() p FROM (VALUES ('"
+                    + id
+                    + "'), ('no uuid')) v(id)) k"
+                    + " JOIN types FOR SYSTEM_TIME AS OF k.p t ON t.id = k.id",
+                9))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void startsChangesAtSnapshotEarliestOrTimeAndReadsRowsAsOfTime() throws Exception {
+    Table table = cluster.createTable("starts", "id INT, ignored STRING, stock BIGINT", "id");
+    table.upsertRow(Row.of("id", 1).withValue("stock", 10));
+    table.upsertRow(Row.of("id", 1).withValue("stock", 20));
+    Thread.sleep(20);
+    Instant time = Instant.now();
+    Thread.sleep(20);
+    table.deleteRow(Row.of("id", 1));
+    table.upsertRow(Row.of("id", 1).withValue("stock", 30));
+    String query = "SELECT stock FROM starts /*+ OPTIONS(%s) */";
+
+    assertThat(streaming.explainSql("SELECT stock FROM starts")).contains("project=[stock]");
+    assertThat(collectRows(streaming, "SELECT stock FROM starts", 1)).containsExactly("+I[30]");
+    assertThat(collectRows(streaming, query.formatted("'scan.startup.mode'='earliest'"), 5))
+        .containsExactly("+I[10]", "-U[10]", "+U[20]", "-D[20]", "+I[30]");
+    assertThat(
+            collectRows(
+                streaming,
+                query.formatted(
+                    "'scan.startup.mode'='timestamp', 'scan.startup.timestamp'='" + time + "'"),
+                2))
+        .containsExactly("-D[20]", "+I[30]");
+    assertThat(collectRows(streaming, query.formatted("'scan.as-of'='" + time + "'"), 9))
+        .containsExactly("+I[20]");
+    assertThat(collectRows(batch, "SELECT COUNT(*) FROM starts", 9)).containsExactly("+I[1]");
+  }
+
+  @Test
+  void partialSinkKeepsOtherColumnsOnUpdateAndDelete() throws Exception {
+    Table prices = cluster.createTable("prices", "id INT, price BIGINT", "id");
+    Table products = cluster.createTable("products", "id INT, name STRING, price BIGINT", "id");
+    Row milk = Row.of("id", 1).withValue("name", "milk");
+    products.upsertRow(milk);
+    prices.upsertRow(Row.of("id", 1).withValue("price", 189));
+
+    TableResult job =
+        streaming.executeSql("INSERT INTO products (id, price) SELECT id, price FROM prices");
+
+    cluster.waitForRows("products", Set.of(milk.withValue("price", 189L)));
+    prices.deleteRow(Row.of("id", 1));
+    cluster.waitForRows("products", Set.of(milk.withValue("price", null)));
+    job.getJobClient().orElseThrow().cancel().get();
+  }
+
+  @Test
+  void catalogManagesTableThatJoinsByBucketKey() throws Exception {
+    batch.executeSql(
+        "CREATE TABLE lines (order_id INT, line INT, sku STRING, PRIMARY KEY (order_id, line) NOT ENFORCED)"
+            + " DISTRIBUTED BY (order_id) INTO 3 BUCKETS");
+    batch.executeSql("ALTER TABLE lines ADD quantity INT");
+    batch
+        .executeSql(
+            "INSERT INTO lines VALUES (1, 1, 'milk', 2), (1, 2, 'eggs', 6), (1, 3, 'tea', 2), (2, 1, 'jam', 2)")
+        .await();
+
+    assertThat(cluster.client.openTable("lines").getInfo().bucketCount()).isEqualTo(3);
+    assertThat(
+            collectRows(
+                streaming,
+                "SELECT l.sku FROM (SELECT *, PROCTIME() p FROM (VALUES (1, 2), (3, 2)) v(id, n)) k"
+                    + " JOIN lines FOR SYSTEM_TIME AS OF k.p l ON l.order_id = k.id AND l.quantity = k.n",
+                9))
+        .containsExactlyInAnyOrder("+I[milk]", "+I[tea]");
+    batch.executeSql("DROP TABLE lines");
+    assertThat(batch.listTables()).doesNotContain("lines");
+  }
+
+  @Test
+  void mismatchedDeclarationFailsAtPlanningAndNamesColumn() {
+    cluster.createTable("declared", "id INT, stock BIGINT", "id");
+    String options =
+        " WITH ('connector' = 'lodestar', 'table' = 'declared', 'servers' = '"
+            + cluster.processes.getServers()
+            + "')";
+    streaming.executeSql("CREATE TEMPORARY TABLE wrong_type (id INT, stock STRING)" + options);
+    streaming.executeSql(
+        "CREATE TEMPORARY TABLE wrong_key (stock BIGINT PRIMARY KEY NOT ENFORCED)" + options);
+
+    assertThatThrownBy(() -> streaming.explainSql("SELECT * FROM wrong_type"))
+        .rootCause()
+        .hasMessageContaining("column 'stock' is declared as STRING, but the table has BIGINT");
+    assertThatThrownBy(() -> streaming.explainSql("SELECT * FROM wrong_key"))
+        .rootCause()
+        .hasMessageContaining("has [id]");
+  }
+
+  @Test
+  void rejectedWriteFailsJob() {
+    cluster.createTable("strict", "id INT, stock BIGINT NOT NULL, note STRING", "id");
+    batch.executeSql(
+        "CREATE TEMPORARY TABLE notes (id INT PRIMARY KEY NOT ENFORCED, note STRING) WITH ('connector' = 'lodestar', 'table' = 'strict', 'servers' = '"
+            + cluster.processes.getServers()
+            + "')");
+
+    assertThatThrownBy(() -> batch.executeSql("INSERT INTO notes VALUES (1, 'x')").await())
+        .hasStackTraceContaining("'stock'");
+  }
+
+  /**
+   * The job runs in a process that has Flink and the shaded jar, and none of the client's
+   * libraries.
+   */
+  @Test
+  void stockAlertExampleRunsFromBundleJar() throws Exception {
+    Table inventory = cluster.createTable("inventory", "sku STRING, stock BIGINT", "sku");
+    cluster.createTable("low_stock", "sku STRING, stock BIGINT", "sku");
+    inventory.upsertRow(Row.of("sku", "milk").withValue("stock", 2));
+    inventory.upsertRow(Row.of("sku", "eggs").withValue("stock", 9));
+    String script =
+        Files.readString(Path.of("../examples/stock-alert/stock-alert.sql"))
+            .replace("127.0.0.1:7400", cluster.processes.getServers());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process job =
+        new ProcessBuilder(
+                java, "-Xmx1g", "-cp", buildBundleClassPath(), ScriptRunner.class.getName(), script)
+            .redirectErrorStream(true)
+            .redirectOutput(Path.of("target", "stock-alert.log").toFile())
+            .start();
+    try {
+      cluster.waitForRows("low_stock", Set.of(Row.of("sku", "milk").withValue("stock", 2L)));
+      inventory.updateColumns(Row.of("sku", "milk"), Assignment.addValue("stock", 10));
+      inventory.updateColumns(Row.of("sku", "eggs"), Assignment.addValue("stock", -8));
+      cluster.waitForRows("low_stock", Set.of(Row.of("sku", "eggs").withValue("stock", 1L)));
+      inventory.updateColumns(Row.of("sku", "eggs"), Assignment.addValue("stock", 1));
+      cluster.waitForRows("low_stock", Set.of(Row.of("sku", "eggs").withValue("stock", 2L)));
+    } finally {
+      job.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String buildBundleClassPath() throws IOException {
+    Pattern bundled =
+        Pattern.compile(
+            "/lodestar-[^/]*/target/|/io/(lodestar|netty)/|/com/(fasterxml|google|dynatrace|github)/|/it/unimi/|/parquet/");
+    try (Stream<Path> files = Files.list(Path.of("target"))) {
+      return Stream.of(
+              files.map(Path::toString).filter(name -> name.endsWith("-bundle.jar")),
+              Stream.of("target/test-classes"),
+              Splitter.on(File.pathSeparator)
+                  .splitToStream(System.getProperty("java.class.path"))
+                  .filter(entry -> !bundled.matcher(entry).find()))
+          .flatMap(entries -> entries)
+          .collect(Collectors.joining(File.pathSeparator));
+    }
+  }
+
+  /** Returns the first {@code maxRowCount} rows, or fewer if the query ends. */
+  private static List<String> collectRows(
+      TableEnvironment environment, String query, int maxRowCount) throws Exception {
+    List<String> rows = new ArrayList<>();
+    try (var iterator = environment.executeSql(query).collect()) {
+      while (rows.size() < maxRowCount && iterator.hasNext()) {
+        rows.add(iterator.next().toString());
+      }
+    }
+    return rows;
+  }
+}
