@@ -6,6 +6,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.BucketChunks;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.BucketRange;
 import io.lodestar.parquet.ChangelogReader;
@@ -14,6 +15,7 @@ import io.lodestar.parquet.FileSummary;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Streams one changelog file to the blob store. One thread uses it at a time; it blocks. */
@@ -33,11 +35,9 @@ public final class ChangelogFileWriter implements AutoCloseable {
       RangeIndex source, List<OffsetRange> ranges, TableStore target, String name)
       throws IOException {
     Schema schema = source.getHead().table().schema();
-    try (ChangelogReader reader = source.openChanges(ranges);
-        var writer = new ChangelogFileWriter(target, schema, name)) {
-      for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-        writer.append(batch);
-      }
+    try (var writer = new ChangelogFileWriter(target, schema, name)) {
+      BucketChunks.processChunks(
+          ranges, OffsetRange::countChanges, chunk -> writer.tryCopyChunk(source, chunk));
       return writer.finish();
     }
   }
@@ -69,5 +69,29 @@ public final class ChangelogFileWriter implements AutoCloseable {
   public void close() throws IOException {
     writer.close();
     output.close();
+  }
+
+  private boolean tryCopyChunk(RangeIndex source, List<OffsetRange> chunk) throws IOException {
+    List<ChangeBatch> batches = new ArrayList<>();
+    long byteCount = 0;
+    try (ChangelogReader reader = source.openChanges(chunk)) {
+      for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        if (chunk.size() == 1) {
+          append(batch);
+          continue;
+        }
+        batches.add(batch);
+        byteCount += batch.byteCount();
+        if (byteCount > BucketChunks.MAX_BUFFER_BYTES) {
+          return false;
+        }
+      }
+    }
+    // The sort is stable, so each bucket stays in offset order.
+    batches.sort(Comparator.comparingInt(ChangeBatch::bucket));
+    for (ChangeBatch batch : batches) {
+      append(batch);
+    }
+    return true;
   }
 }

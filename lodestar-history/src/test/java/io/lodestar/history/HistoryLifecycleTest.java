@@ -9,6 +9,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.CommitConflictException;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.iceberg.TableKind;
+import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.iceberg.FileScanTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +80,29 @@ class HistoryLifecycleTest {
     table.verifyHistory(table.openIndex());
     assertThatThrownBy(() -> table.commitUpdate(compaction))
         .isInstanceOf(CommitConflictException.class);
+  }
+
+  @Test
+  void manySmallBucketsAreNotReadOneByOne() throws IOException {
+    var table = new TestTable(io.openStore(), 250, 1, Map.of());
+    table.nowMicros += TimeUnit.HOURS.toMicros(1);
+    for (int round = 0; round < 62; round++) {
+      table.tierChanges();
+    }
+    var readCount = new AtomicInteger();
+    io.setFaultInjector(
+        (operation, location) -> {
+          if (operation == MemoryFileIO.Operation.READ && location.endsWith(".parquet")) {
+            readCount.incrementAndGet();
+          }
+          return false;
+        });
+
+    var bases = new BaseTask(table.info, 1, IntStream.range(0, 250).boxed().toList(), 1 << 20);
+    table.commitUpdate(new HistoryUpdate.AddBases(table.runTask(bases).bases()));
+    table.commitUpdate(table.prepareCompaction());
+    assertThat(readCount).hasValueLessThan(10 * 62);
+    table.verifyHistory(table.openIndex());
   }
 
   @Test

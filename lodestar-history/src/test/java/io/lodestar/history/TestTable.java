@@ -227,7 +227,7 @@ public final class TestTable {
       throws IOException {
     Map<Integer, Long> rows = new TreeMap<>();
     var row = new RowReader(info.schema());
-    try (AsOfReader cursor = index.openRows(info.schema(), bucket, offset)) {
+    try (AsOfReader cursor = index.openRows(info.schema(), Map.of(bucket, offset))) {
       while (cursor.next()) {
         cursor.readRow(row);
         assertThat(rows.put(row.getInt(0), row.getLong(1))).isNull();

@@ -52,9 +52,14 @@ public final class BasePolicy {
         rowCount = 0;
       }
       tasks.getLast().add(bucket);
-      rowCount += bases.get(bucket).rowCount() + countNewChanges(head, bucket);
+      rowCount += countInputRows(head, bucket);
     }
     return tasks;
+  }
+
+  /** Returns the rows and changes that writing a new base of {@code bucket} reads. */
+  static long countInputRows(Head head, int bucket) {
+    return head.baseSummaries().get(bucket).rowCount() + countNewChanges(head, bucket);
   }
 
   private static boolean isDue(

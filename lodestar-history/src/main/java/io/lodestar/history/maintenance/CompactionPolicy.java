@@ -9,6 +9,7 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.BucketChunks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,14 @@ public final class CompactionPolicy {
 
   private static final int MAX_WINDOW_FILE_COUNT = 10_000;
   private static final int MAX_WINDOW_RANGE_COUNT = 500_000;
+
+  /**
+   * Smaller ranges share row groups, of which every chunk of buckets decodes one per file (see
+   * {@link BucketChunks}). Such files are compacted sooner, in fewer at a time.
+   */
+  private static final long SMALL_RANGE_BYTES = 128L << 10;
+
+  private static final int MAX_SMALL_RANGE_FILE_COUNT = 256;
 
   /** Compacted files are rewritten if that reduces their number by at least this factor. */
   private static final int MIN_FILE_REDUCTION = 4;
@@ -46,8 +55,12 @@ public final class CompactionPolicy {
         byteCount += segment.byteCount();
         fileCount += segment.manifest().countFiles();
         rangeCount += segment.rangeCount();
+        int maxFileCount =
+            byteCount / rangeCount < SMALL_RANGE_BYTES
+                ? MAX_SMALL_RANGE_FILE_COUNT
+                : MAX_WINDOW_FILE_COUNT;
         if (byteCount >= windowBytes
-            || fileCount >= MAX_WINDOW_FILE_COUNT
+            || fileCount >= maxFileCount
             || rangeCount >= MAX_WINDOW_RANGE_COUNT) {
           return window;
         }

@@ -18,8 +18,10 @@ import io.lodestar.parquet.BucketHistory;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.SliceOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -116,27 +118,25 @@ public final class RangeIndex {
         head.tiered().offsets()[bucket]);
   }
 
-  /** Opens the changes of {@code ranges} in that order. They may be below the earliest offsets. */
+  /**
+   * Opens the changes of {@code ranges}, file by file, so buckets interleave. They may be below the
+   * earliest offsets.
+   */
   public ChangelogReader openChanges(List<OffsetRange> ranges) {
     List<FileSlice> slices = ranges.stream().flatMap(range -> findSlices(range).stream()).toList();
-    return new ChangelogReader(createOpener(), null, slices);
+    return new ChangelogReader(createOpener(), null, SliceOrder.groupByFile(slices));
   }
 
   /** Opens the rows of {@code bucket} that are live after its changes below {@code endOffset}. */
   public AsOfReader openRows(Schema schema, int bucket, long endOffset) {
-    checkReadable(bucket, endOffset);
-    Base base = findBase(bucket, endOffset);
-    long baseEndOffset = base == null ? 0 : base.endOffset();
-    List<FileSlice> baseSlices = new ArrayList<>();
-    for (Base.BaseFile file : base == null ? List.<Base.BaseFile>of() : base.files()) {
-      baseSlices.add(
-          new FileSlice(file.name(), file.length(), bucket, file.startOffset(), file.endOffset()));
-    }
-    List<FileSlice> changes = findSlices(new OffsetRange(bucket, baseEndOffset, endOffset));
-    return new AsOfReader(
-        createOpener(),
-        schema,
-        List.of(new BucketHistory(bucket, baseSlices, baseEndOffset, changes, endOffset)));
+    return openRows(schema, Map.of(bucket, endOffset));
+  }
+
+  /** Opens the rows of some buckets that are live after the changes below their end offsets. */
+  public AsOfReader openRows(Schema schema, Map<Integer, Long> endOffsets) {
+    List<BucketHistory> histories = new ArrayList<>();
+    endOffsets.forEach((bucket, endOffset) -> histories.add(findHistory(bucket, endOffset)));
+    return new AsOfReader(createOpener(), schema, histories);
   }
 
   /** Returns slices whose locations are object names, for {@link #createOpener}. */
@@ -160,6 +160,19 @@ public final class RangeIndex {
             store
                 .getBlobStore()
                 .readRange(store.getBlobName(name), position, array, offset, length);
+  }
+
+  private BucketHistory findHistory(int bucket, long endOffset) {
+    checkReadable(bucket, endOffset);
+    Base base = findBase(bucket, endOffset);
+    long baseEndOffset = base == null ? 0 : base.endOffset();
+    List<FileSlice> baseSlices = new ArrayList<>();
+    for (Base.BaseFile file : base == null ? List.<Base.BaseFile>of() : base.files()) {
+      baseSlices.add(
+          new FileSlice(file.name(), file.length(), bucket, file.startOffset(), file.endOffset()));
+    }
+    List<FileSlice> changes = findSlices(new OffsetRange(bucket, baseEndOffset, endOffset));
+    return new BucketHistory(bucket, baseSlices, baseEndOffset, changes, endOffset);
   }
 
   /** Returns the bucket's entries in the first segment whose {@code key} reaches {@code value}. */

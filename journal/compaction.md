@@ -1,0 +1,31 @@
+# Compaction and bases of small buckets
+
+## Problem
+
+Compaction turns files of scattered buckets into files of contiguous ones. The first version read its
+input in output order: all slices of bucket 0, then those of bucket 1. At the design load that is
+right, because a bucket has its own row groups in each tiered file. In the reference workload at 75,000
+writes/s, compaction and bases took 30 CPU s in a run in which tiering took 26.
+
+It failed on a slow table with many buckets, where the buckets share row groups. Every slice then
+fetches and decodes a whole row group. I found it by reading how row groups end, and confirmed it with
+120 files of 4,000 buckets (2.2 million changes, in memory, shared machine): bases for 256 buckets and
+one compaction did not finish in 200 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One bucket at a time | Over 200 s |
+| Chunks of up to 250,000 rows, read in file order and sorted by bucket in memory | Bases 0.5 s; compaction 2.6 s and 2,164 blob requests |
+| An external sort on local disk | Not built: tasks would need a disk and its budget. |
+| Copying row groups without decoding | Not built. It would save most of the CPU, but keep row groups of about 350 KB for 18 months, and does nothing for shared row groups. |
+
+## Choice
+
+Chunks. A chunk that outgrows 64 MiB is halved and read again, so large rows cost time and not
+memory. A large bucket is a chunk of its own, and is streamed as before.
+
+Each chunk still decodes a row group of every input file. So files with small ranges are compacted 256
+at a time, not 10,000, and their output is compacted again later. That rewrites a slow table a few
+times more.
