@@ -173,6 +173,13 @@ public final class Settings {
           config -> Math.clamp(config.get(SEEDS).size(), 3, 9),
           "The number of nodes that run the controller. It grows to this as nodes join.");
 
+  public static final Setting<Integer> CONTROLLER_SNAPSHOT_ENTRIES =
+      define(
+          "controller.snapshot-entries",
+          ofInteger(1, 1_000_000),
+          "1000",
+          "The number of entries after which the controller replaces its log with a snapshot.");
+
   public static final Setting<Boolean> BALANCE_ENABLED =
       define(
           "balance.enabled",

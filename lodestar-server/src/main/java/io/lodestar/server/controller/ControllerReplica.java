@@ -1,4 +1,5 @@
 package io.lodestar.server.controller;
+import io.lodestar.server.config.Settings;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@link ControllerState} on Raft group 0, whenever the placement includes this node. */
 final class ControllerReplica implements StateMachine {
-  private static final int COMPACTION_ENTRY_COUNT = 1000;
   private static final long COMPACTION_BYTES = 4 << 20;
   private static final int MAX_PROPOSAL_COUNT = 4096;
 
@@ -197,7 +197,7 @@ final class ControllerReplica implements StateMachine {
   private void compactLogIfLong() {
     if (replica != null
         && (uncompactedBytes >= COMPACTION_BYTES
-            || replica.getAppliedIndex() - replica.getLogStartIndex() >= COMPACTION_ENTRY_COUNT)) {
+            || replica.getAppliedIndex() - replica.getLogStartIndex() >= node.config().get(Settings.CONTROLLER_SNAPSHOT_ENTRIES))) {
       replica.compactLog(replica.getAppliedIndex(), state.createSnapshot());
       uncompactedBytes = 0;
     }

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
  * small entries. It is not part of the test run; see docs/performance.md.
  */
 class ReplicationBenchmark {
-  private static final int NODE_COUNT = 3;
+  private static final int SERVER_COUNT = 3;
   private static final int GROUP_COUNT = Integer.getInteger("groups", 100);
   private static final int ENTRIES_PER_SECOND = Integer.getInteger("rate", 100_000);
   private static final int PAYLOAD_BYTES = 200;
@@ -49,7 +49,7 @@ class ReplicationBenchmark {
 
   @Test
   void measureCommitLatencyAndCpu(@TempDir Path directory) throws Exception {
-    for (int id = 1; id <= NODE_COUNT; id++) {
+    for (int id = 1; id <= SERVER_COUNT; id++) {
       try (var socket = new ServerSocket(0)) {
         nodes.add(new NodeInfo(id, new Address("127.0.0.1", socket.getLocalPort()), "", 1));
       }
@@ -153,7 +153,7 @@ class ReplicationBenchmark {
           Bytes.putLong(payload, 0, dueNanos);
           leaders.get(loop.getRandom().nextInt(leaders.size())).propose(payload);
         }
-        dueNanos += TimeUnit.SECONDS.toNanos(NODE_COUNT) / ENTRIES_PER_SECOND;
+        dueNanos += TimeUnit.SECONDS.toNanos(SERVER_COUNT) / ENTRIES_PER_SECOND;
       }
       loop.schedule(Math.max(200_000, dueNanos - loop.getNanoTime()), this::proposeDueEntries);
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Replica hosts under random faults: no acknowledged command is lost, and no read is stale. */
 class RandomizedReplicaHostTest {
-  private static final int NODE_COUNT = 4;
+  private static final int SERVER_COUNT = 4;
   private static final int GROUP_COUNT = 3;
 
   @Test
@@ -32,10 +32,10 @@ class RandomizedReplicaHostTest {
 
   private static long runSeed(long seed) {
     try {
-      var cluster = new HostCluster(seed, NODE_COUNT, GROUP_COUNT, 4 << 10);
+      var cluster = new HostCluster(seed, SERVER_COUNT, GROUP_COUNT, 4 << 10);
       SplittableRandom random = cluster.simulation.getRandom();
       for (int step = 0; step < 1500; step++) {
-        Server server = cluster.servers.get(random.nextInt(NODE_COUNT));
+        Server server = cluster.servers.get(random.nextInt(SERVER_COUNT));
         if (random.nextInt(30) == 0) {
           injectFault(cluster, server);
         } else if (server.process.isRunning()) {
@@ -81,7 +81,7 @@ class RandomizedReplicaHostTest {
       case 0 -> server.process.kill();
       case 1 -> server.cutPower();
       case 2 -> network.isolate(server.getHostName());
-      case 3 -> network.block(server.getHostName(), "node" + (1 + random.nextInt(NODE_COUNT)));
+      case 3 -> network.block(server.getHostName(), "node" + (1 + random.nextInt(SERVER_COUNT)));
       case 4 -> server.process.pause();
       case 5 -> network.resetConnections(server.getHostName(), 0.5);
       case 6 -> network.getHost(server.getHostName()).setIoLatency(Duration.ofSeconds(2));

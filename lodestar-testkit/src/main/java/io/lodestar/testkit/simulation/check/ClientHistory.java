@@ -57,6 +57,18 @@ public final class ClientHistory {
     StreamContinuityChecker.checkDelivery(change, expectedOffset, first.change());
   }
 
+  /**
+   * Forgets what a forced recovery may have undone. Published history must still hold, so the scans
+   * stay.
+   */
+  public void forgetUnpublishedResults() {
+    writes.replaceAll(
+        (id, write) ->
+            new WriteRecord(id, write.client(), write.operations(), write.startTime(), Long.MAX_VALUE, WriteRecord.Outcome.UNKNOWN, -1, -1));
+    lookups.clear();
+    streamedChanges.clear();
+  }
+
   public long countWrites(WriteRecord.Outcome outcome) {
     return writes.values().stream().filter(write -> write.outcome() == outcome).count();
   }

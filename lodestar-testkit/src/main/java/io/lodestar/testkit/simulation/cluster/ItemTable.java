@@ -1,4 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
+import io.lodestar.client.StoredRow;
+import io.lodestar.testkit.simulation.check.VersionedItem;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,6 +42,10 @@ final class ItemTable {
     return Row.of(SHOP, key.shop()).withValue(ITEM, key.item());
   }
 
+  static Row toBucketKey(long shop) {
+    return Row.of(SHOP, shop);
+  }
+
   static Write toWrite(long writeId, Operation operation) {
     Row key = toRow(operation.key());
     long argument = operation.argument();
@@ -64,8 +70,13 @@ final class ItemTable {
   }
 
   static Item toItem(Row row) {
+    // The untyped getter does not validate the long strings again.
     return new Item(
-        requireNonNull(row.getValue(WRITE_ID)), row.getValue(STOCK), row.getValue(NOTE));
+        requireNonNull(row.getValue(WRITE_ID)), row.getValue(STOCK), (String) row.getValue(NOTE.getName()));
+  }
+
+  static VersionedItem toVersionedItem(StoredRow stored) {
+    return new VersionedItem(toItem(stored.row()), stored.version());
   }
 
   static ItemChange toChange(Change change) {

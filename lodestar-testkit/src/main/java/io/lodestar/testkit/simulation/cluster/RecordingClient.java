@@ -1,4 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
+import java.util.Map;
+import java.util.HashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -98,13 +100,35 @@ public final class RecordingClient {
               }
               VersionedItem row =
                   found
-                      .map(
-                          stored ->
-                              new VersionedItem(ItemTable.toItem(stored.row()), stored.version()))
+                      .map(ItemTable::toVersionedItem)
                       .orElse(null);
               var lookup = new LookupRecord(key, startTime, history.takeTime(), row);
               history.recordLookup(lookup);
               return Optional.of(lookup);
+            });
+  }
+
+  /** Scans a shop, and records the page as one lookup for each of its first {@code itemCount}. */
+  public void scanShop(long shop, int itemCount) {
+    long startTime = history.takeTime();
+    pendingCount++;
+    table
+        .scanBucketKeyAsync(ItemTable.toBucketKey(shop), null)
+        .whenComplete(
+            (page, failure) -> {
+              pendingCount--;
+              if (failure != null) {
+                checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
+                return;
+              }
+              Map<ItemKey, VersionedItem> rows = new HashMap<>();
+              page.rows().forEach(stored -> rows.put(ItemTable.toKey(stored.row()), ItemTable.toVersionedItem(stored)));
+              for (int item = 0; item < itemCount; item++) {
+                var key = new ItemKey(shop, item);
+                if (rows.containsKey(key) || page.nextKey() == null) {
+                  history.recordLookup(new LookupRecord(key, startTime, history.takeTime(), rows.get(key)));
+                }
+              }
             });
   }
 

@@ -41,7 +41,7 @@ public final class SimulatedCluster {
       Map.of(
           "data-dir", "/data",
           "blob.location", "memory",
-          "shards", "1",
+          "shards", "1", "controller.replicas", "3",
           "index.memory", "1MiB",
           "wal.segment-size", "64KiB",
           "tiering.interval", "1s");
@@ -49,21 +49,15 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final MemoryFileIO blobs = new MemoryFileIO();
   private final List<SimulatedNode> nodes = new ArrayList<>();
-  private final List<Address> seeds;
   private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
   private int clientCount;
 
   /** Starts {@code nodeCount} nodes with {@code overrides} as settings, and waits for them. */
   public SimulatedCluster(Simulation simulation, int nodeCount, Map<String, String> overrides) {
     this.simulation = simulation;
-    seeds =
-        IntStream.rangeClosed(1, Math.min(nodeCount, MAX_SEED_COUNT))
-            .mapToObj(SimulatedNode::getAddress)
-            .toList();
-    settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
     settings.putAll(overrides);
     for (int i = 0; i < nodeCount; i++) {
-      addNode();
+      startNode(listAddresses(Math.min(nodeCount, MAX_SEED_COUNT)));
     }
     awaitHealthy();
   }
@@ -84,12 +78,10 @@ public final class SimulatedCluster {
     return nodes.get(id - 1);
   }
 
+  /** Starts a node. From now on all nodes are seeds, since the first ones may be gone. */
   @CanIgnoreReturnValue
   public SimulatedNode addNode() {
-    var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings);
-    nodes.add(node);
-    node.start();
-    return node;
+    return startNode(listAddresses(nodes.size() + 1));
   }
 
   /** Starts a production client on a host of its own. */
@@ -98,7 +90,7 @@ public final class SimulatedCluster {
     SimulatedProcess process = simulation.startProcess(host);
     Lodestar client =
         Lodestar.connectToCluster(
-            ClientConfig.of(seeds).withRequestTimeout(requestTimeout),
+            ClientConfig.of(listAddresses(nodes.size())).withRequestTimeout(requestTimeout),
             process,
             process.newEventLoop("client"));
     client.getContext().setFileOpener(this::openBlob);
@@ -150,11 +142,7 @@ public final class SimulatedCluster {
       }
       metadata = known;
     }
-    Map<Long, BucketPlacement> placements = new TreeMap<>();
-    placements.put(
-        GroupIds.CONTROLLER, requireNonNull(metadata).findPlacement(GroupIds.CONTROLLER));
-    metadata.forEachBucket(placements::put);
-    for (Map.Entry<Long, BucketPlacement> group : placements.entrySet()) {
+    for (var group : listPlacements(requireNonNull(metadata)).entrySet()) {
       if (!isGroupHealthy(group.getKey(), group.getValue())) {
         return Optional.of(describeGroup(group.getKey(), group.getValue()));
       }
@@ -166,6 +154,22 @@ public final class SimulatedCluster {
                     .filter(bucket -> !bucket.isReady())
                     .map(bucket -> bucket + " is not ready on " + node))
         .findFirst();
+  }
+
+  /** Returns true if the cluster is healthy and no group has fewer than {@code replicaCount}. */
+  public boolean isFullyReplicated(int replicaCount) {
+    return findProblem().isEmpty()
+        && nodes.stream()
+            .flatMap(node -> node.findMetadata().stream())
+            .flatMap(metadata -> listPlacements(metadata).values().stream())
+            .allMatch(placement -> placement.replicas().size() >= replicaCount);
+  }
+
+  private static Map<Long, BucketPlacement> listPlacements(ClusterMetadata metadata) {
+    Map<Long, BucketPlacement> placements = new TreeMap<>();
+    placements.put(GroupIds.CONTROLLER, metadata.controller());
+    metadata.forEachBucket(placements::put);
+    return placements;
   }
 
   private boolean isGroupHealthy(long groupId, BucketPlacement placement) {
@@ -187,6 +191,19 @@ public final class SimulatedCluster {
       node.findReplica(groupId).ifPresent(replica -> text.append("\n  " + node + ": " + replica));
     }
     return text.toString();
+  }
+
+  @CanIgnoreReturnValue
+  private SimulatedNode startNode(List<Address> seeds) {
+    settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
+    var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  private static List<Address> listAddresses(int nodeCount) {
+    return IntStream.rangeClosed(1, nodeCount).mapToObj(SimulatedNode::getAddress).toList();
   }
 
   private RangeSource openBlob(String location, long length) {

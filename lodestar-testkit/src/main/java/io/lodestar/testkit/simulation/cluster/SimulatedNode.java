@@ -41,7 +41,10 @@ public final class SimulatedNode {
   private final int id;
   private final Simulation simulation;
   private final MemoryFileIO blobs;
-  private final ServerConfig config;
+
+  /** The cluster's settings, which each start reads again. */
+  private final Map<String, String> settings;
+
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk witnessDisk = new MemoryDisk();
   private @Nullable SimulatedProcess process;
@@ -56,10 +59,7 @@ public final class SimulatedNode {
     this.id = id;
     this.simulation = simulation;
     this.blobs = blobs;
-    Map<String, String> allSettings = new TreeMap<>(settings);
-    allSettings.put("node.id", Integer.toString(id));
-    allSettings.put("address", getAddress(id).toString());
-    config = new ServerConfig(allSettings, MACHINE);
+    this.settings = settings;
   }
 
   static Address getAddress(int id) {
@@ -123,9 +123,12 @@ public final class SimulatedNode {
         });
     witnessDisk.setFaultInjector((_, _) -> checkAlive(started));
     MemoryDisk witnesses = witnessDisk;
+    Map<String, String> allSettings = new TreeMap<>(settings);
+    allSettings.put("node.id", Integer.toString(id));
+    allSettings.put("address", getAddress(id).toString());
     node =
         new Node(
-            config,
+            new ServerConfig(allSettings, MACHINE),
             new NodeResources(
                 started, disk, path -> new Witness(witnesses, path), blobs.openStore()),
             cause -> {

@@ -1,4 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
+import io.lodestar.client.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -79,7 +81,12 @@ public final class Workload {
   /** Starts a client and waits until it has opened the table. */
   public RecordingClient addClient(Duration requestTimeout) {
     SimulatedClient client = cluster.startClient(requestTimeout);
-    Table table = await("the table is open", client.client().openTableAsync(ItemTable.NAME));
+    Table table = null;
+    while (table == null) {
+      // A short timeout can expire on nodes that are down.
+      var opening = client.client().openTableAsync(ItemTable.NAME);
+      table = await("the table is open", opening.exceptionally(this::ignoreTimeout));
+    }
     var recording = new RecordingClient(simulation, client, table, history);
     clients.add(recording);
     return recording;
@@ -108,6 +115,14 @@ public final class Workload {
   public void closeReader(RecordingReader reader) {
     reader.close();
     readers.remove(reader);
+  }
+
+  /** Ends all clients and readers, and keeps only the promises that survive a loss of data. */
+  public void forgetClients() {
+    List.copyOf(readers).forEach(this::closeReader);
+    clients.forEach(client -> client.getClient().process().kill());
+    clients.clear();
+    history.forgetUnpublishedResults();
   }
 
   /** Lets streams report a new epoch, as they may once a node has been declared lost. */
@@ -172,6 +187,11 @@ public final class Workload {
     // Followers learn the last commit index with the next tick.
     simulation.runFor(Duration.ofMillis(300));
     new IndexChecker(cluster, getTable(), lastChanges).checkReplicas(endOffsets);
+  }
+
+  private @Nullable Table ignoreTimeout(Throwable failure) {
+    RecordingClient.checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
+    return null;
   }
 
   private void writeToEveryBucket() {

@@ -25,6 +25,9 @@ final class DiskFaults {
   /** The node that has lost data and may not have caught up. */
   private @Nullable SimulatedNode damagedNode;
 
+  /** True while a running node has damage that it may not have noticed. */
+  private boolean hasHiddenDamage;
+
   DiskFaults(SimulatedCluster cluster, RandomGenerator random) {
     this.cluster = cluster;
     this.random = random;
@@ -32,7 +35,7 @@ final class DiskFaults {
 
   /** Returns true, and notes it, if {@code node} may lose synced data now. */
   boolean claimDamage(SimulatedNode node) {
-    if (damagedNode != null && !damagedNode.equals(node) && cluster.findProblem().isPresent()) {
+    if (hasHiddenDamage || (damagedNode != null && !damagedNode.equals(node) && cluster.findProblem().isPresent())) {
       return false;
     }
     damagedNode = node;
@@ -57,10 +60,29 @@ final class DiskFaults {
   }
 
   void damageFile(SimulatedNode node) {
-    if (!claimDamage(node)) {
-      return;
+    if (claimDamage(node)) {
+      node.kill();
+      damageRandomFile(node);
     }
-    node.kill();
+  }
+
+  /** Damages a file of a running node, and returns the restart that makes it check its WAL. */
+  Runnable corruptSilently(SimulatedNode node) {
+    if (!claimDamage(node)) {
+      return () -> {};
+    }
+    hasHiddenDamage = true;
+    node.setHaltAllowed(true);
+    node.setDiskFault(MemoryDisk.FaultInjector.NONE);
+    damageRandomFile(node);
+    return () -> {
+      node.kill();
+      node.start();
+      hasHiddenDamage = false;
+    };
+  }
+
+  private void damageRandomFile(SimulatedNode node) {
     MemoryDisk disk = node.getDisk();
     // The node's identity and metadata are directly in the data directory.
     List<Path> files =
@@ -73,7 +95,7 @@ final class DiskFaults {
       if (file.getSize() > 0) {
         // Segments are mostly zeros, so positions near the start are preferred.
         long position = random.nextLong(1 + random.nextLong(file.getSize()));
-        if (random.nextBoolean()) {
+        if (node.isRunning() || random.nextBoolean()) {
           disk.flipBit(path, 8 * position + random.nextInt(8));
         } else {
           file.truncate(position);

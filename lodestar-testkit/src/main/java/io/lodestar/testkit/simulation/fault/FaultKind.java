@@ -24,11 +24,15 @@ public enum FaultKind {
   RESTORED_DISK,
   /** A flipped bit in, or the truncation of, a WAL or index file. */
   DAMAGED_FILE,
+  /** The same while the node runs, so that it may read the damage at any time. */
+  SILENT_CORRUPTION,
   BLOB_ERRORS,
   BLOB_OUTAGE,
   DRAIN,
   NEW_NODE,
   LOST_NODE,
   LEADERSHIP_TRANSFER,
-  NEW_COLUMN
+  NEW_COLUMN,
+  /** The creation of another table, which is dropped again half of the time. */
+  NEW_TABLE
 }

@@ -1,4 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
+import io.lodestar.client.Admin;
+import io.lodestar.client.TableSpec;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Injects random, overlapping faults of some kinds, and ends each after a random time. */
 public final class FaultSchedule {
   private static final Logger logger = LoggerFactory.getLogger(FaultSchedule.class);
-  private static final int MAX_NODE_COUNT = 7;
+  private static final int MAX_CLUSTER_SIZE = 7;
+  private static final int MAX_EXTRA_TABLE_COUNT = 2;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -112,7 +115,6 @@ public final class FaultSchedule {
       diskFaults.takeBackup(pickNode());
     }
     Runnable repair = startFault(kind, node);
-    // A lambda that captures nothing would be one object for all faults.
     Runnable loggedRepair =
         () -> {
           logger.info("Ending {} on {}", kind, node);
@@ -179,6 +181,7 @@ public final class FaultSchedule {
       case WIPED_DISK -> run(() -> diskFaults.wipe(node), restart);
       case RESTORED_DISK -> run(() -> diskFaults.restoreBackup(node), restart);
       case DAMAGED_FILE -> run(() -> diskFaults.damageFile(node), restart);
+      case SILENT_CORRUPTION -> diskFaults.corruptSilently(node);
       case BLOB_ERRORS -> failBlobRequests(random.nextDouble(0.3));
       case BLOB_OUTAGE -> failBlobRequests(1);
       case DRAIN -> run(() -> drain(node, false), () -> drain(node, true));
@@ -186,6 +189,7 @@ public final class FaultSchedule {
       case LOST_NODE -> run(() -> loseNode(node), this::declareLostNode);
       case LEADERSHIP_TRANSFER -> run(() -> transferLeadership(node));
       case NEW_COLUMN -> run(this::addColumn);
+      case NEW_TABLE -> createTable();
     };
   }
 
@@ -219,7 +223,7 @@ public final class FaultSchedule {
   }
 
   private void addNode() {
-    if (cluster.getNodes().size() < MAX_NODE_COUNT) {
+    if (cluster.getNodes().size() < MAX_CLUSTER_SIZE) {
       cluster.addNode();
     }
   }
@@ -262,6 +266,13 @@ public final class FaultSchedule {
         .getAdmin()
         .addColumnAsync(
             workload.getTable().name(), Column.parse("extra" + addedColumnCount++ + " STRING"));
+  }
+
+  private Runnable createTable() {
+    Admin admin = workload.getAdminClient().getAdmin();
+    String name = "table" + random.nextInt(MAX_EXTRA_TABLE_COUNT);
+    admin.createTableAsync(TableSpec.of(name, workload.getTable().schema()).withBucketCount(2));
+    return random.nextBoolean() ? () -> admin.dropTableAsync(name) : () -> {};
   }
 
   /** The call may be refused, such as a drain without a spare node; that is no violation. */

@@ -1,4 +1,9 @@
 package io.lodestar.testkit.simulation.fault;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
@@ -58,6 +63,10 @@ public final class RandomRun {
     int replicaCount = nodeCount == 5 && random.nextInt(3) == 0 ? 5 : 3;
     Map<String, String> settings = drawSettings(random);
     Set<FaultKind> kinds = drawFaultKinds(random);
+    boolean losesMajority = replicaCount == 3 && random.nextInt(10) == 0;
+    if (losesMajority) {
+ // A move in progress could leave a group with no survivor.
+ settings.put("repair.delay", "10m"); settings.put("balance.enabled", "false");}
     var shape =
         new RandomLoad.Shape(
             random.nextInt(2, 5),
@@ -75,6 +84,9 @@ public final class RandomRun {
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
     var workload = new Workload(cluster, random.nextInt(1, 5), replicaCount);
+    if (losesMajority) {
+      loseMajority(cluster, workload, shape);
+    }
     var load = new RandomLoad(simulation, workload, shape);
     var faults =
         new FaultSchedule(
@@ -96,6 +108,39 @@ public final class RandomRun {
         simulation.getFingerprint());
   }
 
+  /**
+   * Destroys two nodes under load while a third lags, declares them lost, and replaces them. Writes
+   * may be lost, but published history must stay, and the three views must agree afterwards.
+   */
+  private static void loseMajority(SimulatedCluster cluster, Workload workload, RandomLoad.Shape shape) {
+    Simulation simulation = cluster.getSimulation();
+    SplittableRandom random = simulation.getRandom();
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+    Collections.shuffle(nodes, random);
+    List<SimulatedNode> victims = nodes.subList(0, 2);
+    SimulatedNode laggard = nodes.get(2);
+    var load = new RandomLoad(simulation, workload, shape);
+    simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
+    cluster.partitionFromNodes(laggard);
+    simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
+
+    logger.info("Destroying {} while {} lags", victims, laggard);
+    victims.forEach(SimulatedNode::destroy);
+    simulation.getNetwork().resetConnections(laggard.getHostName(), 1);
+    load.stop();
+    workload.forgetClients();
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    for (SimulatedNode victim : victims) {
+      var request = new AdminRpcs.RemoveNode(victim.getId(), true);
+      workload.await(
+          victim + " is declared lost",
+          workload.getAdminClient().getContext().callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
+    }
+    victims.forEach(_ -> cluster.addNode());
+    cluster.pollUntil("every group has three replicas again", () -> cluster.isFullyReplicated(3));
+  }
+
   private static Map<String, String> drawSettings(RandomGenerator random) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("shards", pick(random, "1", "1", "2"));
@@ -105,6 +150,7 @@ public final class RandomRun {
     settings.put("tiering.interval", pick(random, "700ms", "2s", "4s"));
     settings.put("repair.delay", pick(random, "1s", "3s", "10m"));
     settings.put("balance.leader-delay", pick(random, "500ms", "10s"));
+    settings.put("controller.snapshot-entries", pick(random, "3", "1000"));
     settings.put("session.timeout", pick(random, "2s", "10m", "10m"));
     if (random.nextInt(3) == 0) {
       settings.put("history.compaction-interval", "3s");
