@@ -206,6 +206,7 @@ final class Election {
 
   private boolean canCampaign() {
     return !state.recovering
+        && recovery.trustsQuorum()
         && state.membership.getVoters().contains(state.selfId)
         && state.context.canLead();
   }

@@ -46,6 +46,12 @@ final class Membership {
     return quorumSize;
   }
 
+  /** Returns true if lost nodes have lowered the quorum below a majority of the voters. */
+  boolean isQuorumReduced() {
+    return quorumSize <= getLatest().voters().size() / 2
+        || !getLatest().voters().containsAll(voters);
+  }
+
   boolean hasLostMember(long commitIndex) {
     return context.getLostNodes().stream()
         .anyMatch(

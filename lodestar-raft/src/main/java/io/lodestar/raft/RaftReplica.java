@@ -115,6 +115,7 @@ public final class RaftReplica {
         loseLeader();
       }
     } else if (state.leaderId == NodeInfo.NO_NODE) {
+      recovery.checkReducedQuorum();
       election.tick();
     } else if (state.context.isLeaderAlive(state.leaderId, state.term)) {
       unannouncedLeaderTicks = 0;
@@ -156,9 +157,7 @@ public final class RaftReplica {
       // Only a new term can start a new epoch.
       loseLeader();
     }
-    if (!recovery.canParticipate()) {
-      recovery.startRound();
-    }
+    recovery.onLostNodesChanged();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class Recovery {
   /** Null until a round is complete. It is not stored: a restart repeats the round. */
   private @Nullable LogPosition bound;
 
+  /** True if a round has been completed since the last node was declared lost. */
+  private boolean lostNodesChecked;
+
   Recovery(ReplicaState state) {
     this.state = state;
   }
@@ -43,6 +47,32 @@ final class Recovery {
 
   boolean reachesBound(LogPosition logEnd) {
     return !state.recovering || (bound != null && logEnd.isAtLeast(bound));
+  }
+
+  /**
+   * Returns true if the replica may campaign as far as lost nodes go. Nodes that were a majority of
+   * its configuration may have moved the group elsewhere before they were lost, so a reduced quorum
+   * counts only after a round has shown that no newer log exists.
+   */
+  boolean trustsQuorum() {
+    return lostNodesChecked || !state.membership.isQuorumReduced();
+  }
+
+  void onLostNodesChanged() {
+    lostNodesChecked = false;
+    if (roundOpen) {
+      startRound();
+    }
+  }
+
+  /** Starts the round that {@link #trustsQuorum} waits for, unless it has started. */
+  void checkReducedQuorum() {
+    if (!trustsQuorum() && !roundOpen) {
+      state.recovering = true;
+      state.saveHardState();
+      bound = null;
+      startRound();
+    }
   }
 
   void startRound() {
@@ -60,6 +90,7 @@ final class Recovery {
       if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
         askAllNodes();
+        completeRoundIfAnswered();
       } else if (state.leaderId == NodeInfo.NO_NODE) {
         // The bound may have come from a replica that has since lost its own disk.
         startRound();
@@ -149,6 +180,7 @@ final class Recovery {
       state.saveHardState();
     }
     bound = bestLogEnd;
+    lostNodesChecked = true;
     roundOpen = false;
     clearMarkIfCaughtUp();
   }
@@ -172,9 +204,16 @@ final class Recovery {
     return nodeId == state.selfId ? state.dataLost : answer != null && answer.dataLost();
   }
 
+  /**
+   * Returns the nodes that must answer. A successor of a configuration is always known to another
+   * of its members, unless that member is lost or there is none; the placement then names them.
+   */
   private Set<Integer> listMembers() {
     Set<Integer> members = new TreeSet<>();
     listConfigurations().forEach(configuration -> members.addAll(configuration.listMembers()));
+    if (members.size() == 1 || !Collections.disjoint(members, state.context.getLostNodes())) {
+      members.addAll(state.placement.voters());
+    }
     return members;
   }
 

@@ -123,6 +123,31 @@ class RaftScenarioTest {
   }
 
   @Test
+  void survivorOfOutdatedConfigurationDoesNotLeadAlone() {
+    ModelNode fourth = cluster.getNode(4);
+    cluster.isolate(third.id);
+    setPlacement(new Placement(2, List.of(1, 2, 3, 4), false));
+    // The new member must hear from the third once, which learns nothing from that.
+    cluster.setBlocked(third.id, fourth.id, false);
+    cluster.setBlocked(fourth.id, third.id, false);
+    cluster.runTicks(30);
+    long index = cluster.propose(first);
+    cluster.runTicks(2);
+    assertThat(third.raft.getLatestConfiguration().voters()).containsExactly(1, 2, 3);
+
+    first.crash();
+    second.crash();
+    third.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(30);
+    assertThat(cluster.findLeader()).isNull();
+    fourth.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(30);
+
+    assertThat(cluster.findLeader()).isSameAs(fourth);
+    assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
+  }
+
+  @Test
   void deadVoterIsReplacedThroughLearner() {
     third.crash();
     first.compactLog();
@@ -156,6 +181,14 @@ class RaftScenarioTest {
     cluster.runTicks(10);
 
     assertThat(cluster.findLeader()).isSameAs(third);
+  }
+
+  private void setPlacement(Placement placement) {
+    cluster.placement = placement;
+    for (ModelNode node : cluster.nodes) {
+      node.raft.setPlacement(placement);
+      node.process();
+    }
   }
 
   private long commitWithoutThirdThenWipeSecond() {
