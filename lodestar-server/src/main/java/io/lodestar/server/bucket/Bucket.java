@@ -7,6 +7,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -347,7 +348,7 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public void confirmEndOffset(LongConsumer callback) {
     replica.confirmLeadership(
-        new Replica.ReadCallback() {
+        new ReadListener() {
           @Override
           public void onConfirmed(long readIndex) {
             callback.accept(isLeader() ? getEndOffset() : NOT_LEADER);

@@ -7,6 +7,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.raft.ReadListener;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Lookups {
   private static final int PAGE_BYTES = 1 << 20;
 
-  private abstract class Lookup implements Replica.ReadCallback {
+  private abstract class Lookup implements ReadListener {
     final Responder responder;
     final long tag;
     final long hash;

@@ -1,5 +1,4 @@
 package io.lodestar.server.controller;
-import io.lodestar.server.config.Settings;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -12,6 +11,8 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.raft.ReadListener;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
@@ -107,7 +108,7 @@ final class ControllerReplica implements StateMachine {
     }
     var result = new CompletableFuture<Empty>();
     replica.confirmLeadership(
-        new Replica.ReadCallback() {
+        new ReadListener() {
           @Override
           public void onConfirmed(long readIndex) {
             result.complete(Empty.INSTANCE);
@@ -197,7 +198,8 @@ final class ControllerReplica implements StateMachine {
   private void compactLogIfLong() {
     if (replica != null
         && (uncompactedBytes >= COMPACTION_BYTES
-            || replica.getAppliedIndex() - replica.getLogStartIndex() >= node.config().get(Settings.CONTROLLER_SNAPSHOT_ENTRIES))) {
+            || replica.getAppliedIndex() - replica.getLogStartIndex()
+                >= node.config().get(Settings.CONTROLLER_SNAPSHOT_ENTRIES))) {
       replica.compactLog(replica.getAppliedIndex(), state.createSnapshot());
       uncompactedBytes = 0;
     }

@@ -43,9 +43,10 @@ final class DiskMonitor {
     boolean wasHealthy = healthy;
     stalled = syncing && ++syncTicks > stallTicks;
     penaltyTicks = stalled ? PENALTY_TIMEOUTS * stallTicks : Math.max(0, penaltyTicks - 1);
-    healthy = penaltyTicks == 0 && !wal.isFull();
+    // A WAL above its maximum size is no reason to hand over: the followers hold the same entries.
+    healthy = penaltyTicks == 0 && !wal.isDiskFull();
     if (wasHealthy && !healthy) {
-      logger.warn("The WAL is {}; handing over leadership", stalled ? "stalled" : "full");
+      logger.warn("The WAL's disk is {}; handing over leadership", stalled ? "stalled" : "full");
     }
     return stalled != wasStalled || healthy != wasHealthy;
   }

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * StateMachine} or a callback before it returns.
  */
 public interface Replica {
-  /** Receives the outcome of {@link #confirmLeadership}, exactly once. */
-  interface ReadCallback extends ReadListener {}
-
   /** A proposed payload and its index. */
   record Command(long index, byte[] payload) {}
 

@@ -61,6 +61,10 @@ final class SegmentCollector {
     return lowOnSpace || log.getSizeBytes() > config.maxSize();
   }
 
+  boolean isLowOnSpace() {
+    return lowOnSpace;
+  }
+
   /** Runs {@code callback} when the step in progress has ended, and starts no further step. */
   void stop(Runnable callback) {
     stopCallback = callback;

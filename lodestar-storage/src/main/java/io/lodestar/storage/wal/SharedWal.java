@@ -150,6 +150,11 @@ public final class SharedWal implements Wal {
   }
 
   @Override
+  public boolean isDiskFull() {
+    return collector.isLowOnSpace() || committer.isWriteFailing();
+  }
+
+  @Override
   public long getStallNanos() {
     return committer.getStallNanos();
   }

@@ -58,6 +58,9 @@ public interface Wal {
    */
   boolean isFull();
 
+  /** Returns whether the disk, and not the maximum size, is what makes the WAL full. */
+  boolean isDiskFull();
+
   /** Returns for how long the current flush has been in progress, or 0 if none is. */
   long getStallNanos();
 

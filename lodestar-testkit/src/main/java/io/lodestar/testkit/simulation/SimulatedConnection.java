@@ -40,6 +40,10 @@ final class SimulatedConnection implements Connection {
   private boolean writable = true;
   private boolean reading = true;
   private boolean deliveryPending;
+
+  /** True from a packet's arrival at the peer's host until the peer's process reads it. */
+  private boolean awaitingPeerProcess;
+
   private boolean closed;
 
   private SimulatedConnection(Simulation simulation, SimulatedProcess process) {
@@ -121,6 +125,10 @@ final class SimulatedConnection implements Connection {
   /** Ends this side after its process has died, which may not have written its last frames. */
   void abandon(RandomGenerator random) {
     dropPackets(random.nextInt(packets.size() + 1));
+    if (peer != null && peer.awaitingPeerProcess) {
+      peer.awaitingPeerProcess = false;
+      peer.scheduleDelivery(simulation.getNanoTime());
+    }
     if (process.getHost().powered) {
       addPacket(null);
     }
@@ -187,6 +195,7 @@ final class SimulatedConnection implements Connection {
     if (!process.getHost().canReach(target.process.getHost())) {
       network.onBlocked(this);
     } else if (!target.closed) {
+      awaitingPeerProcess = true;
       simulation.addEvent(simulation.getNanoTime(), target.process, this::deliverPackets);
     } else if (!target.process.getHost().powered && !closed) {
       scheduleDelivery(simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(1));
@@ -201,6 +210,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void deliverPackets() {
+    awaitingPeerProcess = false;
     SimulatedConnection target = requireNonNull(peer);
     while (target.reading
         && !target.closed

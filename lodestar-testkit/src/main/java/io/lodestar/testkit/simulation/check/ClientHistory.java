@@ -64,7 +64,15 @@ public final class ClientHistory {
   public void forgetUnpublishedResults() {
     writes.replaceAll(
         (id, write) ->
-            new WriteRecord(id, write.client(), write.operations(), write.startTime(), Long.MAX_VALUE, WriteRecord.Outcome.UNKNOWN, -1, -1));
+            new WriteRecord(
+                id,
+                write.client(),
+                write.operations(),
+                write.startTime(),
+                Long.MAX_VALUE,
+                WriteRecord.Outcome.UNKNOWN,
+                -1,
+                -1));
     lookups.clear();
     streamedChanges.clear();
   }

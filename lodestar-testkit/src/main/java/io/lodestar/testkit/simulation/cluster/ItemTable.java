@@ -1,6 +1,4 @@
 package io.lodestar.testkit.simulation.cluster;
-import io.lodestar.client.StoredRow;
-import io.lodestar.testkit.simulation.check.VersionedItem;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import io.lodestar.client.Field;
 import io.lodestar.client.Guard;
 import io.lodestar.client.NumericField;
 import io.lodestar.client.Row;
+import io.lodestar.client.StoredRow;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.stream.Change;
@@ -17,6 +16,7 @@ import io.lodestar.testkit.simulation.check.Item;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.VersionedItem;
 
 /** The table of the simulated workload, and the conversions between its rows and the checkers'. */
 final class ItemTable {
@@ -72,7 +72,9 @@ final class ItemTable {
   static Item toItem(Row row) {
     // The untyped getter does not validate the long strings again.
     return new Item(
-        requireNonNull(row.getValue(WRITE_ID)), row.getValue(STOCK), (String) row.getValue(NOTE.getName()));
+        requireNonNull(row.getValue(WRITE_ID)),
+        row.getValue(STOCK),
+        (String) row.getValue(NOTE.getName()));
   }
 
   static VersionedItem toVersionedItem(StoredRow stored) {

@@ -80,8 +80,8 @@ public final class RandomLoad {
     var key = new ItemKey(shop, random.nextInt(ITEMS_PER_SHOP));
     int choice = random.nextInt(10);
     if (choice == 0 && random.nextBoolean()) {
- client.scanShop(shop, ITEMS_PER_SHOP);
-} else if (choice < 3) {
+      client.scanShop(shop, ITEMS_PER_SHOP);
+    } else if (choice < 3) {
       client.lookup(key);
     } else if (choice == 3) {
       var otherKey = new ItemKey(shop, (key.item() + 1) % ITEMS_PER_SHOP);

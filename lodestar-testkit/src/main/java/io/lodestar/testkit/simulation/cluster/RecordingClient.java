@@ -1,6 +1,4 @@
 package io.lodestar.testkit.simulation.cluster;
-import java.util.Map;
-import java.util.HashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +16,9 @@ import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.VersionedItem;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.check.WriteRecord.Outcome;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,10 +98,7 @@ public final class RecordingClient {
                 checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE));
                 return Optional.empty();
               }
-              VersionedItem row =
-                  found
-                      .map(ItemTable::toVersionedItem)
-                      .orElse(null);
+              VersionedItem row = found.map(ItemTable::toVersionedItem).orElse(null);
               var lookup = new LookupRecord(key, startTime, history.takeTime(), row);
               history.recordLookup(lookup);
               return Optional.of(lookup);
@@ -122,11 +119,16 @@ public final class RecordingClient {
                 return;
               }
               Map<ItemKey, VersionedItem> rows = new HashMap<>();
-              page.rows().forEach(stored -> rows.put(ItemTable.toKey(stored.row()), ItemTable.toVersionedItem(stored)));
+              page.rows()
+                  .forEach(
+                      stored ->
+                          rows.put(
+                              ItemTable.toKey(stored.row()), ItemTable.toVersionedItem(stored)));
               for (int item = 0; item < itemCount; item++) {
                 var key = new ItemKey(shop, item);
                 if (rows.containsKey(key) || page.nextKey() == null) {
-                  history.recordLookup(new LookupRecord(key, startTime, history.takeTime(), rows.get(key)));
+                  history.recordLookup(
+                      new LookupRecord(key, startTime, history.takeTime(), rows.get(key)));
                 }
               }
             });

@@ -11,6 +11,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.RangeSource;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
@@ -39,12 +40,20 @@ public final class SimulatedCluster {
   /** Small enough that a short run fills segments, flushes indexes and publishes history. */
   private static final Map<String, String> DEFAULT_SETTINGS =
       Map.of(
-          "data-dir", "/data",
-          "blob.location", "memory",
-          "shards", "1", "controller.replicas", "3",
-          "index.memory", "1MiB",
-          "wal.segment-size", "64KiB",
-          "tiering.interval", "1s");
+          "data-dir",
+          "/data",
+          "blob.location",
+          "memory",
+          "shards",
+          "1",
+          "controller.replicas",
+          "3",
+          "index.memory",
+          "1MiB",
+          "wal.segment-size",
+          "64KiB",
+          "tiering.interval",
+          "1s");
 
   private final Simulation simulation;
   private final MemoryFileIO blobs = new MemoryFileIO();
@@ -144,7 +153,7 @@ public final class SimulatedCluster {
     }
     for (var group : listPlacements(requireNonNull(metadata)).entrySet()) {
       if (!isGroupHealthy(group.getKey(), group.getValue())) {
-        return Optional.of(describeGroup(group.getKey(), group.getValue()));
+        return Optional.of("group " + GroupIds.format(group.getKey()) + " has " + group.getValue());
       }
     }
     return members.stream()
@@ -185,10 +194,24 @@ public final class SimulatedCluster {
                         .isPresent());
   }
 
-  private String describeGroup(long groupId, BucketPlacement placement) {
-    var text = new StringBuilder("group " + GroupIds.format(groupId) + " has " + placement);
+  /** Returns one line for each open replica, to diagnose a failure. */
+  public String describeReplicas() {
+    var text = new StringBuilder();
     for (SimulatedNode node : nodes) {
-      node.findReplica(groupId).ifPresent(replica -> text.append("\n  " + node + ": " + replica));
+      node.findReplica(GroupIds.CONTROLLER)
+          .ifPresent(replica -> text.append("\n  %s controller: %s".formatted(node, replica)));
+      for (Bucket bucket : node.listBuckets()) {
+        text.append(
+            "\n  %s %s: ready=%b hotStart=%d tiered=%d end=%d %s"
+                .formatted(
+                    node,
+                    bucket,
+                    bucket.isReady(),
+                    bucket.getHotStartOffset(),
+                    bucket.getTieredOffset(),
+                    bucket.getEndOffset(),
+                    bucket.getReplica()));
+      }
     }
     return text.toString();
   }

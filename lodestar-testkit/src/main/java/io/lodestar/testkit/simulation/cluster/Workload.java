@@ -1,11 +1,10 @@
 package io.lodestar.testkit.simulation.cluster;
-import io.lodestar.client.ErrorCode;
-import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.stream.OffsetFinder;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One table of a cluster, the clients and readers that use it, and their recorded history. */
 public final class Workload {
@@ -115,6 +115,11 @@ public final class Workload {
   public void closeReader(RecordingReader reader) {
     reader.close();
     readers.remove(reader);
+  }
+
+  /** Tells the administration client of the table's current nodes, which may outlive its seeds. */
+  public void refreshRouting() {
+    await("the routing is refreshed", auditor.getTable().getContext().refreshInfo());
   }
 
   /** Ends all clients and readers, and keeps only the promises that survive a loss of data. */

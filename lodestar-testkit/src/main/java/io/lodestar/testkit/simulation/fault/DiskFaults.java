@@ -35,7 +35,10 @@ final class DiskFaults {
 
   /** Returns true, and notes it, if {@code node} may lose synced data now. */
   boolean claimDamage(SimulatedNode node) {
-    if (hasHiddenDamage || (damagedNode != null && !damagedNode.equals(node) && cluster.findProblem().isPresent())) {
+    if (hasHiddenDamage
+        || (damagedNode != null
+            && !damagedNode.equals(node)
+            && cluster.findProblem().isPresent())) {
       return false;
     }
     damagedNode = node;

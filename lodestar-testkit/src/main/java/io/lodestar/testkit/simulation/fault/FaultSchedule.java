@@ -1,7 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
+
 import io.lodestar.client.Admin;
 import io.lodestar.client.TableSpec;
-
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;

@@ -1,18 +1,18 @@
 package io.lodestar.testkit.simulation.fault;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -65,8 +65,10 @@ public final class RandomRun {
     Set<FaultKind> kinds = drawFaultKinds(random);
     boolean losesMajority = replicaCount == 3 && random.nextInt(10) == 0;
     if (losesMajority) {
- // A move in progress could leave a group with no survivor.
- settings.put("repair.delay", "10m"); settings.put("balance.enabled", "false");}
+      // A move in progress could leave a group with no survivor.
+      settings.put("repair.delay", "10m");
+      settings.put("balance.enabled", "false");
+    }
     var shape =
         new RandomLoad.Shape(
             random.nextInt(2, 5),
@@ -84,18 +86,24 @@ public final class RandomRun {
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
     var workload = new Workload(cluster, random.nextInt(1, 5), replicaCount);
-    if (losesMajority) {
-      loseMajority(cluster, workload, shape);
+    FaultSchedule faults;
+    try {
+      if (losesMajority) {
+        loseMajority(cluster, workload, shape);
+      }
+      var load = new RandomLoad(simulation, workload, shape);
+      faults =
+          new FaultSchedule(
+              cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
+      simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20)));
+      faults.stop();
+      simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
+      load.stop();
+      workload.verify();
+    } catch (RuntimeException | AssertionError e) {
+      logger.info("Replicas at the failure:{}", cluster.describeReplicas());
+      throw e;
     }
-    var load = new RandomLoad(simulation, workload, shape);
-    var faults =
-        new FaultSchedule(
-            cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
-    simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20)));
-    faults.stop();
-    simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
-    load.stop();
-    workload.verify();
 
     ClientHistory history = workload.getHistory();
     return new Summary(
@@ -112,7 +120,8 @@ public final class RandomRun {
    * Destroys two nodes under load while a third lags, declares them lost, and replaces them. Writes
    * may be lost, but published history must stay, and the three views must agree afterwards.
    */
-  private static void loseMajority(SimulatedCluster cluster, Workload workload, RandomLoad.Shape shape) {
+  private static void loseMajority(
+      SimulatedCluster cluster, Workload workload, RandomLoad.Shape shape) {
     Simulation simulation = cluster.getSimulation();
     SplittableRandom random = simulation.getRandom();
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
@@ -139,6 +148,7 @@ public final class RandomRun {
     }
     victims.forEach(_ -> cluster.addNode());
     cluster.pollUntil("every group has three replicas again", () -> cluster.isFullyReplicated(3));
+    workload.refreshRouting();
   }
 
   private static Map<String, String> drawSettings(RandomGenerator random) {

@@ -48,6 +48,20 @@ class DiskScenarioTest {
   }
 
   @Test
+  void writeWaitsForTheSyncsOfTheLeaderAndOfOneFollower() {
+    var scenario = new Scenario(11);
+    for (var slowNodes : List.of(scenario.listFollowers(), List.of(scenario.awaitLeader()))) {
+      slowNodes.forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(600)));
+      for (int write = 0; write < 5; write++) {
+        assertThat(scenario.measureWrite()).isGreaterThan(Duration.ofMillis(150));
+      }
+      slowNodes.forEach(node -> node.getHost().resetIoLatency());
+      scenario.runMillis(2000);
+    }
+    scenario.verify();
+  }
+
+  @Test
   void indexesSurviveKillsDuringFlushes() {
     var scenario = new Scenario(2, 3, FLUSHING);
     for (int round = 0; round < 12; round++) {

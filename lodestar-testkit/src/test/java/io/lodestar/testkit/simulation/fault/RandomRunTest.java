@@ -10,7 +10,7 @@ class RandomRunTest {
   private static final int FIXED_SEED_COUNT = 40;
 
   /** Seeds that once failed; journal/simulator.md says why. */
-  private static final long[] REGRESSION_SEEDS = {768, 1269};
+  private static final long[] REGRESSION_SEEDS = {768, 1269, 11471, 13212, 13784};
 
   @Test
   void fixedSeedsKeepThePromises() {
