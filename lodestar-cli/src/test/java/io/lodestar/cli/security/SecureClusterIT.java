@@ -111,6 +111,7 @@ class SecureClusterIT {
     assertDenied(run("writer", KEY, "get", "orders"), "read");
     assertDenied(run("writer", "", "changes", "orders"), "read");
     assertDenied(run("writer", "", "scan", "orders"), "read");
+    assertDenied(run("writer", "", "sql", "SELECT * FROM orders"), "read");
     try (Lodestar client = connect("writer")) {
       var reference = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
       assertThatThrownBy(() -> client.getContext().call(HistoryRpcs.GET_OFFSETS, reference).join())
@@ -184,6 +185,26 @@ class SecureClusterIT {
   }
 
   @Test
+  void catalogAndMonitoringShowOnlyPermittedTables() {
+    String changelog = "/iceberg/v1/namespaces/default/tables/orders_changelog";
+    assertThat(sendHttp("reader", changelog, null)).startsWith("200");
+    assertThat(sendHttp("writer", changelog, null)).startsWith("404");
+    assertThat(sendHttp("writer", "/iceberg/v1/namespaces/default/tables", null))
+        .startsWith("200")
+        .doesNotContain("orders");
+    assertThat(sendHttp("outsider", "/status", null)).startsWith("200").doesNotContain("orders");
+    assertThat(sendHttp("reader", "/metrics", null)).startsWith("403");
+    assertThat(sendHttp("admin", "/metrics", null)).startsWith("200");
+  }
+
+  @Test
+  void auditNeedsAdminPermission() {
+    run("admin", "", "audit", "orders").expectExitCode(0);
+    CliRun denied = run("reader", "", "audit", "orders").expectExitCode(1);
+    assertThat(denied.out() + denied.err()).contains("lacks the admin permission");
+  }
+
+  @Test
   void serverRefusesUnsafeSettingsBeforeItListens() {
     String[] server = {
       "server",
@@ -209,7 +230,10 @@ class SecureClusterIT {
     Credentials credentials = loadCredentials(caller);
     var request =
         HttpRequest.newBuilder(
-            URI.create("https://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/" + path));
+            URI.create(
+                "https://"
+                    + cluster.getNode(1).getHttpAddress()
+                    + (path.startsWith("/") ? path : "/v1/tables/" + path)));
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }

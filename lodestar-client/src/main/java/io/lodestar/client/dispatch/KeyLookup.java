@@ -30,7 +30,7 @@ public final class KeyLookup extends Lookup {
       } else {
         callback.onRow(row, bucket, version);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       logCallbackFailure(e);
     }
   }

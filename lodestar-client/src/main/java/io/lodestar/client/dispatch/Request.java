@@ -38,7 +38,7 @@ public abstract sealed class Request permits WriteRequest, Lookup {
   final void fail(LodestarException failure) {
     try {
       deliverFailure(failure);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       logCallbackFailure(e);
     }
   }
@@ -46,7 +46,7 @@ public abstract sealed class Request permits WriteRequest, Lookup {
   abstract void deliverFailure(LodestarException failure);
 
   /** One caller's faulty callback must not disturb the requests of the others. */
-  static void logCallbackFailure(RuntimeException failure) {
+  static void logCallbackFailure(Throwable failure) {
     LOG.error("A callback threw an exception", failure);
   }
 }

@@ -42,7 +42,7 @@ public final class WriteRequest extends Request {
     }
     try {
       callback.onResult(status, bucket, offset);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       logCallbackFailure(e);
     }
   }

@@ -119,7 +119,11 @@ final class RowRoutes {
     }
     Object response;
     try {
-      response = handler.apply(call.readBody(reservedBytes));
+      byte[] body = call.readBody(reservedBytes);
+      // A chunked body reserves the maximum, but only until its length is known.
+      freeBodyBytes.release(reservedBytes - body.length);
+      reservedBytes = body.length;
+      response = handler.apply(body);
     } finally {
       freeBodyBytes.release(reservedBytes);
     }
