@@ -74,7 +74,26 @@ class RebalancingIT {
     }
   }
 
-  /** Returns the last generation that was written. */
+  @Test
+void rollingRestartFailsNoRequest() {
+try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+Table table = cluster.client.createTable(createSpec("stock", 20));
+var stopping = new AtomicBoolean();
+CompletableFuture<Integer> load = CompletableFuture.supplyAsync(() -> writeUntil(table, stopping), Thread::startVirtualThread);
+
+for (LocalNode node : cluster.processes.getNodes()) {
+node.stop();
+assertThat(node.getLogFile()).content().contains("Stopped").doesNotContain("ERROR");
+cluster.processes.startAll();
+cluster.waitUntilHealthy();
+}
+
+stopping.set(true);
+assertRows(table, load.join());
+}
+}
+
+/** Returns the last generation that was written. */
   private static int writeUntil(Table table, AtomicBoolean stopping) {
     int generation = 0;
     while (!stopping.get()) {

@@ -1,5 +1,7 @@
 package io.lodestar.server.placement;
 
+import java.util.HashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.admin.ClusterMetadata;
@@ -23,6 +25,7 @@ public final class TablePlanner {
   private final LoadCounts tableReplicas;
   private final LoadCounts allReplicas;
   private final LoadCounts allLeaders;
+private final Map<Integer, Map<List<Integer>, Integer>> useCountsByLeader = new HashMap<>();
 
   private TablePlanner(ClusterMetadata metadata, TableInfo table, List<NodeInfo> nodes) {
     this.table = table;
@@ -75,25 +78,21 @@ public final class TablePlanner {
   }
 
   private List<Integer> chooseReplicas(long groupId, int leader) {
-    List<Integer> copyset =
-        Collections.min(
+    // A leader that used only one of its copysets would fail over to just two nodes.
+Map<List<Integer>, Integer> useCounts = useCountsByLeader.computeIfAbsent(leader, _ -> new HashMap<>());
+List<Integer> copyset = Collections.min(
             copysets.getSets(leader),
-            compareSums(
-                    nodeId ->
-                        tableReplicas.getShardCount(nodeId, groupId)
-                            + tableReplicas.getNodeCount(nodeId))
-                .thenComparing(compareSums(allReplicas::getNodeCount)));
+            Comparator.<List<Integer>>comparingInt(set -> sumCounts(set, nodeId -> tableReplicas.getShardCount(nodeId, groupId) + tableReplicas.getNodeCount(nodeId)) + useCounts.getOrDefault(set, 0))
+.thenComparingInt(set -> sumCounts(set, allReplicas::getNodeCount)));
+useCounts.merge(copyset, 1, Integer::sum);
     List<Integer> followers = new ArrayList<>(copyset);
     followers.remove(Integer.valueOf(leader));
     tableReplicas.addAll(followers, groupId, 1);
-    // The order ranks the leader's successors, so it varies to spread them after a failure.
-    Collections.rotate(
-        followers, com.google.common.hash.Hashing.murmur3_32_fixed().hashLong(groupId).asInt());
     followers.addFirst(leader);
     return followers;
   }
 
-  private static Comparator<List<Integer>> compareSums(ToIntFunction<Integer> count) {
-    return Comparator.comparingInt(set -> set.stream().mapToInt(count).sum());
+  private static int sumCounts(List<Integer> nodeIds, ToIntFunction<Integer> count) {
+return nodeIds.stream().mapToInt(count).sum();
   }
 }
