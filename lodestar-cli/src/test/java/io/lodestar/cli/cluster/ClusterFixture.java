@@ -15,6 +15,7 @@ import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.nio.file.Path;
@@ -106,5 +107,8 @@ final class ClusterFixture implements AutoCloseable {
   public void close() {
     client.close();
     processes.close();
+    for (LocalNode node : processes.getNodes()) {
+      assertThat(node.getLogFile()).content().doesNotContain("Halting", "\tat io.");
+    }
   }
 }

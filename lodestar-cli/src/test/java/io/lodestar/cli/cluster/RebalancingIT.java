@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Table;
 import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.nio.file.Path;
@@ -75,25 +76,27 @@ class RebalancingIT {
   }
 
   @Test
-void rollingRestartFailsNoRequest() {
-try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
-Table table = cluster.client.createTable(createSpec("stock", 20));
-var stopping = new AtomicBoolean();
-CompletableFuture<Integer> load = CompletableFuture.supplyAsync(() -> writeUntil(table, stopping), Thread::startVirtualThread);
+  void rollingRestartFailsNoRequest() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      Table table = cluster.client.createTable(createSpec("stock", 20));
+      var stopping = new AtomicBoolean();
+      CompletableFuture<Integer> load =
+          CompletableFuture.supplyAsync(
+              () -> writeUntil(table, stopping), Thread::startVirtualThread);
 
-for (LocalNode node : cluster.processes.getNodes()) {
-node.stop();
-assertThat(node.getLogFile()).content().contains("Stopped").doesNotContain("ERROR");
-cluster.processes.startAll();
-cluster.waitUntilHealthy();
-}
+      for (LocalNode node : cluster.processes.getNodes()) {
+        node.stop();
+        assertThat(node.getLogFile()).content().contains("Stopped").doesNotContain("ERROR");
+        cluster.processes.startAll();
+        cluster.waitUntilHealthy();
+      }
 
-stopping.set(true);
-assertRows(table, load.join());
-}
-}
+      stopping.set(true);
+      assertRows(table, load.join());
+    }
+  }
 
-/** Returns the last generation that was written. */
+  /** Returns the last generation that was written. */
   private static int writeUntil(Table table, AtomicBoolean stopping) {
     int generation = 0;
     while (!stopping.get()) {

@@ -65,7 +65,7 @@ public final class StatusBuilder {
             .toList();
     if (!warnings.isEmpty() && awaitedNodes.isEmpty() && recoveringIds.size() > 1) {
       warnings.add(
-          "Nodes %s are recovering. If this lasts, a majority of some group has lost its data: return one of the original disks, or run 'lodestar node remove ID --lost' for one of them."
+          "Nodes %s are recovering. If this lasts, a majority of some group has lost its data: return one of the original disks, or stop one of these nodes and run 'lodestar node remove ID --lost' for it."
               .formatted(recoveringIds));
     }
     return new ClusterStatus(

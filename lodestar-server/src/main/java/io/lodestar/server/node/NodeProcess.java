@@ -35,6 +35,7 @@ final class NodeProcess implements NodeListener {
   private final @Nullable Monitor monitor;
   private final Node node;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile boolean stopping;
 
   NodeProcess(ServerConfig config, Consumer<StartupPhase> phaseConsumer) throws IOException {
     this.config = config;
@@ -81,7 +82,9 @@ final class NodeProcess implements NodeListener {
 
   @Override
   public void onPhaseReached(StartupPhase phase) {
-    phaseConsumer.accept(phase);
+    if (!stopping) {
+      phaseConsumer.accept(phase);
+    }
   }
 
   @Override
@@ -90,6 +93,8 @@ final class NodeProcess implements NodeListener {
   }
 
   private void stopNode() {
+    stopping = true;
+    phaseConsumer.accept(StartupPhase.STOPPING);
     if (monitor != null) {
       monitor.markStopping();
     }

@@ -1,7 +1,5 @@
 package io.lodestar.server.placement;
 
-import java.util.HashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.admin.ClusterMetadata;
@@ -10,7 +8,9 @@ import io.lodestar.core.metadata.TableInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -25,7 +25,7 @@ public final class TablePlanner {
   private final LoadCounts tableReplicas;
   private final LoadCounts allReplicas;
   private final LoadCounts allLeaders;
-private final Map<Integer, Map<List<Integer>, Integer>> useCountsByLeader = new HashMap<>();
+  private final Map<Integer, Map<List<Integer>, Integer>> useCountsByLeader = new HashMap<>();
 
   private TablePlanner(ClusterMetadata metadata, TableInfo table, List<NodeInfo> nodes) {
     this.table = table;
@@ -79,12 +79,21 @@ private final Map<Integer, Map<List<Integer>, Integer>> useCountsByLeader = new 
 
   private List<Integer> chooseReplicas(long groupId, int leader) {
     // A leader that used only one of its copysets would fail over to just two nodes.
-Map<List<Integer>, Integer> useCounts = useCountsByLeader.computeIfAbsent(leader, _ -> new HashMap<>());
-List<Integer> copyset = Collections.min(
+    Map<List<Integer>, Integer> useCounts =
+        useCountsByLeader.computeIfAbsent(leader, _ -> new HashMap<>());
+    List<Integer> copyset =
+        Collections.min(
             copysets.getSets(leader),
-            Comparator.<List<Integer>>comparingInt(set -> sumCounts(set, nodeId -> tableReplicas.getShardCount(nodeId, groupId) + tableReplicas.getNodeCount(nodeId)) + useCounts.getOrDefault(set, 0))
-.thenComparingInt(set -> sumCounts(set, allReplicas::getNodeCount)));
-useCounts.merge(copyset, 1, Integer::sum);
+            Comparator.<List<Integer>>comparingInt(
+                    set ->
+                        sumCounts(
+                                set,
+                                nodeId ->
+                                    tableReplicas.getShardCount(nodeId, groupId)
+                                        + tableReplicas.getNodeCount(nodeId))
+                            + useCounts.getOrDefault(set, 0))
+                .thenComparingInt(set -> sumCounts(set, allReplicas::getNodeCount)));
+    useCounts.merge(copyset, 1, Integer::sum);
     List<Integer> followers = new ArrayList<>(copyset);
     followers.remove(Integer.valueOf(leader));
     tableReplicas.addAll(followers, groupId, 1);
@@ -93,6 +102,6 @@ useCounts.merge(copyset, 1, Integer::sum);
   }
 
   private static int sumCounts(List<Integer> nodeIds, ToIntFunction<Integer> count) {
-return nodeIds.stream().mapToInt(count).sum();
+    return nodeIds.stream().mapToInt(count).sum();
   }
 }

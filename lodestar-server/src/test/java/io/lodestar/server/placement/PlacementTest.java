@@ -1,8 +1,5 @@
 package io.lodestar.server.placement;
 
-import java.util.TreeMap;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -42,22 +39,24 @@ class PlacementTest {
   }
 
   @Test
-void spreadsEachLeaderOverManySuccessors() {
-var cluster = new PlacementFixture(60, id -> "rack" + id % 10);
-cluster.createTable(4000, 3);
+  void spreadsEachLeaderOverManySuccessors() {
+    var cluster = new PlacementFixture(60, id -> "rack" + id % 10);
+    cluster.createTable(4000, 3);
 
-// A node leads about 67 buckets, and each follower takes over half of those that it shares.
-Map<List<Integer>, Integer> sharedCounts = new HashMap<>();
-for (List<Integer> set : cluster.listReplicaSets()) {
-set.subList(1, 3).forEach(follower -> sharedCounts.merge(List.of(set.getFirst(), follower), 1, Integer::sum));
-}
-// The last copysets to be formed have no choice, so a few pairs of nodes share two of them.
-assertThat(sharedCounts.values()).hasSizeGreaterThan(340).allMatch(count -> count <= 48);
-assertThat(sharedCounts.values()).filteredOn(count -> count > 30).hasSizeLessThan(12);
-}
+    // A node leads about 67 buckets, and each follower takes over half of those that it shares.
+    Map<List<Integer>, Integer> sharedCounts = new HashMap<>();
+    for (List<Integer> set : cluster.listReplicaSets()) {
+      set.subList(1, 3)
+          .forEach(
+              follower -> sharedCounts.merge(List.of(set.getFirst(), follower), 1, Integer::sum));
+    }
+    // The last copysets to be formed have no choice, so a few pairs of nodes share two of them.
+    assertThat(sharedCounts.values()).hasSizeGreaterThan(340).allMatch(count -> count <= 48);
+    assertThat(sharedCounts.values()).filteredOn(count -> count > 30).hasSizeLessThan(12);
+  }
 
-@Test
-void spreadsLeadersEvenlyOverShards() {
+  @Test
+  void spreadsLeadersEvenlyOverShards() {
     var cluster = new PlacementFixture(4, _ -> "");
     cluster.createTable(64, 3);
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -209,6 +210,9 @@ public final class LocalCluster {
   }
 
   private void launchIfDown(LocalNode node) {
+    if (node.readPhase().equals(Optional.of(StartupPhase.STOPPING))) {
+      node.stop();
+    }
     if (node.isRunning()) {
       return;
     }

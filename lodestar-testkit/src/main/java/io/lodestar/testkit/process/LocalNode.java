@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.server.node.ServerMain;
 import io.lodestar.server.node.StartupPhase;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The directory and the process of one node of a {@link LocalCluster}. */
 public final class LocalNode {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
   private static final int LOG_TAIL_LINE_COUNT = 12;
 
   private final int id;
@@ -83,6 +84,8 @@ public final class LocalNode {
   /** Sends SIGTERM, on which the node hands over leadership, and waits for its exit. */
   public void stop() {
     findProcess().ifPresent(ProcessHandle::destroy);
+    // A paused process handles SIGTERM only once it continues.
+    findProcess().ifPresent(process -> runKill(process, "CONT"));
     if (!Polling.pollUntil(EXIT_TIMEOUT, () -> !isRunning())) {
       kill();
     }
@@ -99,6 +102,26 @@ public final class LocalNode {
     List<String> lines = readText(getLogFile()).lines().toList();
     return String.join(
         "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+  }
+
+  void sendSignal(String signal) {
+    ProcessHandle process =
+        findProcess().orElseThrow(() -> new IllegalStateException("node " + id + " is down"));
+    checkState(runKill(process, signal), "cannot send SIG%s to pid %s", signal, process.pid());
+  }
+
+  @CanIgnoreReturnValue
+  private static boolean runKill(ProcessHandle process, String signal) {
+    try {
+      return new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+              .start()
+              .onExit()
+              .join()
+              .exitValue()
+          == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns whether the running process has passed {@code phase}. */

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.server.config.Settings;
+import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -139,11 +140,11 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Freezes a node with SIGSTOP. Its connections stay open. */
   public void pauseNode(int nodeId) {
-    sendSignal(nodeId, "STOP");
+    getNode(nodeId).sendSignal("STOP");
   }
 
   public void resumeNode(int nodeId) {
-    sendSignal(nodeId, "CONT");
+    getNode(nodeId).sendSignal("CONT");
   }
 
   /** Deletes the data directory of a node that is down. */
@@ -152,6 +153,22 @@ public final class ProcessCluster implements AutoCloseable {
     try {
       if (Files.exists(dataDirectory)) {
         MoreFiles.deleteRecursively(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes the WAL witnesses of a node that is down, as a reboot does. */
+  public void deleteWitnesses(int nodeId) {
+    Path dataDirectory = getIdleDataDirectory(nodeId);
+    if (!Files.exists(dataDirectory)) {
+      return;
+    }
+    // Each WAL is at most two levels down, and no other directory has a witness.
+    try (Stream<Path> paths = Files.walk(dataDirectory, 2)) {
+      for (Path path : paths.filter(Files::isDirectory).toList()) {
+        Files.deleteIfExists(Witness.getDefaultPath(path));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -183,6 +200,7 @@ public final class ProcessCluster implements AutoCloseable {
   @Override
   public void close() {
     getNodes().forEach(LocalNode::kill);
+    getNodes().forEach(node -> deleteWitnesses(node.getId()));
     if (proxies != null) {
       proxies.close();
     }
@@ -235,20 +253,6 @@ public final class ProcessCluster implements AutoCloseable {
   private Path getIdleDataDirectory(int nodeId) {
     checkState(!getNode(nodeId).isRunning(), "node %s is running", nodeId);
     return getNode(nodeId).getDataDirectory();
-  }
-
-  private void sendSignal(int nodeId, String signal) {
-    long pid =
-        getNode(nodeId)
-            .findProcess()
-            .orElseThrow(() -> new IllegalStateException("node " + nodeId + " is down"))
-            .pid();
-    try {
-      Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start();
-      checkState(kill.onExit().join().exitValue() == 0, "cannot send SIG%s to pid %s", signal, pid);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static void copyRecursively(Path source, Path target) throws IOException {
