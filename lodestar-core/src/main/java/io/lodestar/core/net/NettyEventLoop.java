@@ -138,7 +138,9 @@ final class NettyEventLoop implements EventLoop {
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
       for (int remaining = tasks.size(); remaining > 0; remaining--) {
-        runTask(tasks.remove());
+        // Unqualified, this would be Netty's static runTask, through which a failure ends the
+        // thread.
+        NettyEventLoop.this.runTask(tasks.remove());
       }
       for (int remaining = unflushedConnections.size(); remaining > 0; remaining--) {
         unflushedConnections.remove().flush();
