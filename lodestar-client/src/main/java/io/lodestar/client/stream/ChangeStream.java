@@ -11,6 +11,7 @@ import io.lodestar.core.stream.BatchCursor;
 import io.lodestar.core.stream.BlockCursor;
 import io.lodestar.core.stream.ChangeBatches;
 import io.lodestar.core.stream.ChangeCursor;
+import io.lodestar.core.stream.SelectionCursor;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -202,9 +203,11 @@ public final class ChangeStream implements AutoCloseable {
   }
 
   private ChangeCursor newCursor(Delivery delivery) {
-    return delivery instanceof Delivery.Block block
-        ? blockCursor.wrap(block.frame())
-        : new BatchCursor(getSchema(), ((Delivery.Batches) delivery).batches());
+    if (delivery instanceof Delivery.Block block) {
+      blockCursor.wrap(block.frame());
+      return block.isPartial() ? new SelectionCursor(blockCursor, block.ranges()) : blockCursor;
+    }
+    return new BatchCursor(getSchema(), ((Delivery.Batches) delivery).batches());
   }
 
   private void consume(Delivery delivery) {

@@ -14,8 +14,9 @@ sealed interface Delivery {
 
   long byteCount();
 
-  /** A frame from the hot log, still compressed. */
-  record Block(Schema schema, List<OffsetRange> ranges, byte[] frame) implements Delivery {
+  /** A frame from the hot log, still compressed. If partial, it holds more than the ranges. */
+  record Block(Schema schema, List<OffsetRange> ranges, byte[] frame, boolean isPartial)
+      implements Delivery {
     @Override
     public long byteCount() {
       // The ranges of a small frame take more memory than the frame.

@@ -9,7 +9,9 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.StreamFrames;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's connection to one endpoint, with its credit. Owned by the client's event loop. */
@@ -23,6 +25,7 @@ final class Flow implements ConnectionListener {
   private final Key key;
   private final StreamSession session;
   private final Connection connection;
+  private @Nullable List<OffsetRange> selection;
   private long creditBytes;
   private int silentCheckCount;
   private boolean closed;
@@ -72,11 +75,13 @@ final class Flow implements ConnectionListener {
     switch (frameType) {
       case FrameType.STREAM_CHANGES -> {
         creditBytes -= frame.length;
-        session.handleChanges(this, frame);
+        session.handleChanges(this, frame, selection);
+        selection = null;
       }
       case FrameType.STREAM_BUCKET_EVENT ->
           session.handleEvent(this, StreamFrames.BucketEvent.decode(body));
       case FrameType.STREAM_SCHEMA -> session.updateSchema(StreamFrames.decodeSchema(body));
+      case FrameType.STREAM_SELECTION -> selection = ChangeBlock.readRanges(frame);
       case FrameType.STREAM_HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected frame type " + frameType);
     }

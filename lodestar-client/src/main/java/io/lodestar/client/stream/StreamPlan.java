@@ -60,6 +60,12 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
     return columns;
   }
 
+  BitSet getBucketSet() {
+    var buckets = new BitSet();
+    ranges.forEach(range -> buckets.set(range.bucket()));
+    return buckets;
+  }
+
   static LodestarException newBeyondEndException(int bucket, long offset, long endOffset) {
     return new LodestarException(
         ErrorCode.INVALID_ARGUMENT,

@@ -65,7 +65,11 @@ final class StreamSession {
     StreamOptions options = plan.options();
     subscription =
         new StreamFrames.Subscribe(
-            info.id(), info.uuid(), plan.getColumnSet(), options.prefersHistory());
+            info.id(),
+            info.uuid(),
+            plan.getBucketSet(),
+            plan.getColumnSet(),
+            options.prefersHistory());
     Duration outageTimeout = options.outageTimeout();
     outageTimeoutNanos =
         outageTimeout == null && options.end() instanceof StreamEnd.Never
@@ -114,8 +118,10 @@ final class StreamSession {
     }
   }
 
-  void handleChanges(Flow flow, byte[] frame) {
-    deliver(flow, new Delivery.Block(schema, ChangeBlock.readRanges(frame), frame));
+  /** {@code selection} is null if the whole block is for this stream. */
+  void handleChanges(Flow flow, byte[] frame, @Nullable List<OffsetRange> selection) {
+    List<OffsetRange> ranges = selection != null ? selection : ChangeBlock.readRanges(frame);
+    deliver(flow, new Delivery.Block(schema, ranges, frame, selection != null));
     if (!stopped && !queue.isFull()) {
       flow.grantCredit(getWindowBytes());
     }

@@ -32,6 +32,7 @@ public final class FrameType {
   public static final int STREAM_BUCKET_EVENT = 36;
   public static final int STREAM_CHANGES = 37;
   public static final int STREAM_HEARTBEAT = 38;
+  public static final int STREAM_SELECTION = 39;
 
   // 48 to 63: replication.
 

@@ -130,12 +130,8 @@ public final class BlockEncoder {
 
   private ChangeBlock finishBlock(ColumnBuffers[] columns) {
     output.writeByte(FrameType.STREAM_CHANGES);
-    output.writeVarInt(ranges.size());
-    for (OffsetRange range : ranges) {
-      output.writeVarInt(range.bucket());
-      output.writeVarLong(range.startOffset());
-      output.writeVarLong(range.countChanges());
-    }
+    ChangeBlock.writeRanges(ranges, output);
+    List<OffsetRange> blockRanges = List.copyOf(ranges);
     ranges.clear();
     moveSection(types, 1);
     moveSection(timestamps, Long.BYTES);
@@ -149,7 +145,7 @@ public final class BlockEncoder {
       moveSection(buffers.oldCells(), schema.getWidth(buffers.column()));
       encodedColumns[buffers.column()] = takeOutput();
     }
-    return new ChangeBlock(header, encodedColumns);
+    return new ChangeBlock(blockRanges, header, encodedColumns);
   }
 
   private void moveSection(ByteWriter values, int width) {

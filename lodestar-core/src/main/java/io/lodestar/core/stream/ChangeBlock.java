@@ -34,12 +34,27 @@ public final class ChangeBlock {
   static final int MAX_CHANGE_COUNT = 1 << 16;
   static final int MAX_DECODED_BYTES = 16 << 20;
 
+  private final List<OffsetRange> ranges;
   private final byte[] header;
   private final byte[] @Nullable [] columns;
 
-  ChangeBlock(byte[] header, byte[] @Nullable [] columns) {
+  ChangeBlock(List<OffsetRange> ranges, byte[] header, byte[] @Nullable [] columns) {
+    this.ranges = ranges;
     this.header = header;
     this.columns = columns;
+  }
+
+  public List<OffsetRange> getRanges() {
+    return ranges;
+  }
+
+  /** Returns the encoded size of all columns. */
+  public int getByteCount() {
+    int byteCount = header.length;
+    for (byte[] column : columns) {
+      byteCount += column == null ? 0 : column.length;
+    }
+    return byteCount;
   }
 
   /** Appends the frame for those columns of {@code projection} that the block has. */
@@ -53,9 +68,18 @@ public final class ChangeBlock {
     }
   }
 
-  /** Returns the offset ranges of a frame, without decoding its changes. */
+  /** Returns the offset ranges of a block or selection frame, without decoding any change. */
   public static List<OffsetRange> readRanges(byte[] frame) {
     return readRanges(new ByteReader(frame));
+  }
+
+  static void writeRanges(List<OffsetRange> ranges, ByteWriter output) {
+    output.writeVarInt(ranges.size());
+    for (OffsetRange range : ranges) {
+      output.writeVarInt(range.bucket());
+      output.writeVarLong(range.startOffset());
+      output.writeVarLong(range.countChanges());
+    }
   }
 
   static List<OffsetRange> readRanges(ByteReader input) {

@@ -11,6 +11,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.util.BitSet;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -30,16 +31,19 @@ public final class StreamFrames {
   /**
    * The first frame of a connection.
    *
+   * @param buckets all that the stream reads, on any node; equal sets share their blocks
    * @param columns the projection; it may name columns that do not exist yet
    * @param prefersHistory sends the reader to cold history for every tiered offset
    */
-  public record Subscribe(int tableId, UUID tableUuid, BitSet columns, boolean prefersHistory) {
+  public record Subscribe(
+      int tableId, UUID tableUuid, BitSet buckets, BitSet columns, boolean prefersHistory) {
     public ByteWriter encode() {
       ByteWriter frame = startFrame(FrameType.STREAM_SUBSCRIBE);
       frame.writeVarInt(VERSION);
       frame.writeVarInt(tableId);
       frame.writeLong(tableUuid.getMostSignificantBits());
       frame.writeLong(tableUuid.getLeastSignificantBits());
+      frame.writeSizedBytes(buckets.toByteArray());
       frame.writeSizedBytes(columns.toByteArray());
       frame.writeBoolean(prefersHistory);
       return frame;
@@ -53,12 +57,21 @@ public final class StreamFrames {
       }
       int tableId = body.readVarInt();
       var tableUuid = new UUID(body.readLong(), body.readLong());
+      return new Subscribe(
+          tableId,
+          tableUuid,
+          readBitmap(body, Limits.MAX_BUCKET_COUNT, "buckets"),
+          readBitmap(body, Limits.MAX_COLUMN_COUNT, "columns"),
+          body.readBoolean());
+    }
+
+    private static BitSet readBitmap(ByteReader body, int maxBitCount, String kind) {
       byte[] bitmap = body.readSizedBytes();
-      if (bitmap.length > Bytes.getBitmapLength(Limits.MAX_COLUMN_COUNT)) {
+      if (bitmap.length > Bytes.getBitmapLength(maxBitCount)) {
         throw new MalformedDataException(
-            "the projection exceeds the limit of " + Limits.MAX_COLUMN_COUNT + " columns");
+            "the subscription exceeds the limit of " + maxBitCount + " " + kind);
       }
-      return new Subscribe(tableId, tableUuid, BitSet.valueOf(bitmap), body.readBoolean());
+      return BitSet.valueOf(bitmap);
     }
   }
 
@@ -155,6 +168,13 @@ public final class StreamFrames {
 
   public static Schema decodeSchema(ByteReader body) {
     return Json.decode(body.readBytes(body.getRemaining()), Schema.class);
+  }
+
+  /** Says that only {@code ranges} of the next block are meant for this reader. */
+  public static ByteWriter encodeSelection(List<OffsetRange> ranges) {
+    ByteWriter frame = startFrame(FrameType.STREAM_SELECTION);
+    ChangeBlock.writeRanges(ranges, frame);
+    return frame;
   }
 
   public static ByteWriter encodeHeartbeat() {

@@ -223,6 +223,14 @@ public final class Settings {
           "runs",
           "The on-disk engine of the key index. After a change, delete the index directories; the node then rebuilds them.");
 
+  public static final Setting<Long> STREAM_CACHE_SIZE =
+      defineComputed(
+          "stream.cache-size",
+          ofSize("0"),
+          "4% of the heap, at most 256MiB",
+          config -> Math.min(config.getMachine().heapBytes() / 25, 256L << 20),
+          "The node's heap budget for the encoded stream blocks of the last 10 s, from which readers catch up after a stall.");
+
   public static final Setting<Long> INDEX_MEMORY =
       defineComputed(
           "index.memory",

@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.server.audit.AuditService;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.rebuild.ColdHistory;
@@ -24,7 +25,11 @@ final class Services {
   /** Runs on the control loop, before the controller's replica opens. */
   Services(NodeContext node, NodeResources resources, Controller controller) {
     this.node = node;
-    streams = new StreamService(node.environment(), node.self().shardCount());
+    streams =
+        new StreamService(
+            node.environment(),
+            node.self().shardCount(),
+            node.config().get(Settings.STREAM_CACHE_SIZE));
     history = new HistoryService(node, resources.blobs());
     controller.addModule(history.getControllerModule());
     controller.addModule(new ReaderRegistry());

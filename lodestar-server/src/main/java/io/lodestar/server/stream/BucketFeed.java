@@ -10,6 +10,8 @@ import io.lodestar.core.stream.StreamFrames.EventType;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.Epoch;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -39,6 +41,13 @@ final class BucketFeed {
     this.groupId = groupId;
     this.tap = tap;
     this.closeListener = closeListener;
+  }
+
+  static Schema findNewestSchema(Collection<BucketFeed> openFeeds) {
+    return openFeeds.stream()
+        .map(BucketFeed::getSchema)
+        .max(Comparator.comparingInt(Schema::getColumnCount))
+        .orElseThrow();
   }
 
   long getGroupId() {
@@ -104,7 +113,7 @@ final class BucketFeed {
 
   private void admitReader(BucketReader reader) {
     Subscriber subscriber = reader.getSubscriber();
-    if (!requireNonNull(table).uuid().equals(subscriber.getRequest().tableUuid())) {
+    if (!requireNonNull(table).uuid().equals(subscriber.getTableUuid())) {
       reader.release(EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
     } else if (!subscriber.mayRead(table.name())) {
       reader.release(EventType.PERMISSION_DENIED, 0);

@@ -1,10 +1,8 @@
 package io.lodestar.server.stream;
 
-import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamFrames.EventType;
-import java.util.List;
 
 /** One subscriber's position in one bucket, which is all that the server keeps for it. */
 final class BucketReader {
@@ -23,15 +21,6 @@ final class BucketReader {
     endOffset = range.endOffset();
   }
 
-  /** Appends the changes of {@code batches} that lie in {@code range} to {@code output}. */
-  static void sliceBatches(List<ChangeBatch> batches, OffsetRange range, List<ChangeBatch> output) {
-    for (ChangeBatch batch : batches) {
-      if (batch.getEndOffset() > range.startOffset() && batch.baseOffset() < range.endOffset()) {
-        output.add(batch.slice(range.startOffset(), range.endOffset()));
-      }
-    }
-  }
-
   Subscriber getSubscriber() {
     return subscriber;
   }
@@ -48,8 +37,9 @@ final class BucketReader {
     return nextOffset;
   }
 
-  boolean isRemoved() {
-    return removed;
+  /** Returns whether {@code range} holds the next change. */
+  boolean isWithin(OffsetRange range) {
+    return nextOffset >= range.startOffset() && nextOffset < range.endOffset();
   }
 
   boolean isLagging() {

@@ -1,106 +1,81 @@
 package io.lodestar.server.stream;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BlockEncoder;
 import io.lodestar.core.stream.ChangeBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Sends newly committed changes to the readers that are caught up. Subscribers that need the same
- * offset ranges share one encoding, whatever their projections.
+ * Encodes newly committed changes once per channel, caches them, and offers them to its
+ * subscribers.
  */
 final class Publisher {
-  private static final int MAX_IDLE_FRAME_BYTES = 2 << 20;
   private static final int MAX_ENCODER_COUNT = 8;
 
-  /** Adjacent changes of one bucket. Its readers share one instance for each distinct range. */
-  private record Slice(Inbox.Update update, OffsetRange range) {}
-
-  /** What one subscriber gets from this publication. */
-  private record Share(List<Slice> slices, List<BucketReader> readers) {}
-
-  private final ByteWriter frame = new ByteWriter();
+  private final BlockCache cache;
 
   /** The encoders of the recently published schemas, which keep their buffers. */
   private final LinkedHashMap<Schema, BlockEncoder> encoders = new LinkedHashMap<>();
 
+  Publisher(BlockCache cache) {
+    this.cache = cache;
+  }
+
   void publish(List<Inbox.Update> updates) {
-    Map<Subscriber, Share> shares = new LinkedHashMap<>();
+    Map<Channel, List<Inbox.Update>> updatesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
         update.feed.advance(update.schema, update.endOffset);
-        assignSlices(update, shares);
+        assignUpdate(update, updatesByChannel);
       }
     }
-    Map<List<Slice>, List<Subscriber>> audiences = new LinkedHashMap<>();
-    shares.forEach(
-        (subscriber, share) ->
-            audiences.computeIfAbsent(share.slices(), unused -> new ArrayList<>()).add(subscriber));
-    audiences.forEach(this::sendSlices);
-    for (Share share : shares.values()) {
-      for (int i = 0; i < share.readers().size(); i++) {
-        share.readers().get(i).advance(share.slices().get(i).range().endOffset());
+    updatesByChannel.forEach(this::publishToChannel);
+    for (Inbox.Update update : updates) {
+      for (BucketReader reader : update.feed.getReaders()) {
+        reader.getSubscriber().noteLag(reader);
       }
     }
   }
 
-  private static void assignSlices(Inbox.Update update, Map<Subscriber, Share> shares) {
-    List<ChangeBatch> batches = update.batches;
-    long startOffset = batches.isEmpty() ? 0 : batches.getFirst().baseOffset();
-    long endOffset = batches.isEmpty() ? 0 : batches.getLast().getEndOffset();
-    Slice slice = null;
+  /**
+   * A channel whose readers are all further behind than the cache reaches has no use for a block.
+   */
+  private void assignUpdate(
+      Inbox.Update update, Map<Channel, List<Inbox.Update>> updatesByChannel) {
+    if (update.batches.isEmpty()) {
+      return;
+    }
     for (BucketReader reader : update.feed.getReaders()) {
-      Subscriber subscriber = reader.getSubscriber();
-      long nextOffset = reader.getNextOffset();
-      if (nextOffset < startOffset || nextOffset >= endOffset || !subscriber.canSend()) {
-        subscriber.noteLag(reader);
-        continue;
+      Channel channel = reader.getSubscriber().getChannel();
+      List<Inbox.Update> assigned = updatesByChannel.get(channel);
+      if ((assigned == null || assigned.getLast() != update)
+          && (reader.getNextOffset() >= update.batches.getFirst().baseOffset()
+              || cache.findBlock(reader) != null)) {
+        updatesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>()).add(update);
       }
-      OffsetRange range = reader.getUnsentRange(endOffset);
-      if (slice == null || !slice.range().equals(range)) {
-        slice = new Slice(update, range);
-      }
-      Share share =
-          shares.computeIfAbsent(
-              subscriber, unused -> new Share(new ArrayList<>(), new ArrayList<>()));
-      share.slices().add(slice);
-      share.readers().add(reader);
     }
   }
 
-  private void sendSlices(List<Slice> slices, List<Subscriber> subscribers) {
+  private void publishToChannel(Channel channel, List<Inbox.Update> updates) {
     List<ChangeBatch> batches = new ArrayList<>();
-    Schema schema = slices.getFirst().update().schema;
-    for (Slice slice : slices) {
-      BucketReader.sliceBatches(slice.update().batches, slice.range(), batches);
-      if (slice.update().schema.getColumnCount() > schema.getColumnCount()) {
-        schema = slice.update().schema;
-      }
+    Map<Integer, BucketFeed> feeds = new HashMap<>();
+    for (Inbox.Update update : updates) {
+      batches.addAll(update.batches);
+      feeds.put(update.batches.getFirst().bucket(), update.feed);
     }
-    var allColumns = new BitSet();
-    Map<BitSet, List<Subscriber>> subscribersByProjection = new LinkedHashMap<>();
-    for (Subscriber subscriber : subscribers) {
-      BitSet projection = subscriber.getRequest().columns();
-      allColumns.or(projection);
-      subscribersByProjection
-          .computeIfAbsent(projection, unused -> new ArrayList<>())
-          .add(subscriber);
-    }
-    for (ChangeBlock block : getEncoder(schema).encodeBlocks(batches, allColumns)) {
-      for (var audience : subscribersByProjection.entrySet()) {
-        block.writeFrame(audience.getKey(), frame);
-        for (Subscriber subscriber : audience.getValue()) {
-          subscriber.sendChanges(schema, frame);
-        }
-        frame.clearAndTrim(MAX_IDLE_FRAME_BYTES);
-      }
+    Schema schema = BucketFeed.findNewestSchema(feeds.values());
+    List<Subscriber> subscribers = channel.listSubscribers();
+    BitSet columns = Channel.joinProjections(subscribers);
+    for (ChangeBlock encoded : getEncoder(schema).encodeBlocks(batches, columns)) {
+      var block = new SharedBlock(encoded, schema, columns, feeds);
+      cache.addBlock(channel, block);
+      subscribers.forEach(subscriber -> subscriber.offerBlock(block));
     }
   }
 

@@ -7,8 +7,10 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.stream.StreamFrames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +29,10 @@ final class StreamEndpoint {
 
   private final EventLoop loop;
   private final Inbox inbox;
-  private final Publisher publisher = new Publisher();
+  private final BlockCache cache;
+  private final Publisher publisher;
+  private final FrameAssembler frameAssembler = new FrameAssembler();
+  private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
   private final @Nullable ShardTap[] taps;
   private final int[] unansweredProbeCounts;
@@ -38,11 +43,13 @@ final class StreamEndpoint {
   private long lastPublicationNanos;
   private boolean heartbeatScheduled;
 
-  StreamEndpoint(EventLoop loop, Executor encodingExecutor, int shardCount) {
+  StreamEndpoint(EventLoop loop, Executor encodingExecutor, int shardCount, long cacheBytes) {
     this.loop = loop;
     inbox =
         new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));
-    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor);
+    cache = new BlockCache(loop, cacheBytes);
+    publisher = new Publisher(cache);
+    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
     lastPublicationNanos = loop.getNanoTime();
@@ -60,6 +67,14 @@ final class StreamEndpoint {
     return catchUpScheduler;
   }
 
+  BlockCache getCache() {
+    return cache;
+  }
+
+  FrameAssembler getFrameAssembler() {
+    return frameAssembler;
+  }
+
   void addShard(int shardIndex, ShardTap tap) {
     taps[shardIndex] = tap;
   }
@@ -71,8 +86,19 @@ final class StreamEndpoint {
     return subscriber;
   }
 
-  void removeSubscriber(Subscriber subscriber) {
+  Channel openChannel(Channel.Key key) {
+    return channels.computeIfAbsent(key, Channel::new);
+  }
+
+  /** {@code channel} is null if the connection closed before it subscribed. */
+  void removeSubscriber(Subscriber subscriber, @Nullable Channel channel) {
     subscribers.remove(subscriber);
+    if (channel != null) {
+      channel.removeSubscriber(subscriber);
+      if (channel.isEmpty()) {
+        channels.remove(channel.getKey());
+      }
+    }
   }
 
   /** Returns the feed of a bucket, or null if its shard is not attached or is stalled. */
@@ -107,7 +133,7 @@ final class StreamEndpoint {
   }
 
   private void scheduleHeartbeat() {
-    if (!heartbeatScheduled && !subscribers.isEmpty()) {
+    if (!heartbeatScheduled && !(subscribers.isEmpty() && cache.isEmpty())) {
       heartbeatScheduled = true;
       loop.schedule(StreamFrames.HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
     }
@@ -115,6 +141,7 @@ final class StreamEndpoint {
 
   private void sendHeartbeats() {
     heartbeatScheduled = false;
+    cache.evictBlocks();
     List.copyOf(subscribers).forEach(Subscriber::sendHeartbeat);
     for (int shardIndex = 0; shardIndex < taps.length; shardIndex++) {
       probeShard(shardIndex);

@@ -10,21 +10,26 @@ import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.shard.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The stream endpoints of a node. Each has an event loop, and serves a few shards. */
 public final class StreamService {
-  private final Environment environment;
   private final Int2ObjectLinkedOpenHashMap<StreamEndpoint> endpoints =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  public StreamService(Environment environment, int shardCount) {
-    this.environment = environment;
-    for (int shard = 0; shard < shardCount; shard++) {
-      int endpoint = StreamFrames.getEndpoint(shard);
-      if (!endpoints.containsKey(endpoint)) {
-        endpoints.put(endpoint, newEndpoint(endpoints.size(), shardCount));
-      }
+  /** {@code cacheBytes} is the node's memory for recently encoded blocks. */
+  public StreamService(Environment environment, int shardCount, long cacheBytes) {
+    int[] endpointIds =
+        IntStream.range(0, shardCount).map(StreamFrames::getEndpoint).distinct().toArray();
+    for (int i = 0; i < endpointIds.length; i++) {
+      endpoints.put(
+          endpointIds[i],
+          new StreamEndpoint(
+              environment.newEventLoop("stream-" + i),
+              environment.newBlockingExecutor("stream-catch-up-" + i, 1),
+              shardCount,
+              cacheBytes / endpointIds.length));
     }
   }
 
@@ -51,12 +56,5 @@ public final class StreamService {
   /** Returns the listener of a new connection. Called on the endpoint's loop. */
   public ConnectionListener accept(int endpoint, Connection connection) {
     return endpoints.get(endpoint).accept(connection);
-  }
-
-  private StreamEndpoint newEndpoint(int number, int shardCount) {
-    return new StreamEndpoint(
-        environment.newEventLoop("stream-" + number),
-        environment.newBlockingExecutor("stream-catch-up-" + number, 2),
-        shardCount);
   }
 }

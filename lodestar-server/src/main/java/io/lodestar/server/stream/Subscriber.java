@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -11,12 +12,13 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.StreamFrames;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The connection of one stream reader. It holds offsets and credit, and never any changes. */
@@ -26,17 +28,18 @@ final class Subscriber implements ConnectionListener {
   private final Int2ObjectLinkedOpenHashMap<BucketReader> readers =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  /** The readers that need a catch-up read, by bucket, longest waiting first. */
+  /** Includes the readers that are behind their feed, by bucket, longest waiting first. */
   private final Int2ObjectLinkedOpenHashMap<BucketReader> laggingReaders =
       new Int2ObjectLinkedOpenHashMap<>();
 
   private StreamFrames.@Nullable Subscribe request;
+  private @Nullable Channel channel;
 
-  /** It goes negative by at most one publication or catch-up read. */
+  /** It goes negative by at most one block. */
   private long creditBytes;
 
   private int announcedColumnCount;
-  private boolean catchingUp;
+  private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
 
   Subscriber(StreamEndpoint endpoint, Connection connection) {
@@ -52,7 +55,13 @@ final class Subscriber implements ConnectionListener {
       throw new MalformedDataException("a stream connection must start with one subscription");
     }
     switch (frameType) {
-      case FrameType.STREAM_SUBSCRIBE -> request = StreamFrames.Subscribe.decode(body);
+      case FrameType.STREAM_SUBSCRIBE -> {
+        request = StreamFrames.Subscribe.decode(body);
+        channel =
+            endpoint.openChannel(
+                new Channel.Key(request.tableId(), request.buckets(), request.prefersHistory()));
+        channel.addSubscriber(this);
+      }
       case FrameType.STREAM_ADD_BUCKET -> addBucket(StreamFrames.decodeAddBucket(body));
       case FrameType.STREAM_CREDIT -> {
         creditBytes += body.readVarInt();
@@ -70,11 +79,19 @@ final class Subscriber implements ConnectionListener {
   @Override
   public void onClose(Connection unused, @Nullable Throwable cause) {
     List.copyOf(readers.values()).forEach(BucketReader::remove);
-    endpoint.removeSubscriber(this);
+    endpoint.removeSubscriber(this, channel);
   }
 
-  StreamFrames.Subscribe getRequest() {
-    return requireNonNull(request);
+  UUID getTableUuid() {
+    return requireNonNull(request).tableUuid();
+  }
+
+  BitSet getProjection() {
+    return requireNonNull(request).columns();
+  }
+
+  Channel getChannel() {
+    return requireNonNull(channel);
   }
 
   boolean mayRead(String tableName) {
@@ -85,14 +102,44 @@ final class Subscriber implements ConnectionListener {
     return creditBytes > 0 && connection.isWritable();
   }
 
-  void sendChanges(Schema schema, ByteWriter frame) {
-    if (schema.getColumnCount() > announcedColumnCount) {
-      announcedColumnCount = schema.getColumnCount();
-      connection.send(StreamFrames.encodeSchema(schema));
+  @Nullable BucketReader findReader(BucketFeed feed) {
+    BucketReader reader = readers.get(GroupIds.getBucket(feed.getGroupId()));
+    return reader != null && reader.getFeed() == feed ? reader : null;
+  }
+
+  /** Sends a block if at least half of it is what this subscriber needs next. */
+  @CanIgnoreReturnValue
+  boolean offerBlock(SharedBlock block) {
+    return offerBlock(block, (block.changeCount + 1) / 2);
+  }
+
+  /**
+   * Sends a block if it has {@code minChangeCount} changes that continue this subscriber's offsets.
+   */
+  @CanIgnoreReturnValue
+  boolean offerBlock(SharedBlock block, long minChangeCount) {
+    if (!canSend() || !block.hasColumns(getProjection())) {
+      return false;
     }
-    creditBytes -= frame.getLength();
-    sentSinceHeartbeat = true;
-    connection.send(frame);
+    List<OffsetRange> selection = new ArrayList<>();
+    long changeCount = 0;
+    for (int i = 0; i < block.feeds.size(); i++) {
+      OffsetRange range = block.block.getRanges().get(i);
+      BucketReader reader = findReader(block.feeds.get(i));
+      if (reader != null && reader.isWithin(range)) {
+        selection.add(reader.getUnsentRange(range.endOffset()));
+        changeCount += selection.getLast().countChanges();
+      }
+    }
+    if (changeCount < minChangeCount) {
+      return false;
+    }
+    if (changeCount < block.changeCount) {
+      connection.send(StreamFrames.encodeSelection(selection));
+    }
+    sendBlock(block);
+    selection.forEach(range -> readers.get(range.bucket()).advance(range.endOffset()));
+    return true;
   }
 
   void sendEvent(StreamFrames.BucketEvent event) {
@@ -107,29 +154,31 @@ final class Subscriber implements ConnectionListener {
     sentSinceHeartbeat = false;
   }
 
-  /** Schedules a catch-up read if {@code reader} is behind what was published. */
+  /** Schedules a catch-up if {@code reader} is behind what was published. */
   void noteLag(BucketReader reader) {
     if (reader.isLagging()) {
       laggingReaders.put(reader.getBucket(), reader);
       requestCatchUp();
+    } else {
+      laggingReaders.remove(reader.getBucket());
     }
   }
 
-  /** Removes and returns up to {@code maxCount} lagging readers. */
-  List<BucketReader> takeLaggingReaders(int maxCount) {
-    List<BucketReader> taken = new ArrayList<>();
-    while (taken.size() < maxCount && !laggingReaders.isEmpty() && canSend()) {
-      BucketReader reader = laggingReaders.removeFirst();
-      if (reader.isLagging()) {
-        taken.add(reader);
-      }
+  long countLag() {
+    long lag = 0;
+    for (BucketReader reader : laggingReaders.values()) {
+      lag += reader.getUnsentRange(reader.getFeed().getEndOffset()).countChanges();
     }
-    return taken;
+    return lag;
   }
 
-  void finishCatchUp() {
-    catchingUp = false;
-    requestCatchUp();
+  /** Returns the feeds of up to {@code maxCount} lagging buckets, which take turns. */
+  List<BucketFeed> selectLaggingFeeds(int maxCount) {
+    List<BucketFeed> feeds = new ArrayList<>();
+    while (feeds.size() < Math.min(maxCount, laggingReaders.size())) {
+      feeds.add(laggingReaders.getAndMoveToLast(laggingReaders.firstIntKey()).getFeed());
+    }
+    return feeds;
   }
 
   void removeReader(BucketReader reader) {
@@ -137,11 +186,55 @@ final class Subscriber implements ConnectionListener {
     laggingReaders.remove(reader.getBucket());
   }
 
-  private void addBucket(OffsetRange range) {
-    if (readers.containsKey(range.bucket())) {
-      throw new MalformedDataException("bucket " + range.bucket() + " was added twice");
+  /** Deferred, so that it covers all the buckets that fall behind together. */
+  void requestCatchUp() {
+    if (!catchUpPending && !laggingReaders.isEmpty() && canSend()) {
+      catchUpPending = true;
+      endpoint.getLoop().execute(this::catchUp);
     }
-    BucketFeed feed = endpoint.openFeed(GroupIds.of(getRequest().tableId(), range.bucket()));
+  }
+
+  private void catchUp() {
+    for (SharedBlock block = findCachedBlock(); block != null && offerBlock(block); ) {
+      block = findCachedBlock();
+    }
+    catchUpPending = false;
+    if (!laggingReaders.isEmpty() && canSend()) {
+      getChannel().addWaitingSubscriber(this);
+      endpoint.getCatchUpScheduler().enqueue(getChannel());
+    }
+  }
+
+  /** Returns the oldest cached block that continues one of the lagging buckets. */
+  private @Nullable SharedBlock findCachedBlock() {
+    BlockCache.Entry oldest = null;
+    for (BucketReader reader : laggingReaders.values()) {
+      BlockCache.Entry entry = endpoint.getCache().findBlock(reader);
+      if (entry != null && (oldest == null || entry.sequence() < oldest.sequence())) {
+        oldest = entry;
+      }
+    }
+    return oldest == null ? null : oldest.block();
+  }
+
+  private void sendBlock(SharedBlock block) {
+    if (block.schema.getColumnCount() > announcedColumnCount) {
+      announcedColumnCount = block.schema.getColumnCount();
+      connection.send(StreamFrames.encodeSchema(block.schema));
+    }
+    ByteWriter frame = endpoint.getFrameAssembler().assembleFrame(block, getProjection());
+    creditBytes -= frame.getLength();
+    sentSinceHeartbeat = true;
+    connection.send(frame);
+  }
+
+  private void addBucket(OffsetRange range) {
+    Channel.Key key = getChannel().getKey();
+    if (readers.containsKey(range.bucket()) || !key.buckets().get(range.bucket())) {
+      throw new MalformedDataException(
+          "bucket " + range.bucket() + " was added twice, or is not subscribed");
+    }
+    BucketFeed feed = endpoint.openFeed(GroupIds.of(key.tableId(), range.bucket()));
     if (feed == null) {
       sendEvent(
           new StreamFrames.BucketEvent(
@@ -150,13 +243,6 @@ final class Subscriber implements ConnectionListener {
       var reader = new BucketReader(this, feed, range);
       readers.put(range.bucket(), reader);
       feed.addReader(reader);
-    }
-  }
-
-  private void requestCatchUp() {
-    if (!catchingUp && !laggingReaders.isEmpty() && canSend()) {
-      catchingUp = true;
-      endpoint.getCatchUpScheduler().enqueue(this);
     }
   }
 }

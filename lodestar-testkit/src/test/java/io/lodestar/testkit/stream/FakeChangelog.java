@@ -22,6 +22,7 @@ final class FakeChangelog implements Changelog {
   Epoch epoch = new Epoch(0, 0);
   boolean leading = true;
   int readCount;
+  long readChangeCount;
 
   private final int bucket;
   private final ChangelogListener listener;
@@ -112,6 +113,7 @@ final class FakeChangelog implements Changelog {
       if (batch.getEndOffset() > fromOffset && byteCount < maxBytes) {
         result.add(batch.slice(fromOffset, Long.MAX_VALUE));
         byteCount += batch.byteCount();
+        readChangeCount += batch.changeCount();
       }
     }
     callback.accept(result);

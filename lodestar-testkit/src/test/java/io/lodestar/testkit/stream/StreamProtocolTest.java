@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,7 @@ class StreamProtocolTest {
   private final Simulation simulation = new Simulation(Long.getLong("seed", 1));
   private final List<FakeChangelog> changelogs = new ArrayList<>();
   private EventLoop serverLoop;
+  private SimulatedProcess clientProcess;
   private Table table;
 
   /** Checks that the changes of a stream are contiguous and intact. */
@@ -90,7 +92,7 @@ class StreamProtocolTest {
     var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
     rpcServer.registerImmediate(
         AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(TABLE, 1, replicas, nodes));
-    var service = new StreamService(node, 1);
+    var service = new StreamService(node, 1, 8 << 20);
     ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       replicas.put(bucket, List.of(1));
@@ -112,10 +114,10 @@ class StreamProtocolTest {
                     : service.accept(endpoint, connection);
               }
             });
-    SimulatedProcess process = simulation.startProcess("client");
+    clientProcess = simulation.startProcess("client");
     Lodestar client =
         Lodestar.connectToCluster(
-            ClientConfig.of(List.of(ADDRESS)), process, process.newEventLoop("client"));
+            ClientConfig.of(List.of(ADDRESS)), clientProcess, clientProcess.newEventLoop("client"));
     table = await(client.openTableAsync("t"));
   }
 
@@ -156,6 +158,46 @@ class StreamProtocolTest {
     long bufferedCount = stalled.positions.values().stream().mapToLong(Long::longValue).sum();
     assertThat(bufferedCount * 20_000).isBetween(8L << 20, 24L << 20);
     awaitCaughtUp(stalled);
+  }
+
+  @Test
+  void readersThatPauseBrieflyReplayCachedBlocks() {
+    List<Reader> readers =
+        IntStream.range(0, 6)
+            .mapToObj(
+                i ->
+                    openReader(
+                        StreamOptions.DEFAULT.withColumns(i % 2 == 0 ? null : List.of("id"))))
+            .toList();
+    clientProcess.pause();
+    // 7 MB exceeds the credit, and fits in the cache.
+    commitRounds(120, 5000);
+    clientProcess.resume();
+    readers.forEach(this::awaitCaughtUp);
+    assertThat(countLogReads()).isZero();
+  }
+
+  @Test
+  void readersBehindTheCacheShareOneSweepOfTheLog() {
+    commitRounds(200, 10_000);
+    List<Reader> readers = new ArrayList<>();
+    var streams =
+        IntStream.range(0, 12)
+            .mapToObj(
+                i -> {
+                  // Their positions differ, by up to a third of the log.
+                  var start =
+                      new StreamStart.AtOffsets(
+                          Map.of(0, 17L * i, 1, 200 - 13L * i, 2, 0L, 3, 5L * i));
+                  return table.openStreamAsync(
+                      StreamOptions.DEFAULT.withStart(start).withColumns(List.of("id")));
+                })
+            .toList();
+    streams.forEach(stream -> readers.add(new Reader(await(stream))));
+    readers.forEach(this::awaitCaughtUp);
+    long readChangeCount =
+        changelogs.stream().mapToLong(changelog -> changelog.readChangeCount).sum();
+    assertThat(readChangeCount).isLessThan(2 * BUCKET_COUNT * 600);
   }
 
   @Test

@@ -1,0 +1,97 @@
+package io.lodestar.server.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The subscribers of the same buckets of a table, which share blocks whatever their projections.
+ */
+final class Channel {
+  record Key(int tableId, BitSet buckets, boolean prefersHistory) {}
+
+  /** Lags that differ by fewer changes than this count as equal. */
+  private static final long LAG_TOLERANCE = 4096;
+
+  private final Key key;
+
+  /** Grouped by projection, so that each frame is assembled once. */
+  private final Map<BitSet, Set<Subscriber>> subscribers = new LinkedHashMap<>();
+
+  /** The subscribers that need a log read, longest waiting first. */
+  private final LinkedHashSet<Subscriber> waitingSubscribers = new LinkedHashSet<>();
+
+  Channel(Key key) {
+    this.key = key;
+  }
+
+  static BitSet joinProjections(Collection<Subscriber> subscribers) {
+    var columns = new BitSet();
+    subscribers.forEach(subscriber -> columns.or(subscriber.getProjection()));
+    return columns;
+  }
+
+  Key getKey() {
+    return key;
+  }
+
+  boolean isEmpty() {
+    return subscribers.isEmpty();
+  }
+
+  /** Returns the subscribers; those with the same projection are adjacent. */
+  List<Subscriber> listSubscribers() {
+    return subscribers.values().stream().flatMap(Set::stream).toList();
+  }
+
+  void addSubscriber(Subscriber subscriber) {
+    subscribers
+        .computeIfAbsent(subscriber.getProjection(), _ -> new LinkedHashSet<>())
+        .add(subscriber);
+  }
+
+  void removeSubscriber(Subscriber subscriber) {
+    waitingSubscribers.remove(subscriber);
+    requireNonNull(subscribers.get(subscriber.getProjection())).remove(subscriber);
+    subscribers.values().removeIf(Set::isEmpty);
+  }
+
+  void addWaitingSubscriber(Subscriber subscriber) {
+    waitingSubscribers.add(subscriber);
+  }
+
+  boolean hasWaitingSubscriber() {
+    return !waitingSubscribers.isEmpty();
+  }
+
+  /**
+   * Removes and returns the longest waiting subscriber, followed by those whose lag is within a
+   * factor of two of its own. One sweep of the log serves them all: those ahead wait for it, which
+   * at most doubles their time. Separate reads could cost more than the node has, and never end.
+   */
+  List<Subscriber> takeCohort() {
+    waitingSubscribers.removeIf(subscriber -> !subscriber.canSend() || subscriber.countLag() == 0);
+    if (waitingSubscribers.isEmpty()) {
+      return List.of();
+    }
+    long firstLag = waitingSubscribers.getFirst().countLag() + LAG_TOLERANCE;
+    List<Subscriber> cohort = new ArrayList<>();
+    for (Iterator<Subscriber> iterator = waitingSubscribers.iterator(); iterator.hasNext(); ) {
+      Subscriber subscriber = iterator.next();
+      long lag = subscriber.countLag() + LAG_TOLERANCE;
+      if (lag <= 2 * firstLag && firstLag <= 2 * lag) {
+        cohort.add(subscriber);
+        iterator.remove();
+      }
+    }
+    return cohort;
+  }
+}

@@ -1,0 +1,45 @@
+package io.lodestar.server.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.ChangeBlock;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/** An encoded block that any subscriber of its channel may be sent, now or from the cache. */
+final class SharedBlock {
+  /** What a range costs here and in the cache's index. */
+  private static final int RANGE_OVERHEAD_BYTES = 160;
+
+  final ChangeBlock block;
+  final Schema schema;
+
+  /** The source of each range. A later feed of the same bucket may be of another epoch. */
+  final List<BucketFeed> feeds;
+
+  final long changeCount;
+  final long byteCount;
+
+  private final BitSet columns;
+
+  SharedBlock(
+      ChangeBlock block, Schema schema, BitSet columns, Map<Integer, BucketFeed> feedsByBucket) {
+    this.block = block;
+    this.schema = schema;
+    this.columns = columns;
+    List<OffsetRange> ranges = block.getRanges();
+    feeds =
+        ranges.stream().map(range -> requireNonNull(feedsByBucket.get(range.bucket()))).toList();
+    changeCount = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
+    byteCount = block.getByteCount() + (long) RANGE_OVERHEAD_BYTES * ranges.size();
+  }
+
+  boolean hasColumns(BitSet projection) {
+    var missing = (BitSet) projection.clone();
+    missing.andNot(columns);
+    return missing.isEmpty();
+  }
+}
