@@ -222,10 +222,15 @@ final class TablePublisher {
         .thenAccept(commit -> marked = commit);
   }
 
+  /**
+   * After a forced recovery the controller may hold a commit that it never published, under the
+   * sequence of one that the lost majority did publish. The marker wins then too.
+   */
   private Optional<Marker> findNewerMarker(Marker published) {
     long sequence = store.findLatestSequence();
-    return sequence > published.sequence()
+    return sequence > 0 && sequence >= published.sequence()
         ? Optional.of(store.readMarker(sequence))
+            .filter(marker -> !marker.head().equals(published.head()))
         : Optional.empty();
   }
 
