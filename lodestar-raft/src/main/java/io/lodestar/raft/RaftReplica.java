@@ -103,6 +103,7 @@ public final class RaftReplica {
         }
       }
     }
+    recovery.onContact(senderId);
   }
 
   /** Advances the timeouts. Returns false if the replica is idle until another call. */

@@ -5,7 +5,6 @@ import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   private final ReplicaState state;
   private final Map<Integer, RecoveryResponse> answers = new TreeMap<>();
-  private final Set<Integer> promptedNodes = new HashSet<>();
+  private final Set<Integer> contactedNodes = new TreeSet<>();
   private long nonce;
   private boolean roundOpen;
   private int elapsedTicks;
@@ -78,7 +77,7 @@ final class Recovery {
   void startRound() {
     nonce = state.context.getRandom().nextLong();
     answers.clear();
-    promptedNodes.clear();
+    contactedNodes.clear();
     roundOpen = true;
     askAllNodes();
     completeRoundIfAnswered();
@@ -102,8 +101,14 @@ final class Recovery {
 
   void onRequest(int nodeId, RecoveryRequest request) {
     state.sendAfterSync(nodeId, createAnswer(request.nonce()));
-    if (roundOpen && !answers.containsKey(nodeId) && promptedNodes.add(nodeId)) {
-      // The sender has probably just been created, and missed the first request.
+  }
+
+  /**
+   * Asks a node that has sent something. It may have been created after the first request, or be
+   * the only way to the group when the whole placement consists of empty replicas.
+   */
+  void onContact(int nodeId) {
+    if (roundOpen && !answers.containsKey(nodeId) && contactedNodes.add(nodeId)) {
       ask(nodeId);
     }
   }
@@ -233,6 +238,7 @@ final class Recovery {
   private Set<Integer> listKnownNodes() {
     Set<Integer> nodeIds = listMembers();
     nodeIds.addAll(state.placement.voters());
+    nodeIds.addAll(contactedNodes);
     return nodeIds;
   }
 

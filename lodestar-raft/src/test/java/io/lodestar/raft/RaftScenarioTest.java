@@ -74,6 +74,32 @@ class RaftScenarioTest {
   }
 
   @Test
+  void wipedLeaderWaitsForLearnerThatItMayHavePromoted() {
+    ModelNode learner = cluster.getNode(4);
+    learner.ready = false;
+    third.crash();
+    setPlacement(new Placement(2, List.of(1, 2, 4), false));
+    cluster.runTicks(40);
+    cluster.isolate(second.id);
+    learner.ready = true;
+    cluster.runTicks(3);
+    long index = cluster.propose(first);
+    cluster.runTicks(2);
+    assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+    assertThat(second.raft.getLatestConfiguration().learners()).containsExactly(learner.id);
+
+    first.crash();
+    first.image = MemoryLog.Image.EMPTY;
+    cluster.heal();
+    cluster.isolate(learner.id);
+    cluster.restart(first);
+    cluster.runTicks(50);
+
+    assertThat(cluster.findLeader()).isNull();
+    assertThat(first.raft.listAwaitedNodes()).containsExactly(learner.id);
+  }
+
+  @Test
   void declaringNodeLostStartsNewEpoch() {
     cluster.isolate(third.id);
     first.crash();
@@ -148,6 +174,20 @@ class RaftScenarioTest {
   }
 
   @Test
+  void groupMovesToReplicaThatKnowsNoMember() {
+    ModelNode fourth = cluster.getNode(4);
+    fourth.crash();
+    fourth.image = MemoryLog.Image.EMPTY;
+    cluster.placement = new Placement(2, List.of(4), false);
+    cluster.restart(fourth);
+    setPlacement(cluster.placement);
+    cluster.runTicks(60);
+
+    assertThat(cluster.findLeader()).isSameAs(fourth);
+    assertThat(fourth.raft.getCommittedConfiguration().voters()).containsExactly(4);
+  }
+
+  @Test
   void deadVoterIsReplacedThroughLearner() {
     third.crash();
     first.compactLog();
@@ -186,8 +226,10 @@ class RaftScenarioTest {
   private void setPlacement(Placement placement) {
     cluster.placement = placement;
     for (ModelNode node : cluster.nodes) {
-      node.raft.setPlacement(placement);
-      node.process();
+      if (node.isUp()) {
+        node.raft.setPlacement(placement);
+        node.process();
+      }
     }
   }
 

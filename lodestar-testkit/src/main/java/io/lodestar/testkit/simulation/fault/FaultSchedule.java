@@ -42,7 +42,6 @@ public final class FaultSchedule {
   private final Set<Runnable> repairs = new LinkedHashSet<>();
 
   private @Nullable SimulatedNode lostNode;
-  private int addedColumnCount;
   private int faultCount;
   private boolean stopped;
 
@@ -261,11 +260,8 @@ public final class FaultSchedule {
   }
 
   private void addColumn() {
-    workload
-        .getAdminClient()
-        .getAdmin()
-        .addColumnAsync(
-            workload.getTable().name(), Column.parse("extra" + addedColumnCount++ + " STRING"));
+    Column column = Column.parse("extra" + random.nextInt(1000) + " STRING");
+    workload.getAdminClient().getAdmin().addColumnAsync(workload.getTable().name(), column);
   }
 
   private Runnable createTable() {

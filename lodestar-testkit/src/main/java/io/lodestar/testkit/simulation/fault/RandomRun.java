@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class RandomRun {
   private static final Logger logger = LoggerFactory.getLogger(RandomRun.class);
 
+  /** What the survivor of a lost majority may have missed, besides writes. */
+  private static final Set<FaultKind> CHANGES_BEFORE_LOSS =
+      Set.of(FaultKind.NEW_COLUMN, FaultKind.NEW_TABLE, FaultKind.BLOB_ERRORS);
+
   /** What a run exercised. {@code fingerprint} is the same in every run of one seed. */
   public record Summary(
       long appliedWriteCount,
@@ -129,6 +133,7 @@ public final class RandomRun {
     List<SimulatedNode> victims = nodes.subList(0, 2);
     SimulatedNode laggard = nodes.get(2);
     var load = new RandomLoad(simulation, workload, shape);
+    var changes = new FaultSchedule(cluster, workload, CHANGES_BEFORE_LOSS, Duration.ofSeconds(2));
     simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
     cluster.partitionFromNodes(laggard);
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
@@ -137,6 +142,7 @@ public final class RandomRun {
     victims.forEach(SimulatedNode::destroy);
     simulation.getNetwork().resetConnections(laggard.getHostName(), 1);
     load.stop();
+    changes.stop();
     workload.forgetClients();
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofMillis(random.nextInt(3000)));

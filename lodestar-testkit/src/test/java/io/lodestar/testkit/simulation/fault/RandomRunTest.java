@@ -10,7 +10,9 @@ class RandomRunTest {
   private static final int FIXED_SEED_COUNT = 40;
 
   /** Seeds that once failed; journal/simulator.md says why. */
-  private static final long[] REGRESSION_SEEDS = {768, 1269, 11471, 13212, 13784};
+  private static final long[] REGRESSION_SEEDS = {
+    768, 1269, 11471, 13212, 13784, 21340, 100101, 102968
+  };
 
   @Test
   void fixedSeedsKeepThePromises() {
