@@ -13,6 +13,10 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,6 +130,36 @@ class HistoryMaintenanceIT {
           () ->
               Iterables.isEmpty(inspector.openStore().listAll())
                   && Iterables.isEmpty(inspector.blobs().list("names/dropped")));
+    }
+  }
+
+  @Test
+  void catalogServesReadsAndNamesWhatIsMissing() throws Exception {
+    try (ModelTable model = ModelTable.create(cluster, "open", Map.of());
+        HttpClient http = HttpClient.newHttpClient()) {
+      model.writeRandomRows(100);
+      model.awaitColdOnly();
+      String root = "http://" + cluster.getNode(1).getHttpAddress() + "/iceberg/v1/namespaces/";
+      Map<String, String> expectedBodies =
+          Map.of(
+              "GET default/tables", "open_snapshot",
+              "GET default/tables/open_changelog", "lodestar.end-offsets",
+              "GET default/views/open", "LEFT ANTI JOIN",
+              "GET default/tables/open", "NoSuchTableException",
+              "GET default/tables/open_changelog@999999", "NoSuchTableException",
+              "GET default/views/open_changelog", "NoSuchViewException",
+              "GET other/tables", "NoSuchNamespaceException",
+              "DELETE default/tables/open_changelog", "read-only");
+      for (Map.Entry<String, String> expected : expectedBodies.entrySet()) {
+        String[] parts = expected.getKey().split(" ", 2);
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(root + parts[1]))
+                .method(parts[0], HttpRequest.BodyPublishers.noBody())
+                .build();
+        assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+            .as(expected.getKey())
+            .contains(expected.getValue());
+      }
     }
   }
 

@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = BaseTask.class, name = "writeBases"),
   @JsonSubTypes.Type(value = CollectionTask.class, name = "collect"),
   @JsonSubTypes.Type(value = PurgeTask.class, name = "purge"),
-  @JsonSubTypes.Type(value = RestoreTask.class, name = "restore")
+  @JsonSubTypes.Type(value = FindRestorePointTask.class, name = "findRestorePoint"),
+  @JsonSubTypes.Type(value = CopyTask.class, name = "copy")
 })
 public sealed interface MaintenanceTask
-    permits CompactionTask, BaseTask, CollectionTask, PurgeTask, RestoreTask {
+    permits CompactionTask, BaseTask, CollectionTask, PurgeTask, FindRestorePointTask, CopyTask {
   /** The files that a task wrote, for the controller to commit. */
-  record Result(List<ChangelogFile> files, List<Base> bases, RestoreTask.@Nullable Copy copy) {
+  record Result(List<ChangelogFile> files, List<Base> bases, @Nullable RestorePoint restorePoint) {
     public static final Result EMPTY = new Result(List.of(), List.of());
 
     public Result(List<ChangelogFile> files, List<Base> bases) {

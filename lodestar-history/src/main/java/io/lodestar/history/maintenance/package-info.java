@@ -1,2 +1,2 @@
-/** Compaction, base writing and file collection: when they are due, and the tasks that do them. */
+/** The tasks that the controller hands out, and when compaction and bases are due. */
 package io.lodestar.history.maintenance;

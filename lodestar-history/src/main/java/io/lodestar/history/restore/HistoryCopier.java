@@ -1,129 +1,144 @@
 package io.lodestar.history.restore;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.row.Timestamps;
-import io.lodestar.history.ChangelogFileWriter;
+import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.CopyTask;
+import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.ChangelogReader;
-import io.lodestar.parquet.RangeSource;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives a new table its own copy of another's history, by replaying it as commits with markers. The
- * controller adopts the last marker when the table is created. Blocks.
+ * Replays a history as the commits of a new table, one step for each segment and each base page. A
+ * step's files are copied by tasks, on any nodes. The controller adopts the last marker when the
+ * table is created. Methods block, and one thread uses it at a time.
  */
 public final class HistoryCopier {
-  private static final int COPY_BUFFER_BYTES = 8 << 20;
+  private static final long TASK_BYTES = 4L << 30;
 
+  /** The least weight of a file or a base, which bounds the length of a task's request. */
+  private static final long MIN_ITEM_BYTES = TASK_BYTES / 32;
+
+  private final RestorePoint point;
   private final RangeIndex source;
-  private final Head sourceHead;
+  private final List<Segment> segments;
+  private final List<Integer> pageNumbers;
   private final TableStore target;
-  private final TableInfo table;
-  private final long baseMinChanges;
-  private final long nowMicros;
+  private final LongFunction<Commit.Context> contexts;
+  private final UUID targetUuid;
   private final RandomGenerator random;
-  private final ObjectNames names;
-  private final byte[] buffer = new byte[COPY_BUFFER_BYTES];
+  private Head head;
+  private int step;
 
-  /** Creates a copier to the table {@code table}, whose directory is {@code target}. */
+  /** Writes the first commit of the table {@code targetUuid}, which nothing else may write. */
   public HistoryCopier(
-      RangeIndex source,
-      TableStore target,
-      TableInfo table,
-      long baseMinChanges,
+      HistoryStore store,
+      RestorePoint point,
+      UUID targetUuid,
+      HistoryOptions options,
       long nowMicros,
       long seed) {
-    this.source = source;
-    this.target = target;
-    this.table = table;
-    this.baseMinChanges = baseMinChanges;
-    this.nowMicros = nowMicros;
-    sourceHead = source.getHead();
+    this.point = point;
+    this.targetUuid = targetUuid;
+    source = point.openIndex(store);
+    segments = source.getHead().segments();
+    pageNumbers = List.copyOf(source.getHead().basePages().keySet());
+    target = store.getTable(targetUuid);
     random = new SplittableRandom(seed);
-    names = new ObjectNames(0, random.nextLong());
+    // The controller commits the final id and name once it has created the table.
+    TableInfo original = point.table();
+    var table =
+        new TableInfo(
+            original.id(),
+            targetUuid,
+            original.name(),
+            original.schema(),
+            original.bucketCount(),
+            original.replicaCount(),
+            original.options());
+    contexts =
+        nameSeed ->
+            new Commit.Context(
+                target, options.baseMinChanges(), table, Set.of(), nowMicros, nameSeed);
+    head = Head.createEmpty(table, source.getHead().earliestOffsets(), findStart(), nowMicros);
+    commitUpdate(new HistoryUpdate.AppendFiles(List.of()));
   }
 
-  /**
-   * Copies the tiered changes whose timestamps are at most {@code maxTimestamp}, and their bases.
-   *
-   * @throws IllegalArgumentException if the table's state at that time has expired
-   */
-  public Head copyHistory(long maxTimestamp) throws IOException {
-    long[] endOffsets = new long[table.bucketCount()];
-    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
-      endOffsets[bucket] = findEndOffset(bucket, maxTimestamp);
-    }
-    Head head = commitUpdate(createStartHead(), new HistoryUpdate.AppendFiles(List.of()));
-    for (Segment segment : sourceHead.segments()) {
-      List<ChangelogFile> files = copyFiles(segment, endOffsets);
-      if (!files.isEmpty()) {
-        head = commitUpdate(head, new HistoryUpdate.AppendFiles(files, segment.compacted()));
-      }
-    }
-    for (int pageNumber : sourceHead.basePages().keySet()) {
-      List<Base> bases = new ArrayList<>();
-      for (Base base : source.getStore().readBasePage(sourceHead, pageNumber).bases()) {
-        if (base.endOffset() <= endOffsets[base.bucket()]) {
-          bases.add(copyBase(base));
-        }
-      }
-      head = commitUpdate(head, new HistoryUpdate.AddBases(bases));
-    }
+  /** Returns whether the copy is complete. It does no I/O. */
+  public boolean isFinished() {
+    boolean finished = step == segments.size() + pageNumbers.size();
     checkState(
-        Arrays.equals(head.tiered().offsets(), endOffsets),
+        !finished || Arrays.equals(head.tiered().offsets(), point.endOffsets()),
         "the copy of table '%s' does not end at the expected offsets",
-        sourceHead.table().name());
-    return head;
+        point.table().name());
+    return finished;
   }
 
-  private long findEndOffset(int bucket, long maxTimestamp) throws IOException {
-    if (sourceHead.tiered().timestamps()[bucket] <= maxTimestamp) {
-      return sourceHead.tiered().offsets()[bucket];
+  /** Returns the tasks of the next step. */
+  public List<CopyTask> planStep() {
+    long[] endOffsets = point.endOffsets();
+    if (step < segments.size()) {
+      List<ChangelogFile> files =
+          source.getStore().readIndex(segments.get(step)).getFiles().stream()
+              .filter(
+                  file ->
+                      file.ranges().stream()
+                          .anyMatch(range -> range.startOffset() < endOffsets[range.bucket()]))
+              .toList();
+      return divideItems(
+          files, ChangelogFile::length, part -> new CopyTask(point, targetUuid, part, List.of()));
     }
-    Base earliestBase = source.findEarliestBase(bucket);
-    if (earliestBase != null && earliestBase.timestamp() > maxTimestamp) {
-      throw new IllegalArgumentException(
-          String.format(
-              "retention has removed the history of bucket %d before %s",
-              bucket, Timestamps.toInstant(earliestBase.timestamp())));
-    }
-    FileRange range = requireNonNull(source.findEntryByTime(bucket, maxTimestamp + 1)).range();
-    if (range.minTimestamp() > maxTimestamp) {
-      return range.startOffset();
-    }
-    var offsets = new OffsetRange(bucket, range.startOffset(), range.endOffset());
-    return ChangelogReader.findOffset(
-        source.createOpener(), source.findSlices(offsets).getFirst(), maxTimestamp + 1);
+    int pageNumber = pageNumbers.get(step - segments.size());
+    List<Base> bases =
+        source.getStore().readBasePage(source.getHead(), pageNumber).bases().stream()
+            .filter(base -> base.endOffset() <= endOffsets[base.bucket()])
+            .toList();
+    return divideItems(
+        bases,
+        base -> base.files().stream().mapToLong(Base.BaseFile::length).sum(),
+        part -> new CopyTask(point, targetUuid, List.of(), part));
   }
 
-  /** Returns an empty history that ends where the source's oldest segment starts. */
-  private Head createStartHead() {
-    long[] offsets = sourceHead.tiered().offsets().clone();
-    if (!sourceHead.segments().isEmpty()) {
-      Segment oldest = sourceHead.segments().getFirst();
-      offsets = source.getStore().readFrontier(oldest).offsets().clone();
-      for (ChangelogFile file : source.getStore().readIndex(oldest).getFiles()) {
+  /** Commits the results of the tasks of {@link #planStep}, which are in the same order. */
+  public void commitStep(List<MaintenanceTask.Result> results) {
+    List<ChangelogFile> files =
+        results.stream().flatMap(result -> result.files().stream()).toList();
+    List<Base> bases = results.stream().flatMap(result -> result.bases().stream()).toList();
+    if (!files.isEmpty()) {
+      commitUpdate(new HistoryUpdate.AppendFiles(files, segments.get(step).compacted()));
+    } else if (!bases.isEmpty()) {
+      commitUpdate(new HistoryUpdate.AddBases(bases));
+    }
+    step++;
+  }
+
+  /** Returns where the source's oldest segment starts. */
+  private Frontier findStart() {
+    long[] offsets = source.getHead().tiered().offsets().clone();
+    if (!segments.isEmpty()) {
+      offsets = source.getStore().readFrontier(segments.getFirst()).offsets().clone();
+      for (ChangelogFile file : source.getStore().readIndex(segments.getFirst()).getFiles()) {
         for (FileRange range : file.ranges()) {
           offsets[range.bucket()] -= range.countChanges();
         }
@@ -135,59 +150,28 @@ public final class HistoryCopier {
       timestamps[bucket] =
           base != null && base.endOffset() == offsets[bucket] ? base.timestamp() : 0;
     }
-    return Head.createEmpty(
-        table, sourceHead.earliestOffsets(), new Frontier(offsets, timestamps), nowMicros);
+    return new Frontier(offsets, timestamps);
   }
 
-  private List<ChangelogFile> copyFiles(Segment segment, long[] endOffsets) throws IOException {
-    List<ChangelogFile> copies = new ArrayList<>();
-    for (ChangelogFile file : source.getStore().readIndex(segment).getFiles()) {
-      List<OffsetRange> kept = new ArrayList<>();
-      for (FileRange range : file.ranges()) {
-        long endOffset = Math.min(range.endOffset(), endOffsets[range.bucket()]);
-        if (endOffset > range.startOffset()) {
-          kept.add(new OffsetRange(range.bucket(), range.startOffset(), endOffset));
-        }
-      }
-      String name = names.newChangelogName();
-      if (kept.stream().mapToLong(OffsetRange::countChanges).sum() == file.countChanges()) {
-        copyObject(file.name(), file.length(), name);
-        copies.add(new ChangelogFile(name, file.length(), 0, file.ranges()));
-      } else if (!kept.isEmpty()) {
-        copies.add(ChangelogFileWriter.copyRanges(source, kept, target, name));
-      }
-    }
-    return copies;
-  }
-
-  private Base copyBase(Base base) throws IOException {
-    List<Base.BaseFile> copies = new ArrayList<>();
-    for (Base.BaseFile file : base.files()) {
-      String name = names.newBaseName();
-      copyObject(file.name(), file.length(), name);
-      copies.add(
-          new Base.BaseFile(
-              name, file.length(), file.rowCount(), file.startOffset(), file.endOffset()));
-    }
-    return new Base(base.bucket(), base.endOffset(), base.timestamp(), 0, copies);
-  }
-
-  private void copyObject(String sourceName, long length, String targetName) throws IOException {
-    try (RangeSource input = source.createOpener().open(sourceName, length);
-        OutputStream output = target.getBlobStore().create(target.getBlobName(targetName))) {
-      for (long position = 0; position < length; position += buffer.length) {
-        int count = (int) Math.min(buffer.length, length - position);
-        input.readFully(position, buffer, 0, count);
-        output.write(buffer, 0, count);
-      }
-    }
-  }
-
-  private Head commitUpdate(Head parent, HistoryUpdate update) {
-    var context =
-        new Commit.Context(target, baseMinChanges, table, Set.of(), nowMicros, random.nextLong());
-    Commit commit = Commit.write(parent, update, context);
+  private void commitUpdate(HistoryUpdate update) {
+    Commit commit = Commit.write(head, update, contexts.apply(random.nextLong()));
     target.writeMarker(commit.createMarker());
-    return commit.head();
+    head = commit.head();
+  }
+
+  private static <T> List<CopyTask> divideItems(
+      List<T> items, ToLongFunction<T> sizer, Function<List<T>, CopyTask> taskFactory) {
+    List<CopyTask> tasks = new ArrayList<>();
+    int start = 0;
+    long byteCount = 0;
+    for (int end = 1; end <= items.size(); end++) {
+      byteCount += Math.max(MIN_ITEM_BYTES, sizer.applyAsLong(items.get(end - 1)));
+      if (byteCount >= TASK_BYTES || end == items.size()) {
+        tasks.add(taskFactory.apply(items.subList(start, end)));
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return tasks;
   }
 }

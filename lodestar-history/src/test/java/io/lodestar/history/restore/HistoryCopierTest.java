@@ -8,10 +8,14 @@ import io.lodestar.history.HistoryReader;
 import io.lodestar.history.Retention;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.maintenance.CopyTask;
+import io.lodestar.history.maintenance.FindRestorePointTask;
+import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.PurgeTask;
+import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Frontier;
-import io.lodestar.history.metadata.TableStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -69,10 +73,20 @@ class HistoryCopierTest {
     var copy =
         new TableInfo(
             2, new UUID(source.random.nextLong(), 2), "copy", TestTable.SCHEMA, 4, 3, Map.of());
-    TableStore target = source.reader.getStore().getTable(copy.uuid());
-    new HistoryCopier(
-            source.openIndex(), target, copy, source.options.baseMinChanges(), source.nowMicros, 1)
-        .copyHistory(maxTimestamp);
+    RestorePoint point =
+        source
+            .runTask(new FindRestorePointTask(source.info.uuid().toString(), maxTimestamp))
+            .restorePoint();
+    var copier =
+        new HistoryCopier(
+            source.reader.getStore(), point, copy.uuid(), source.options, source.nowMicros, 1);
+    while (!copier.isFinished()) {
+      List<MaintenanceTask.Result> results = new ArrayList<>();
+      for (CopyTask task : copier.planStep()) {
+        results.add(source.runTask(task));
+      }
+      copier.commitStep(results);
+    }
     return copy;
   }
 }

@@ -9,7 +9,6 @@ import io.lodestar.history.maintenance.BasePolicy;
 import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
-import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
@@ -100,14 +99,12 @@ final class TableMaintenance {
 
   private CompletableFuture<List<ChangelogFile>> runCompactionTasks(
       Head head, List<List<OffsetRange>> plannedFiles) {
-    List<CompletableFuture<MaintenanceTask.Result>> results =
-        plannedFiles.stream()
-            .map(ranges -> new CompactionTask(head.table(), head.sequence(), ranges))
-            .map(dispatcher::submitTask)
-            .toList();
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> results.stream().flatMap(result -> result.join().files().stream()).toList());
+    return dispatcher
+        .submitTasks(
+            plannedFiles.stream()
+                .map(ranges -> new CompactionTask(head.table(), head.sequence(), ranges))
+                .toList())
+        .thenApply(results -> results.stream().flatMap(result -> result.files().stream()).toList());
   }
 
   private void startBaseJob(Head head, List<Integer> buckets) {

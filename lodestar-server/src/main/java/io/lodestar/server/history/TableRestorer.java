@@ -7,11 +7,15 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
+import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.PurgeTask;
-import io.lodestar.history.maintenance.RestoreTask;
+import io.lodestar.history.maintenance.RestorePoint;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.restore.HistoryCopier;
 import io.lodestar.server.bucket.HistoryFence;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Restores tables, on the controller's leader: a task copies the history, then the table is created
+ * Restores tables, on the controller's leader: tasks copy the history, then the table is created
  * with the copy's UUID. A client polls with one request id, which starts the work anew on a later
  * leader.
  */
@@ -65,25 +69,57 @@ final class TableRestorer {
       }
       return CompletableFuture.completedFuture(existing.info());
     }
-    var task =
-        new RestoreTask(
-            request.source(),
-            request.maxTimestampMicros(),
-            uuidPrefix,
-            context.getOptions().baseMinChanges(),
-            context.getLoop().getCurrentTimeMicros());
+    // Each attempt gets its own directory, because an earlier leader may still be writing.
+    var uuid = new UUID(uuidPrefix, context.getLoop().getRandom().nextLong());
     return dispatcher
-        .submitTask(task)
-        .thenCompose(result -> createTable(request, requireNonNull(result.copy())));
+        .submitTask(new FindRestorePointTask(request.source(), request.maxTimestampMicros()))
+        .thenApply(result -> requireNonNull(result.restorePoint()))
+        .thenCompose(
+            point ->
+                copyHistory(point, uuid)
+                    .thenCompose(_ -> createTable(request, point.table(), uuid)));
   }
 
-  private CompletableFuture<TableInfo> createTable(RestoreTable request, RestoreTask.Copy copy) {
-    TableInfo source = copy.source();
+  private CompletableFuture<Empty> copyHistory(RestorePoint point, UUID uuid) {
+    HistoryStore store = context.getService().getReader().getStore();
+    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    long seed = context.getLoop().getRandom().nextLong();
+    return context
+        .runBlocking(
+            () -> new HistoryCopier(store, point, uuid, context.getOptions(), nowMicros, seed))
+        .thenCompose(this::runCopySteps)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                dispatcher.submitTask(new PurgeTask(point.table().name(), uuid));
+              }
+            });
+  }
+
+  private CompletableFuture<Empty> runCopySteps(HistoryCopier copier) {
+    if (copier.isFinished()) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    return context
+        .runBlocking(copier::planStep)
+        .thenCompose(dispatcher::submitTasks)
+        .thenCompose(
+            results ->
+                context.runBlocking(
+                    () -> {
+                      copier.commitStep(results);
+                      return copier;
+                    }))
+        .thenCompose(this::runCopySteps);
+  }
+
+  private CompletableFuture<TableInfo> createTable(
+      RestoreTable request, TableInfo source, UUID uuid) {
     Map<String, String> options = new TreeMap<>(source.options());
     options.put(HistoryFence.RESTORED_OPTION, source.uuid().toString());
     var creation =
         new AdminRpcs.CreateTable(
-            copy.uuid(),
+            uuid,
             request.table(),
             source.schema(),
             source.bucketCount(),
@@ -97,7 +133,7 @@ final class TableRestorer {
         .whenComplete(
             (_, failure) -> {
               if (failure != null && isRefusal(RpcException.from(failure).getError())) {
-                dispatcher.submitTask(new PurgeTask(source.name(), copy.uuid()));
+                dispatcher.submitTask(new PurgeTask(source.name(), uuid));
               }
             });
   }

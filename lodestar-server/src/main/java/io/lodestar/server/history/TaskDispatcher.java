@@ -54,6 +54,15 @@ final class TaskDispatcher {
     return result;
   }
 
+  /** Queues {@code tasks}. The result has their order, and completes only when all have ended. */
+  CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
+      List<? extends MaintenanceTask> tasks) {
+    List<CompletableFuture<MaintenanceTask.Result>> results =
+        tasks.stream().map(this::submitTask).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
   void poll() {
     workers = findLiveNodes(NodeState.WORKER);
     if (workers.isEmpty()) {

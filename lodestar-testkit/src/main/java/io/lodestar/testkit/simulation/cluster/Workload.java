@@ -188,6 +188,7 @@ public final class Workload {
         lookup ->
             checkState(await("a lookup is answered", lookup).isPresent(), "a final lookup failed"));
     history.checkPromises();
+    new BlobChecker(cluster, getTable()).checkHistory();
     cluster.awaitHealthy();
     // Followers learn the last commit index with the next tick.
     simulation.runFor(Duration.ofMillis(300));

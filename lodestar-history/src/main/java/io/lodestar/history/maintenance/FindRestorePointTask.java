@@ -1,0 +1,95 @@
+package io.lodestar.history.maintenance;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.parquet.ChangelogReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Finds the offsets at which a table's history, which need not belong to this cluster, passes a
+ * time.
+ *
+ * @param source a table's UUID, or a name that one table in the blob store has
+ * @param maxTimestamp the greatest timestamp of the changes to restore
+ */
+public record FindRestorePointTask(String source, long maxTimestamp) implements MaintenanceTask {
+  @Override
+  public Result run(HistoryReader reader, long seed) throws IOException {
+    Commit commit = findSource(reader);
+    TableInfo table = commit.head().table();
+    var index = new RangeIndex(reader.getStore().getTable(table.uuid()), commit.head());
+    long[] endOffsets = new long[table.bucketCount()];
+    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
+      endOffsets[bucket] = findEndOffset(index, bucket);
+    }
+    return new Result(List.of(), List.of(), new RestorePoint(table, commit.headName(), endOffsets));
+  }
+
+  private Commit findSource(HistoryReader reader) {
+    HistoryStore store = reader.getStore();
+    List<UUID> uuids =
+        source.contains("-") ? List.of(UUID.fromString(source)) : store.findTables(source);
+    List<Commit> candidates = new ArrayList<>();
+    for (UUID uuid : uuids) {
+      Marker marker = reader.findMarker(uuid);
+      if (marker != null) {
+        candidates.add(new Commit(marker.head(), store.getTable(uuid).readHead(marker.head())));
+      }
+    }
+    checkArgument(
+        !candidates.isEmpty(), "%s has no history of a table '%s'", store.getBlobStore(), source);
+    checkArgument(
+        candidates.size() == 1,
+        "several tables are named '%s'; give the UUID of one of them: %s",
+        source,
+        Lists.transform(candidates, candidate -> describeCandidate(candidate.head())));
+    return candidates.getFirst();
+  }
+
+  private long findEndOffset(RangeIndex index, int bucket) throws IOException {
+    Frontier tiered = index.getHead().tiered();
+    if (tiered.offsets()[bucket] == 0 || tiered.timestamps()[bucket] <= maxTimestamp) {
+      return tiered.offsets()[bucket];
+    }
+    Base earliestBase = index.findEarliestBase(bucket);
+    if (earliestBase != null && earliestBase.timestamp() > maxTimestamp) {
+      throw new IllegalArgumentException(
+          String.format(
+              "retention has removed the history of bucket %d before %s",
+              bucket, Timestamps.toInstant(earliestBase.timestamp())));
+    }
+    FileRange range = requireNonNull(index.findEntryByTime(bucket, maxTimestamp + 1)).range();
+    if (range.minTimestamp() > maxTimestamp) {
+      return range.startOffset();
+    }
+    var offsets = new OffsetRange(bucket, range.startOffset(), range.endOffset());
+    return ChangelogReader.findOffset(
+        index.createOpener(), index.findSlices(offsets).getFirst(), maxTimestamp + 1);
+  }
+
+  private static String describeCandidate(Head head) {
+    long lastTimestamp = Arrays.stream(head.tiered().timestamps()).max().orElse(0);
+    return head.table().uuid()
+        + (lastTimestamp == 0
+            ? " (no changes)"
+            : " (last change " + Timestamps.toInstant(lastTimestamp) + ")");
+  }
+}
