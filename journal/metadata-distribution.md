@@ -1,0 +1,38 @@
+# Metadata reaches nodes as deltas on their heartbeats
+
+## Problem
+
+A node must open its buckets and answer routing after a restart without a controller majority. At 1,000 nodes, neither elections nor
+clients may load the controller.
+
+## Options
+
+- **Current leaders in the metadata.** Every election would be a controller entry and a broadcast, and routing would go stale exactly when
+  the controller is down. Rejected. Routing names only the preferred leader; a refusal names the real one. Leaders are reported to the
+  controller's leader as unreplicated state, for status and for finishing moves.
+- **A log of changes, from which nodes catch up.** It needs retention and a second path for nodes behind it. Rejected. Each node, table and
+  bucket carries the version of its last change instead, so one function serves any base version, the disk cache and the snapshot.
+- **Commands that hold the request,** with every replica running the planner. Any change to the planner would make replicas of different releases
+  diverge. Rejected. The leader plans on a separate thread and commits the resulting delta, conditional on its base version.
+- **The controller on shard 0.** Encoding the metadata of 64,000 buckets takes 90 to 430 ms, which lookups would wait for. It has its own
+  WAL and replica host on the control loop.
+- **Plain JSON or a binary format for deltas.** Gzipped JSON is 550 kB for 64,000 buckets, under 9 B each, with no codec to maintain.
+
+The cost that remains: the controller sends every change to every node itself, so a new table of 64,000 buckets is 550 MB from one node, about twice.
+Nodes can already serve deltas to each other, which would spread that; it has not been needed at the sizes measured.
+
+## What went wrong
+
+- A node looked for the leader by trying the controller's nodes in turn. With two of three silent, that took two timeouts, longer than the new leader
+  waits before it counts a node as down; in the simulator, creating a table then failed with "the cluster has 2" of 4 running nodes. Nodes now ask
+  all replicas at once.
+- The old and the new leader of a bucket report separately. On 40 processes, each transfer briefly showed the bucket as unavailable, once with the
+  advice to declare a node lost. A former leader now counts for 1.5 intervals more, and a node is named only if the group lacks a current majority.
+- A new bucket elects a leader only once all of its replicas answer, and a dead node counts as live for three intervals. So creating a table first
+  releases the held heartbeats, and uses only the nodes that send the next one.
+
+## Bootstrap
+
+A node's address is its identity, so a node with a new disk needs neither an id in its settings nor a controller majority: any seed's copy of the
+metadata names it. A cluster is created only when every seed says that it belongs to none. With a single seed that protects nothing; a marker in the blob
+store would, but it would also block the new cluster that a restore needs.

@@ -1,0 +1,33 @@
+# Placement by copysets, balanced per table
+
+## Problem
+
+Each peer costs a node heartbeats and smaller frames, so the peer count must not grow with the cluster. But a failed node's leaders should spread
+over several peers, racks must be respected, and the load must be even.
+
+## Options
+
+- **A ring with fixed offsets.** Regular and simple, but it breaks with unequal racks, and changes for every node that joins. Not built.
+- **Greedy copysets.** Reuse the replica sets of existing tables, and add sets until each node is in three. Chosen: six peers per node at 60 and at
+  1,000 nodes, with replica counts within 3% of the mean.
+- **Balancing by measured size and load.** Not built. A table's buckets are hash partitions, so equal counts per table give equal size and load, and
+  counts do not oscillate. It does not help with one hot key, or with many tables that have fewer buckets than there are nodes.
+
+## Measurements
+
+From the planners alone (`PlacementTest`), with moves that complete at once. "Peers" is the highest count of any node.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Repair fills a few nodes up to the tolerance, not many up to the mean | One of 1,000 nodes fails | 38 peers | 12 |
+| | One of 60 fails | 22 peers, 197 copies | 16 peers, 279 copies |
+| Balancing takes only from nodes above the mean | 3 nodes grow to 4 | 49 copies | 36, the minimum |
+| Candidate moves are listed once per target, not once per move | 30 nodes grow to 60, 4,000 buckets | 22 s of planning in all, 18 peers | 7 s, 25 peers |
+| A throttled move waits for an existing peer, and does not take a new one | 30 nodes grow to 60 | 25 peers (4,000 buckets) | 14 (2,000 buckets) |
+
+## What went wrong
+
+Choosing each bucket's least loaded copyset gave even replica counts, which was all that the tests checked. On 40 processes, killing a node raised a
+neighbor from 65 to 100 leaders: a leader had settled on one of its three sets. A penalty for reusing a set spreads them: at 60 nodes, 344 of 352 pairs of
+leader and follower share 18 to 26 of the leader's 67 buckets. The other 8 share about 45, because the last sets to be formed overlap. Varying the order
+of the followers gained nothing, since elections rank successors by the group id.
