@@ -8,9 +8,12 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
@@ -20,9 +23,11 @@ import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -181,6 +186,18 @@ public final class Controller {
     @Override
     public boolean isLeader() {
       return leader != null;
+    }
+
+    @Override
+    public CompletableFuture<TableInfo> restoreColumns(TableInfo published) {
+      if (leader == null) {
+        return CompletableFuture.failedFuture(
+            new RpcException(
+                RpcError.NOT_LEADER, "node " + node.self().id() + " does not lead the controller"));
+      }
+      RandomGenerator random = node.controlLoop().getRandom();
+      return leader.tables.restoreColumns(
+          new UUID(random.nextLong(), random.nextLong()), published);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.lodestar.server.controller;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
@@ -38,6 +39,12 @@ public interface ControllerContext {
    * command will never apply, and {@link RpcError#OUTCOME_UNKNOWN} that it may.
    */
   <R> CompletableFuture<R> propose(byte[] command, Class<R> resultType);
+
+  /**
+   * Gives a table the columns of {@code published} that a forced recovery has made it forget, so
+   * that no new column takes the id of one that history already holds.
+   */
+  CompletableFuture<TableInfo> restoreColumns(TableInfo published);
 
   /** Completes once the state reflects every command that was committed before this call. */
   CompletableFuture<Empty> confirmLeadership();

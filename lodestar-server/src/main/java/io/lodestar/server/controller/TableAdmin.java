@@ -80,6 +80,17 @@ final class TableAdmin {
         table -> table.withSchema(table.schema().withColumn(request.column())));
   }
 
+  CompletableFuture<TableInfo> restoreColumns(UUID requestId, TableInfo published) {
+    return updateTable(
+        requestId,
+        published.name(),
+        table ->
+            table.uuid().equals(published.uuid())
+                    && table.schema().getColumnCount() < published.schema().getColumnCount()
+                ? table.withSchema(published.schema())
+                : table);
+  }
+
   CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {
     Map<String, String> changes = checkOptions(request.options());
     checkArgument(

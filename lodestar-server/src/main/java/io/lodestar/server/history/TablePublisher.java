@@ -219,7 +219,19 @@ final class TablePublisher {
                   .thenApply(_ -> newer.get());
             })
         .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
+        .thenCompose(this::restoreColumns)
         .thenAccept(commit -> marked = commit);
+  }
+
+  private CompletableFuture<Commit> restoreColumns(Commit commit) {
+    TableInfo published = commit.head().table();
+    return published.schema().getColumnCount() <= table.schema().getColumnCount()
+        ? CompletableFuture.completedFuture(commit)
+        : context
+            .getController()
+            .restoreColumns(published)
+            .thenAccept(this::setTable)
+            .thenApply(_ -> commit);
   }
 
   /**
