@@ -37,9 +37,9 @@ public final class Workload {
   private final ClientHistory history = new ClientHistory();
   private final List<RecordingClient> clients = new ArrayList<>();
   private final List<RecordingReader> readers = new ArrayList<>();
-  private final RecordingClient auditor;
-  private final HistoryScanner scanner;
   private final List<Integer> buckets;
+  private RecordingClient auditor;
+  private HistoryScanner scanner;
   private boolean epochChangeAllowed;
 
   /** Creates the table, and waits until all of its replicas are healthy. */
@@ -117,9 +117,12 @@ public final class Workload {
     readers.remove(reader);
   }
 
-  /** Tells the administration client of the table's current nodes, which may outlive its seeds. */
-  public void refreshRouting() {
-    await("the routing is refreshed", auditor.getTable().getContext().refreshInfo());
+  /** Replaces the administration client, which may know only lost nodes and a lost column. */
+  public void restartAdminClient() {
+    auditor.getClient().process().kill();
+    auditor = addClient(SimulatedCluster.TIMEOUT);
+    clients.remove(auditor);
+    scanner = new HistoryScanner(simulation, auditor.getTable(), history);
   }
 
   /** Ends all clients and readers, and keeps only the promises that survive a loss of data. */

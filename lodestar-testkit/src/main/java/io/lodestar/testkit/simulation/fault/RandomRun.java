@@ -154,7 +154,7 @@ public final class RandomRun {
     }
     victims.forEach(_ -> cluster.addNode());
     cluster.pollUntil("every group has three replicas again", () -> cluster.isFullyReplicated(3));
-    workload.refreshRouting();
+    workload.restartAdminClient();
   }
 
   private static Map<String, String> drawSettings(RandomGenerator random) {

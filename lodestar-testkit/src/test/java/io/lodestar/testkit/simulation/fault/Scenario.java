@@ -116,6 +116,10 @@ final class Scenario {
     return simulation.await("a request completes", SimulatedCluster.TIMEOUT, future);
   }
 
+  void stopLoad() {
+    load.stop();
+  }
+
   void runMillis(long millis) {
     simulation.runFor(Duration.ofMillis(millis));
   }

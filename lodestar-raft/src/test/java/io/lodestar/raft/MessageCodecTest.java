@@ -1,0 +1,76 @@
+package io.lodestar.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+  private static final Configuration CONFIGURATION =
+      new Configuration(300, 2, List.of(1, 2, 3), List.of(4), 9, 1);
+
+  private static final List<Message> MESSAGES =
+      List.of(
+          new Message.Append(
+              2,
+              299,
+              1,
+              250,
+              List.of(Entry.of(CONFIGURATION), new Entry(2, Entry.COMMAND, new byte[] {7}))),
+          new Message.AppendAccepted(2, 301, 300, 250, true),
+          new Message.AppendRejected(2, 299, new LogPosition(1, 17)),
+          new Message.InstallSnapshot(
+              3, new LogStart(2, CONFIGURATION, new Snapshot(301, new byte[] {1, 2}))),
+          new Message.VoteRequest(3, true, new LogPosition(2, 301)),
+          new Message.VoteResponse(4, 3, false, true),
+          new Message.TimeoutNow(4),
+          new Message.RecoveryRequest(0, -5, true),
+          new Message.RecoveryResponse(
+              4,
+              -5,
+              new LogPosition(2, 301),
+              true,
+              Configuration.UNKNOWN,
+              CONFIGURATION,
+              List.of(8)));
+
+  @Test
+  void decodesWhatItEncodes() {
+    for (Message message : MESSAGES) {
+      var in = new ByteReader(encode(message));
+
+      assertThat(MessageCodec.readMessage(in)).usingRecursiveComparison().isEqualTo(message);
+      assertThat(in.hasRemaining()).isFalse();
+    }
+  }
+
+  @Test
+  void damagedInputIsDecodedOrReportedAsMalformed() {
+    var random = new SplittableRandom(1);
+    int malformedCount = 0;
+    for (int attempt = 0; attempt < 50_000; attempt++) {
+      byte[] bytes = encode(MESSAGES.get(random.nextInt(MESSAGES.size())));
+      for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
+        bytes[random.nextInt(bytes.length)] =
+            (byte) (random.nextBoolean() ? 0xff : random.nextInt());
+      }
+      try {
+        MessageCodec.readMessage(new ByteReader(bytes, 0, bytes.length - random.nextInt(2)));
+      } catch (MalformedDataException e) {
+        malformedCount++;
+      }
+    }
+
+    assertThat(malformedCount).isBetween(1, 49_999);
+  }
+
+  private static byte[] encode(Message message) {
+    var out = new ByteWriter();
+    MessageCodec.writeMessage(out, message);
+    return out.toByteArray();
+  }
+}
