@@ -1,0 +1,44 @@
+# Checking the promises at a million writes a second
+
+## Problem
+
+A ten-minute run has up to 700 million writes and 28 billion delivered changes. A recorded history for
+an offline checker would take tens of gigabytes, and its writing would compete with the servers' disk.
+The check also has to work when clients and readers are in different processes.
+
+## Options
+
+These were compared on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Record every operation, check afterwards | 32 B a write is 22 GB, on a disk that the run already fills. |
+| Join acknowledgments with the stream in a ring of recent offsets | It skips writes whenever the verifier lags, which is during faults. It also needs a reader while `write-only` runs. |
+| A bitmap of acknowledged offsets | Exact, but it grows by 125 kB a second in every process. |
+| Sums of digests per window of offsets | Chosen. |
+
+Sums commute, so they merge across threads and processes and do not depend on lag. The window size is
+derived from the run's length, which keeps about 65,000 windows. Their weakness is a write of unknown
+outcome, which makes a window's sums differ. That window is read again, and a subset search looks for
+unknown writes that explain the difference exactly. Only deletes make it a search: every other change
+carries its write id.
+
+Lookups cannot use sums, since they see an arbitrary subset of versions. They use the ring, and the
+report counts what fell out of it.
+
+The write id column holds the operation's index and its scheduled send time. So a reader measures
+delivery latency, and the verifier recomputes an update, without any state shared with the writer.
+
+## Evidence that the checks can fail
+
+`CoordinatorTest` plants 20 defects, one at a time, in an in-memory store (lost, duplicated and
+reordered writes, stale and invented lookups, gaps, wrong images, wrong history rows, ignored
+conditions). Each is reported under the expected promise, and the store without a defect passes, also
+when one write in 25 has an unknown outcome.
+
+## Wrong guesses
+
+- The generator first ran on G1. Its pauses were 7 to 43 ms every two to three seconds at 75,000
+  writes/s, and counted as server latency against a 3 ms limit. It now runs on ZGC.
+- Dispatch lag at first included batches that had waited for room among the requests in flight, so a
+  stalled server was reported as a saturated generator. Only batches that were free to go count now.
