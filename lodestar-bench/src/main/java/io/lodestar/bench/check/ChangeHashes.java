@@ -1,6 +1,7 @@
 package io.lodestar.bench.check;
 
 import io.lodestar.bench.store.Change;
+import io.lodestar.bench.store.Digests;
 
 /** The per-column hashes of both images of the most recent change. */
 final class ChangeHashes {
@@ -29,14 +30,9 @@ final class ChangeHashes {
 
   /** Returns a digest of the offset, the type and both images of {@code columns}. */
   long digestChange(Change change, int[] columns) {
-    long digest =
-        switch (change.getType()) {
-          case INSERT -> 1;
-          case UPDATE -> 2;
-          case DELETE -> 3;
-        };
+    long digest = Digests.hashType(change.getType());
     for (int column : columns) {
-      digest += row[column] + Long.rotateLeft(before[column], 21);
+      digest += Digests.combineImages(row[column], before[column]);
     }
     return Digests.bindToOffset(digest, change.getOffset());
   }

@@ -2,6 +2,7 @@ package io.lodestar.bench.check;
 
 import io.lodestar.bench.generator.TableModel.Query;
 import io.lodestar.bench.store.Change;
+import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.Threshold;

@@ -1,6 +1,8 @@
 package io.lodestar.bench.check;
 
 import io.lodestar.bench.store.Change;
+import io.lodestar.bench.store.DigestBatch;
+import io.lodestar.bench.store.Digests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -62,6 +64,33 @@ public final class ReaderChecker {
     advancePosition(change);
   }
 
+  /** Checks changes that were digested with the reader's own projection. */
+  public void checkBatch(DigestBatch batch) {
+    long[] windowSums = digests.getFirst().windowSums();
+    int index = 0;
+    for (DigestBatch.Run run : batch.getRuns()) {
+      int bucket = run.bucket();
+      checkContiguous(bucket, run.startOffset());
+      long endOffset = run.startOffset() + run.changeCount();
+      for (long offset = run.startOffset(); offset < endOffset; offset++) {
+        windowSums[bucket] += Digests.bindToOffset(batch.getDigest(index++), offset);
+        if ((offset & windowMask) == windowMask) {
+          completeWindow(bucket, offset);
+        }
+      }
+      positions.setRelease(bucket, endOffset);
+    }
+  }
+
+  private void checkContiguous(int bucket, long offset) {
+    if (offset != positions.getPlain(bucket)) {
+      checker.addViolation(
+          Promise.P3,
+          "%s received offset %d:%d, expected %d"
+              .formatted(readerName, bucket, offset, positions.getPlain(bucket)));
+    }
+  }
+
   ChangeHashes hashChange(Change change) {
     hashes.hashChange(change, columns);
     return hashes;
@@ -70,12 +99,7 @@ public final class ReaderChecker {
   void advancePosition(Change change) {
     int bucket = change.getBucket();
     long offset = change.getOffset();
-    if (offset != positions.getPlain(bucket)) {
-      checker.addViolation(
-          Promise.P3,
-          "%s received offset %d:%d, expected %d"
-              .formatted(readerName, bucket, offset, positions.getPlain(bucket)));
-    }
+    checkContiguous(bucket, offset);
     for (int i = 0; i < digests.size(); i++) {
       ProjectionDigest digest = digests.get(i);
       digest.windowSums()[bucket] += hashes.digestChange(change, digest.columns());

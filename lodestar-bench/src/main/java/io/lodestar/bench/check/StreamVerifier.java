@@ -4,6 +4,7 @@ import io.lodestar.bench.generator.TableModel;
 import io.lodestar.bench.generator.TableModel.WriteKind;
 import io.lodestar.bench.generator.WriteIds;
 import io.lodestar.bench.store.Change;
+import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.Threshold;
 import io.lodestar.bench.store.Update;

@@ -3,6 +3,7 @@ package io.lodestar.bench.check;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.bench.generator.TableModel;
+import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;

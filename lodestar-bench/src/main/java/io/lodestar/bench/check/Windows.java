@@ -18,7 +18,7 @@ final class Windows {
   void addValue(int bucket, int window, long value) {
     LongArrayList values = buckets[bucket];
     synchronized (values) {
-      values.size(Math.max(values.size(), window + 1));
+      ensureWindow(values, window);
       values.elements()[window] += value;
     }
   }
@@ -27,11 +27,17 @@ final class Windows {
   boolean storeOrCompareValue(int bucket, int window, long value) {
     LongArrayList values = buckets[bucket];
     synchronized (values) {
-      values.size(Math.max(values.size(), window + 1));
+      ensureWindow(values, window);
       if (values.getLong(window) == 0) {
         values.set(window, value);
       }
       return values.getLong(window) == value;
+    }
+  }
+
+  private static void ensureWindow(LongArrayList values, int window) {
+    while (values.size() <= window) {
+      values.add(0);
     }
   }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.bench.generator.TableModel;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.StoreTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

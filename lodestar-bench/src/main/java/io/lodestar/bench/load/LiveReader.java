@@ -7,6 +7,7 @@ import io.lodestar.bench.check.StreamVerifier;
 import io.lodestar.bench.generator.WriteIds;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.DigestBatch;
 import io.lodestar.bench.store.StoreTable;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,8 +24,8 @@ final class LiveReader {
   static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  /** One change in 16 is timed: reading the clock would cost as much as decoding a change. */
-  private static final long TIMED_OFFSET_MASK = 15;
+  /** One change in 16 is timed: timing would cost as much as decoding a change. */
+  private static final int TIMED_CHANGE_MASK = 15;
 
   private final RunContext context;
   private final RunContext.Table table;
@@ -36,6 +37,7 @@ final class LiveReader {
   private final @Nullable Recorder deliveryLatency;
   private final int writeIdColumn;
   private long polledCount;
+  private long digestedCount;
   private volatile boolean stopped;
 
   /** With a {@code verifier}, {@code checker} is that verifier's. */
@@ -65,12 +67,19 @@ final class LiveReader {
   void followChanges() throws InterruptedException {
     LongAdder changeCount = context.metrics().getCounter(Metrics.LIVE_CHANGES);
     Consumer<Change> consumer = this::acceptChange;
+    var batch = new DigestBatch(writeIdColumn);
     while (!stopped) {
       Map<Integer, Long> positions = new TreeMap<>();
       Arrays.stream(buckets).forEach(bucket -> positions.put(bucket, checker.getPosition(bucket)));
       try (ChangeStream stream = store.openStream(positions, checker.getColumns())) {
         while (!stopped) {
-          stream.pollChanges(POLL_TIMEOUT, consumer);
+          if (verifier == null) {
+            batch.clear();
+            stream.pollDigests(POLL_TIMEOUT, consumer, batch);
+            acceptBatch(batch);
+          } else {
+            stream.pollChanges(POLL_TIMEOUT, consumer);
+          }
           changeCount.add(polledCount);
           polledCount = 0;
         }
@@ -88,15 +97,31 @@ final class LiveReader {
       verifier.verifyChange(change);
     }
     polledCount++;
-    // A deleted row holds the write id of an earlier write.
-    if ((change.getOffset() & TIMED_OFFSET_MASK) == 0
-        && deliveryLatency != null
-        && change.getType() != Change.Type.DELETE) {
+    if ((change.getOffset() & TIMED_CHANGE_MASK) == 0) {
       long writeId = change.getRow().getLong(writeIdColumn);
-      if (WriteIds.getOperationIndex(writeId) != WriteIds.PRELOAD_OPERATION) {
-        long nowMicros = context.clock().getNanos() / 1000;
-        deliveryLatency.recordValue(Math.max(0, nowMicros - WriteIds.getScheduledMicros(writeId)));
-      }
+      recordDelivery(writeId, change.getType() == Change.Type.DELETE, context.clock().getNanos());
+    }
+  }
+
+  private void acceptBatch(DigestBatch batch) {
+    checker.checkBatch(batch);
+    long nowNanos = context.clock().getNanos();
+    for (int index = (int) (-digestedCount & TIMED_CHANGE_MASK);
+        index < batch.getChangeCount();
+        index += TIMED_CHANGE_MASK + 1) {
+      recordDelivery(batch.getWriteId(index), batch.isDelete(index), nowNanos);
+    }
+    digestedCount += batch.getChangeCount();
+    polledCount += batch.getChangeCount();
+  }
+
+  private void recordDelivery(long writeId, boolean isDelete, long nowNanos) {
+    // A deleted row holds the write id of an earlier write.
+    if (deliveryLatency != null
+        && !isDelete
+        && WriteIds.getOperationIndex(writeId) != WriteIds.PRELOAD_OPERATION) {
+      deliveryLatency.recordValue(
+          Math.max(0, nowNanos / 1000 - WriteIds.getScheduledMicros(writeId)));
     }
   }
 

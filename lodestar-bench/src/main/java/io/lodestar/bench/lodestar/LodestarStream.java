@@ -2,9 +2,16 @@ package io.lodestar.bench.lodestar;
 
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.DigestBatch;
+import io.lodestar.bench.store.Digests;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.stream.BlockCursor;
 import io.lodestar.core.stream.ChangeCursor;
+import io.lodestar.core.stream.ColumnCursor;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -25,14 +32,99 @@ final class LodestarStream implements ChangeStream {
 
   @Override
   public void pollChanges(Duration timeout, Consumer<Change> consumer) throws InterruptedException {
+    decodeRows(pollCursor(timeout), consumer);
+  }
+
+  @Override
+  public void pollDigests(Duration timeout, Consumer<Change> consumer, DigestBatch batch)
+      throws InterruptedException {
+    ChangeCursor cursor = pollCursor(timeout);
+    if (cursor instanceof BlockCursor block) {
+      decodeColumns(block, batch);
+    } else {
+      decodeRows(cursor, consumer);
+    }
+  }
+
+  private ChangeCursor pollCursor(Duration timeout) throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    ChangeCursor cursor = stream.poll(timeout);
+    return stream.poll(timeout);
+  }
+
+  private void decodeRows(ChangeCursor cursor, Consumer<Change> consumer) {
     while (cursor.next()) {
       decodeChange(cursor);
       consumer.accept(change);
     }
+  }
+
+  private void decodeColumns(BlockCursor block, DigestBatch batch) {
+    for (OffsetRange range : block.getRanges()) {
+      batch.addRun(range.bucket(), range.startOffset(), (int) range.countChanges());
+    }
+    for (int index = 0; index < batch.getChangeCount(); index++) {
+      batch.setType(index, convertType(block.getTypeAt(index)));
+    }
+    for (int column : columns) {
+      int width = block.getSchema().getWidth(column);
+      if (width == DataType.VARIABLE_WIDTH || width > Long.BYTES) {
+        decodeBytes(block.openColumn(column), column, batch);
+      } else {
+        decodeNumbers(block.openColumn(column), column, width, batch);
+      }
+    }
+  }
+
+  private static void decodeBytes(ColumnCursor values, int column, DigestBatch batch) {
+    byte[] array = values.getArray();
+    long nullHash = Digests.hashNull(column);
+    for (int index = 0; values.next(); index++) {
+      long hash =
+          values.isNull()
+              ? nullHash
+              : Digests.hashBytes(column, array, values.getOffset(), values.getLength());
+      long beforeHash = hash;
+      if (values.isChanged()) {
+        beforeHash =
+            values.isOldNull()
+                ? nullHash
+                : Digests.hashBytes(column, array, values.getOldOffset(), values.getOldLength());
+      }
+      batch.addValue(index, hash, beforeHash);
+    }
+  }
+
+  private static void decodeNumbers(ColumnCursor values, int column, int width, DigestBatch batch) {
+    byte[] array = values.getArray();
+    long nullHash = Digests.hashNull(column);
+    boolean isWriteId = column == batch.getWriteIdColumn();
+    for (int index = 0; values.next(); index++) {
+      long hash = nullHash;
+      if (!values.isNull()) {
+        long value = readNumber(array, values.getOffset(), width);
+        hash = Digests.hashLong(column, value);
+        if (isWriteId) {
+          batch.setWriteId(index, value);
+        }
+      }
+      long beforeHash = hash;
+      if (values.isChanged()) {
+        beforeHash =
+            values.isOldNull()
+                ? nullHash
+                : Digests.hashLong(column, readNumber(array, values.getOldOffset(), width));
+      }
+      batch.addValue(index, hash, beforeHash);
+    }
+  }
+
+  private static long readNumber(byte[] array, int offset, int width) {
+    if (width == Long.BYTES) {
+      return Bytes.getLong(array, offset);
+    }
+    return width == Integer.BYTES ? Bytes.getInt(array, offset) : array[offset];
   }
 
   private void decodeChange(ChangeCursor cursor) {

@@ -14,6 +14,7 @@ import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A {@link ChangeCursor} over one {@link ChangeBlock} frame at a time. The images point into the
@@ -21,7 +22,7 @@ import java.util.List;
  */
 public final class BlockCursor implements ChangeCursor {
   /** The read positions of one column in the decoded block. */
-  private static final class ColumnPosition {
+  static final class ColumnPosition {
     int column;
     int statesOffset;
     int cellOffset;
@@ -93,6 +94,27 @@ public final class BlockCursor implements ChangeCursor {
     }
     changeCount = (int) count;
     return this;
+  }
+
+  /** Returns the offsets of the block's changes, in their order. */
+  public List<OffsetRange> getRanges() {
+    return ranges;
+  }
+
+  /** Returns the type of the block's change number {@code index}, from 0. */
+  public ChangeType getTypeAt(int index) {
+    return ChangeType.fromCode(array[Objects.checkIndex(index, changeCount)]);
+  }
+
+  /** Reads one projected column of the whole block. Call it before the first {@link #next}. */
+  public ColumnCursor openColumn(int column) {
+    checkState(changeIndex < 0, "the block is already being read by row");
+    for (int i = 0; i < columnCount; i++) {
+      if (positions[i].column == column) {
+        return new ColumnCursor(array, schema.getWidth(column), changeCount, positions[i]);
+      }
+    }
+    throw new IllegalArgumentException("column " + column + " is not in the block");
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.lodestar.core.row.RandomRows;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,56 @@ class ChangeBlockTest {
       }
       assertThat(expected.next()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void columnCursorsReturnTheValuesOfTheRowCursor(long seed) {
+    var random = new SplittableRandom(seed);
+    Schema schema = RandomRows.drawSchema(random);
+    List<ChangeBatch> batches = drawBatches(List.of(schema), random);
+    for (ChangeBlock block : new BlockEncoder(schema).encodeBlocks(batches, selectAll(schema))) {
+      for (int column = 0; column < schema.getColumnCount(); column++) {
+        BlockCursor rows = new BlockCursor(schema).wrap(toFrame(block, selectAll(schema)));
+        ColumnCursor values = rows.openColumn(column);
+        for (int index = 0; rows.next(); index++) {
+          assertThat(values.next()).isTrue();
+          assertThat(rows.getTypeAt(index)).isEqualTo(rows.getType());
+          byte[] value =
+              values.isNull()
+                  ? null
+                  : copyRange(values.getArray(), values.getOffset(), values.getLength());
+          byte[] oldValue = value;
+          if (values.isChanged()) {
+            oldValue =
+                values.isOldNull()
+                    ? null
+                    : copyRange(values.getArray(), values.getOldOffset(), values.getOldLength());
+          }
+          if (rows.getType() != ChangeType.DELETE) {
+            assertThat(value).isEqualTo(copyValue(rows.getAfter(), column));
+          }
+          if (rows.getType() != ChangeType.INSERT) {
+            assertThat(oldValue).isEqualTo(copyValue(rows.getBefore(), column));
+          }
+        }
+        assertThat(values.next()).isFalse();
+      }
+    }
+  }
+
+  private static byte[] copyValue(RowReader row, int column) {
+    if (row.isNull(column)) {
+      return null;
+    }
+    return row.getSchema().getWidth(column) == DataType.VARIABLE_WIDTH
+        ? copyRange(
+            row.getArray(column), row.getContentOffset(column), row.getContentLength(column))
+        : copyRange(row.getArray(column), row.getCellOffset(column), row.getCellLength(column));
+  }
+
+  private static byte[] copyRange(byte[] array, int offset, int length) {
+    return Arrays.copyOfRange(array, offset, offset + length);
   }
 
   @ParameterizedTest

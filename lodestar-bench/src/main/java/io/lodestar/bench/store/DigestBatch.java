@@ -1,0 +1,79 @@
+package io.lodestar.bench.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Many changes, each reduced to its digest. An adapter with a columnar stream fills it one column
+ * at a time, which costs much less than one {@link Change} at a time. Reusable.
+ */
+public final class DigestBatch {
+  /** Changes of one bucket with consecutive offsets. The runs cover the batch in order. */
+  public record Run(int bucket, long startOffset, int changeCount) {}
+
+  private final int writeIdColumn;
+  private final List<Run> runs = new ArrayList<>();
+  private long[] digests = new long[0];
+  private long[] writeIds = new long[0];
+  private boolean[] deleted = new boolean[0];
+  private int changeCount;
+
+  public DigestBatch(int writeIdColumn) {
+    this.writeIdColumn = writeIdColumn;
+  }
+
+  public void clear() {
+    runs.clear();
+    changeCount = 0;
+  }
+
+  public void addRun(int bucket, long startOffset, int count) {
+    runs.add(new Run(bucket, startOffset, count));
+    changeCount += count;
+    if (changeCount > digests.length) {
+      digests = new long[2 * changeCount];
+      writeIds = new long[digests.length];
+      deleted = new boolean[digests.length];
+    }
+  }
+
+  /** Starts a change's digest. Call it after adding all runs, and before adding its values. */
+  public void setType(int index, Change.Type type) {
+    digests[index] = Digests.hashType(type);
+    deleted[index] = type == Change.Type.DELETE;
+  }
+
+  /** Adds a column's {@link Digests hashes}, which are equal unless the change updated it. */
+  public void addValue(int index, long hash, long beforeHash) {
+    digests[index] += Digests.combineImages(hash, beforeHash);
+  }
+
+  /** Returns the column whose values go to {@link #setWriteId} as well. */
+  public int getWriteIdColumn() {
+    return writeIdColumn;
+  }
+
+  public void setWriteId(int index, long writeId) {
+    writeIds[index] = writeId;
+  }
+
+  public List<Run> getRuns() {
+    return runs;
+  }
+
+  public int getChangeCount() {
+    return changeCount;
+  }
+
+  public long getDigest(int index) {
+    return digests[index];
+  }
+
+  public long getWriteId(int index) {
+    return writeIds[index];
+  }
+
+  public boolean isDelete(int index) {
+    return deleted[index];
+  }
+}
