@@ -14,6 +14,11 @@ public interface Environment {
    */
   Executor newBlockingExecutor(String name, int threadCount);
 
+  /** Like {@link #newBlockingExecutor}, for bulk work that should yield the CPU to requests. */
+  default Executor newBackgroundExecutor(String name, int threadCount) {
+    return newBlockingExecutor(name, threadCount);
+  }
+
   Network getNetwork();
 
   /** Returns whether the current thread may wait for an event loop, which no event loop may. */

@@ -57,7 +57,8 @@ public final class HistoryService {
             store,
             new MarkerTracker(store, node.controlLoop()::getNanoTime, options.planLifetime()));
     readExecutor = node.environment().newBlockingExecutor("history-read", READ_THREAD_COUNT);
-    commitExecutor = node.environment().newBlockingExecutor("history-commit", COMMIT_THREAD_COUNT);
+    commitExecutor =
+        node.environment().newBackgroundExecutor("history-commit", COMMIT_THREAD_COUNT);
     new PlanHandler(this).registerRpcs(node.rpcServer());
     var worker = new TaskWorker(node, reader);
     node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));

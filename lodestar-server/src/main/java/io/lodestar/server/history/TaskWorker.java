@@ -26,7 +26,7 @@ final class TaskWorker {
   TaskWorker(NodeContext node, HistoryReader reader) {
     this.reader = reader;
     loop = node.controlLoop();
-    executor = node.environment().newBlockingExecutor("history-maintenance", 1);
+    executor = node.environment().newBackgroundExecutor("history-maintenance", 1);
   }
 
   CompletableFuture<MaintenanceTask.Result> runTask(MaintenanceTask task) {

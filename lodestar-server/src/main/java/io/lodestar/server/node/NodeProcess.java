@@ -48,7 +48,11 @@ final class NodeProcess implements NodeListener {
     node =
         new Node(
             config,
-            new NodeResources(environment, new LocalDisk(), Witness::openDefault, blobs),
+            new NodeResources(
+                new PrioritizedEnvironment(environment),
+                new LocalDisk(),
+                Witness::openDefault,
+                blobs),
             this);
   }
 

@@ -36,8 +36,8 @@ final class Services {
     tiering = new TieringService(node, history);
     tiering.start();
     rebuildExecutor =
-        node.environment().newBlockingExecutor("rebuild", 2 * node.self().shardCount());
-    auditExecutor = node.environment().newBlockingExecutor("audit", node.self().shardCount());
+        node.environment().newBackgroundExecutor("rebuild", 2 * node.self().shardCount());
+    auditExecutor = node.environment().newBackgroundExecutor("audit", node.self().shardCount());
   }
 
   HistoryService getHistory() {

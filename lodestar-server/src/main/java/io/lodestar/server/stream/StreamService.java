@@ -27,7 +27,7 @@ public final class StreamService {
           endpointIds[i],
           new StreamEndpoint(
               environment.newEventLoop("stream-" + i),
-              environment.newBlockingExecutor("stream-catch-up-" + i, 1),
+              environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
               shardCount,
               cacheBytes / endpointIds.length));
     }

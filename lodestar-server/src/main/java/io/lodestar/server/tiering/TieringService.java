@@ -46,7 +46,7 @@ public final class TieringService {
         new TieringContext(
             node.controlLoop(),
             node.controller(),
-            node.environment().newBlockingExecutor("tiering", threadCount),
+            node.environment().newBackgroundExecutor("tiering", threadCount),
             new JobQueue(threadCount),
             config.get(Settings.TIERING_INTERVAL).toNanos(),
             Math.min(

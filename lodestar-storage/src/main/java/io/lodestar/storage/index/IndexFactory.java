@@ -45,7 +45,7 @@ public final class IndexFactory {
           options,
           new ReadQueue(loop, readExecutor, READ_THREAD_COUNT),
           scanExecutor,
-          environment.newBlockingExecutor("index-flush", 1));
+          environment.newBackgroundExecutor("index-flush", 1));
     } catch (IOException | RuntimeException e) {
       engine.close();
       throw e;

@@ -48,7 +48,7 @@ public final class SharedWal implements Wal {
     hasLostData = recovery.hasLostData();
     cache = new EntryCache(config.cacheSize());
     fileExecutor = environment.newBlockingExecutor("wal-files", 1);
-    Executor readExecutor = environment.newBlockingExecutor("wal-read", READ_THREAD_COUNT);
+    Executor readExecutor = environment.newBackgroundExecutor("wal-read", READ_THREAD_COUNT);
     Executor syncExecutor = environment.newBlockingExecutor("wal-sync", 1);
     reader = new EntryReader(log, loop, readExecutor, this::halt);
     committer =

@@ -44,7 +44,7 @@ public final class RunEngine implements IndexEngine {
     filters = new FilterCache(filterBudgetBytes);
     merges =
         new MergeScheduler(
-            environment.newBlockingExecutor("index-merge", 1), directory, catalog, filters);
+            environment.newBackgroundExecutor("index-merge", 1), directory, catalog, filters);
   }
 
   @Override

@@ -1,0 +1,98 @@
+package io.lodestar.server.node;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How Linux schedules a server thread. By default, a woken event loop waits until a merge or a
+ * compression has used up its time slice of several milliseconds, which is the whole latency budget
+ * of a lookup. Neither class needs a privilege; on other systems both do nothing. See
+ * journal/thread-scheduling.md.
+ */
+enum ThreadClass {
+  /** A short slice, with which the thread preempts others on waking (Linux 6.12 and later). */
+  LATENCY_CRITICAL(/* policy= */ 0, /* niceIncrement= */ 0, /* sliceNanos= */ 300_000),
+
+  /** {@code SCHED_BATCH} with a tenth of the weight: it never preempts, and never starves. */
+  BACKGROUND(/* policy= */ 3, /* niceIncrement= */ 10, /* sliceNanos= */ 0);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadClass.class);
+
+  // The layout of struct sched_attr.
+  private static final int ATTRIBUTES_LENGTH = 48;
+  private static final int POLICY_OFFSET = 4;
+  private static final int NICE_OFFSET = 16;
+  private static final int RUNTIME_OFFSET = 24;
+  private static final int MAX_NICE = 19;
+
+  /** The number of {@code sched_setattr}, or 0. That of {@code sched_getattr} is the next. */
+  private static final long SET_ATTRIBUTES_CALL =
+      !System.getProperty("os.name").equals("Linux")
+          ? 0
+          : Map.of("amd64", 314, "aarch64", 274).getOrDefault(System.getProperty("os.arch"), 0);
+
+  private static final ThreadLocal<Boolean> IS_ASSIGNED = ThreadLocal.withInitial(() -> false);
+
+  private final int policy;
+  private final int niceIncrement;
+  private final long sliceNanos;
+
+  ThreadClass(int policy, int niceIncrement, long sliceNanos) {
+    this.policy = policy;
+    this.niceIncrement = niceIncrement;
+    this.sliceNanos = sliceNanos;
+  }
+
+  /** Puts the calling thread in this class, unless it already has one. */
+  void assignToCurrentThread() {
+    if (SET_ATTRIBUTES_CALL == 0 || IS_ASSIGNED.get()) {
+      return;
+    }
+    IS_ASSIGNED.set(true);
+    Linker linker = Linker.nativeLinker();
+    MethodHandle syscall =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("syscall"),
+            FunctionDescriptor.of(
+                ValueLayout.JAVA_LONG,
+                ValueLayout.JAVA_LONG,
+                ValueLayout.JAVA_LONG,
+                ValueLayout.ADDRESS,
+                ValueLayout.JAVA_LONG,
+                ValueLayout.JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
+      // Relative to the main thread, so that an operator's own nice value is kept.
+      long status =
+          (long)
+              syscall.invokeExact(
+                  SET_ATTRIBUTES_CALL + 1,
+                  ProcessHandle.current().pid(),
+                  attributes,
+                  (long) ATTRIBUTES_LENGTH,
+                  0L);
+      if (status == 0) {
+        attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
+        attributes.set(
+            ValueLayout.JAVA_INT,
+            NICE_OFFSET,
+            Math.min(attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement, MAX_NICE));
+        attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        status = (long) syscall.invokeExact(SET_ATTRIBUTES_CALL, 0L, attributes, 0L, 0L);
+      }
+      if (status != 0) {
+        LOG.debug("The kernel refused the scheduling class {}", this);
+      }
+    } catch (Throwable e) {
+      LOG.warn("Cannot set the scheduling class {}", this, e);
+    }
+  }
+}
