@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,16 @@ class MonitoringIT {
       writeRows(table, 1);
       assertRows(table, 1);
       cluster.waitUntilHealthy();
+
+      table.getReaders().commitOffsets("job", Map.of(0, 0L, 1, 2L, 2, 0L, 3, 0L, 4, 0L, 5, 0L));
+      Polling.waitUntil(
+          "the reader's lag is reported",
+          TIMEOUT,
+          () ->
+              sumValues(
+                      scrapeNodes(cluster),
+                      "lodestar_reader_lag_changes{reader=\"job\",table=\"stock\"}")
+                  == 298);
 
       List<String> lines = scrapeNodes(cluster);
       assertThat(sumValues(lines, "lodestar_writes_total")).isGreaterThanOrEqualTo(300);

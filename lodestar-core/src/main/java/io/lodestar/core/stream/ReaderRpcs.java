@@ -28,6 +28,14 @@ public final class ReaderRpcs {
   /** Readers, sorted by name. */
   public record ReaderList(List<ReaderOffsets> readers) {}
 
+  /** End offsets by table id and bucket. */
+  public record EndOffsets(Map<Integer, Map<Integer, Long>> tables) {}
+
+  /** How many changes a reader is behind in some buckets. */
+  public record Lag(String table, String reader, long changeCount) {}
+
+  public record LagList(List<Lag> lags) {}
+
   /** Needs the read permission. */
   public static final RpcMethod<Commit, Empty> COMMIT =
       RpcMethod.of("readers.commit", Commit.class, Empty.class, Permission.AUTHENTICATED);
@@ -39,6 +47,10 @@ public final class ReaderRpcs {
   /** Needs the admin permission on the table, and a name. */
   public static final RpcMethod<Selection, Empty> DELETE =
       RpcMethod.of("readers.delete", Selection.class, Empty.class, Permission.AUTHENTICATED);
+
+  /** Computes the lag in the buckets that the calling node leads, for its metrics. */
+  public static final RpcMethod<EndOffsets, LagList> COMPUTE_LAGS =
+      RpcMethod.of("readers.computeLags", EndOffsets.class, LagList.class, Permission.NODE);
 
   private ReaderRpcs() {}
 

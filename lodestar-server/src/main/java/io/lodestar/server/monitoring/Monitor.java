@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.security.Grant;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.Futures;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code /health}, {@code /ready}, {@code /metrics} and the status page of one node. */
 public final class Monitor {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration READER_LAG_TIMEOUT = Duration.ofSeconds(1);
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final HttpEndpoint http;
@@ -152,6 +154,13 @@ public final class Monitor {
     metrics.addGauge(
         "controller_leader", "1 if this node leads the controller.", status.isPresent() ? 1 : 0);
     status.ifPresent(metrics::addClusterMetrics);
+    // The other metrics matter most while the controller is down, so its failure is not theirs.
+    metrics.addReaderLags(
+        awaitResult(
+            node.controller()
+                .callLeader(
+                    ReaderRpcs.COMPUTE_LAGS, metrics.getEndOffsets(), READER_LAG_TIMEOUT.toNanos())
+                .handle((response, _) -> response == null ? List.of() : response.lags())));
     try {
       FileStore volume = Files.getFileStore(node.config().get(Settings.DATA_DIRECTORY));
       metrics.addGauge(

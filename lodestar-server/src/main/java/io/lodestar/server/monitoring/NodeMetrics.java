@@ -5,6 +5,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableStatus;
+import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.monitoring.ShardSample.LeaderSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -128,6 +129,33 @@ final class NodeMetrics {
             .help(help)
             .dataPoint(createPoint(value))
             .build());
+  }
+
+  /** Returns the end offsets of the buckets that this node leads. */
+  ReaderRpcs.EndOffsets getEndOffsets() {
+    Map<Integer, Map<Integer, Long>> tables = new TreeMap<>();
+    for (ShardSample shard : shards) {
+      for (LeaderSample leader : shard.leaders()) {
+        tables
+            .computeIfAbsent(leader.tableId(), _ -> new TreeMap<>())
+            .put(leader.bucket(), leader.endOffset());
+      }
+    }
+    return new ReaderRpcs.EndOffsets(tables);
+  }
+
+  void addReaderLags(List<ReaderRpcs.Lag> lags) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "reader_lag_changes")
+            .help(
+                "Changes after a named reader's committed offsets, in the buckets that this node leads.");
+    lags.forEach(
+        lag ->
+            gauge.dataPoint(
+                createPoint(
+                    (double) lag.changeCount(), "table", lag.table(), "reader", lag.reader())));
+    metrics.metricSnapshot(gauge.build());
   }
 
   private void addHistoryLag(ClusterMetadata metadata) {

@@ -20,7 +20,9 @@ import io.lodestar.core.stream.ReaderRpcs.ReaderList;
 import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -43,7 +45,14 @@ public final class ReaderRegistry implements ControllerModule {
   private static final long NO_OFFSET = -1;
 
   /** {@code offsets} is indexed by bucket. */
-  private record Reader(long[] offsets, long commitTimeMicros) {}
+  private record Reader(long[] offsets, long commitTimeMicros) {
+    long countLag(Map<Integer, Long> endOffsets) {
+      return endOffsets.entrySet().stream()
+          .filter(end -> offsets[end.getKey()] != NO_OFFSET)
+          .mapToLong(end -> Math.max(0, end.getValue() - offsets[end.getKey()]))
+          .sum();
+    }
+  }
 
   private final TreeMap<Integer, TreeMap<String, Reader>> readersByTable = new TreeMap<>();
   private @Nullable ControllerContext context;
@@ -59,6 +68,9 @@ public final class ReaderRegistry implements ControllerModule {
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);
     newContext.registerLeaderRpc(ReaderRpcs.LIST, this::listReaders);
     newContext.registerLeaderRpc(ReaderRpcs.DELETE, this::deleteReader);
+    newContext.registerLeaderRpc(
+        ReaderRpcs.COMPUTE_LAGS,
+        (request, _) -> CompletableFuture.completedFuture(computeLags(request)));
   }
 
   @Override
@@ -133,6 +145,20 @@ public final class ReaderRegistry implements ControllerModule {
     var command = new ByteWriter();
     writeHeader(DELETE, table.id(), name, command);
     return getContext().propose(command.toByteArray(), Empty.class);
+  }
+
+  private ReaderRpcs.LagList computeLags(ReaderRpcs.EndOffsets request) {
+    List<ReaderRpcs.Lag> lags = new ArrayList<>();
+    readersByTable.forEach(
+        (tableId, readers) -> {
+          String tableName =
+              requireNonNull(getContext().getMetadata().findTable(tableId)).info().name();
+          Map<Integer, Long> endOffsets = request.tables().getOrDefault(tableId, Map.of());
+          readers.forEach(
+              (name, reader) ->
+                  lags.add(new ReaderRpcs.Lag(tableName, name, reader.countLag(endOffsets))));
+        });
+    return new ReaderRpcs.LagList(lags);
   }
 
   private void apply(ByteReader input, boolean isCommand) {

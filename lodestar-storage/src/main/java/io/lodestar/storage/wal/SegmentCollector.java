@@ -20,6 +20,11 @@ import org.slf4j.LoggerFactory;
 final class SegmentCollector {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCollector.class);
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A WAL that starts no segment for this long returns its surplus spare files. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int IDLE_SPARE_COUNT = 2;
   private static final int MAX_MOVED_BYTES_PER_STEP = 1 << 20;
 
   /** Writes are refused below this much free space, which is left for compaction and followers. */
@@ -37,6 +42,8 @@ final class SegmentCollector {
   private EventLoop.@Nullable Timer timer;
   private int pendingMoveCount;
   private boolean lowOnSpace;
+  private int lastActiveSequence;
+  private long lastRollNanos;
 
   SegmentCollector(
       WalConfig config,
@@ -161,9 +168,15 @@ final class SegmentCollector {
   private void maintainFiles(Runnable continuation) {
     // A small WAL never needs a second file, and a busy one fills its segment before the next step.
     boolean needsSpare = log.getSizeBytes() > config.segmentSize() / 8;
+    int activeSequence = log.getActiveSegment().header.sequence();
+    if (activeSequence != lastActiveSequence) {
+      lastActiveSequence = activeSequence;
+      lastRollNanos = loop.getNanoTime();
+    }
+    boolean isIdle = loop.getNanoTime() - lastRollNanos > IDLE_NANOS;
     executor.execute(
         () -> {
-          boolean isLow = !prepareSpace(needsSpare);
+          boolean isLow = !prepareSpace(needsSpare, isIdle);
           loop.execute(
               () -> {
                 if (isLow != lowOnSpace) {
@@ -179,9 +192,14 @@ final class SegmentCollector {
   }
 
   /** Returns whether the disk has enough space. Blocks. */
-  private boolean prepareSpace(boolean needsSpare) {
+  private boolean prepareSpace(boolean needsSpare, boolean isIdle) {
+    long reservedBytes = (long) RESERVED_SEGMENT_COUNT * config.segmentSize();
     try {
-      if (files.getAvailableBytes() < (long) RESERVED_SEGMENT_COUNT * config.segmentSize()) {
+      // Other shards and the index share the volume, and cannot use this WAL's spare files.
+      if (isIdle || files.getFreeBytes() < 2 * reservedBytes) {
+        files.deleteSpares(IDLE_SPARE_COUNT);
+      }
+      if (files.getFreeBytes() + files.getSpareBytes() < reservedBytes) {
         return false;
       }
       if (needsSpare && !files.hasSpare()) {

@@ -20,7 +20,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SegmentFiles {
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String SPARE_SUFFIX = ".spare";
-  private static final int MAX_SPARE_COUNT = 4;
+
+  /** Tiering frees many segments at once, and the WAL needs as many again before the next time. */
+  private static final int MAX_SPARE_COUNT = 64;
+
   private static final int ZERO_FILL_STEP_BYTES = 1 << 20;
 
   private final Disk disk;
@@ -87,6 +90,13 @@ final class SegmentFiles {
     adoptSpare(spare);
   }
 
+  /** Deletes the spare files beyond {@code keptCount}. */
+  void deleteSpares(int keptCount) throws IOException {
+    for (Path path; spareFiles.size() > keptCount && (path = spareFiles.poll()) != null; ) {
+      disk.deleteFile(path);
+    }
+  }
+
   boolean hasSpare() {
     return !spareFiles.isEmpty();
   }
@@ -107,8 +117,12 @@ final class SegmentFiles {
     spareFiles.add(path);
   }
 
-  long getAvailableBytes() throws IOException {
-    return disk.getFreeBytes(directory) + (long) spareFiles.size() * segmentSize;
+  long getSpareBytes() {
+    return (long) spareFiles.size() * segmentSize;
+  }
+
+  long getFreeBytes() throws IOException {
+    return disk.getFreeBytes(directory);
   }
 
   /** Syncs a file, and reports a failure by the type that must not be retried. */

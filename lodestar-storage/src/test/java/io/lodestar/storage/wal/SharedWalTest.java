@@ -150,8 +150,14 @@ class SharedWalTest {
     assertThat(fixture.listSegments()).hasSize(1);
 
     failOperation(Operation.CREATE);
-    fixture.appendEntries(group, 40, 1000);
+    fixture.appendEntries(group, 150, 1000);
     fixture.sync();
+
+    group.compact(group.getLastIndex(), new byte[0]);
+    for (int second = 0; second < 7; second++) {
+      fixture.environment.runOneSecond();
+    }
+    assertThat(fixture.disk.listAllFiles()).as("the active segment and two spare files").hasSize(3);
   }
 
   @Test
