@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the cache is nearly full. Sequential reads cost a small fraction of the misses that they prevent.
  */
 final class CacheWarmer implements IndexCursor.Callback {
-  private static final int BATCH_LENGTH = 128 << 10;
+  private static final int BATCH_LENGTH = 256 << 10;
 
   private final RowCache cache;
   private final AccessBatch batch;
@@ -40,6 +40,11 @@ final class CacheWarmer implements IndexCursor.Callback {
       openCursor();
       return;
     }
+    boolean continues = !isLast && cache.hasSpareCapacity();
+    if (continues) {
+      // The next batch is read while this one is inserted.
+      requireNonNull(cursor).readBatch(BATCH_LENGTH, this);
+    }
     batch.drain();
     IndexRow row = new IndexRow();
     while (rows.readRow(row)) {
@@ -48,11 +53,9 @@ final class CacheWarmer implements IndexCursor.Callback {
       nextSortKey = row.getSortKey();
     }
     cache.evictIfNeeded();
-    if (isLast || !cache.hasSpareCapacity()) {
-      finishBucket();
-    } else {
-      requireNonNull(cursor).readBatch(BATCH_LENGTH, this);
-    }
+    if (!continues) {
+finishBucket();
+}
   }
 
   @Override

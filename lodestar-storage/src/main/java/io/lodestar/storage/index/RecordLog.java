@@ -29,7 +29,11 @@ final class RecordLog {
     Chunk(int id, byte[] array) {
       this.id = id;
       this.array = array;
-    }
+}
+
+boolean hasSpace(int recordLength) {
+return Math.max(recordLength, RecordMemory.TOUCHED_LENGTH + 1) <= array.length - length;
+}
   }
 
   private static final int MIN_CHUNK_SIZE = 4 << 10;
@@ -106,7 +110,7 @@ final class RecordLog {
   }
 
   int allocateDirty(int length) {
-    if (length > dirtyTail.array.length - dirtyTail.length) {
+    if (!dirtyTail.hasSpace(length)) {
       if (dirtyTail.length > 0) {
         (dirtyTail.generation > durableGeneration ? dirtyChunks : evictableChunks).add(dirtyTail);
       }
@@ -119,7 +123,7 @@ final class RecordLog {
   }
 
   int allocateClean(int length) {
-    if (length > cleanTail.array.length - cleanTail.length) {
+    if (!cleanTail.hasSpace(length)) {
       if (cleanTail.length > 0) {
         evictableChunks.add(cleanTail);
       }

@@ -9,8 +9,8 @@ import java.util.Arrays;
 record RecordMemory(byte[][] chunks, int offsetBitCount) {
   private static final int CACHE_LINE_LENGTH = 64;
 
-  /** Covers a typical row. The hardware prefetcher takes over for longer ones. */
-  private static final int TOUCHED_LINE_COUNT = 4;
+  /** How far {@link #touchRecord} reads, which covers a typical row. No record starts this close to a chunk's end. */
+  static final int TOUCHED_LENGTH = 3 * CACHE_LINE_LENGTH;
 
   byte[] getArray(int address) {
     return chunks[getChunkId(address)];
@@ -35,11 +35,7 @@ record RecordMemory(byte[][] chunks, int offsetBitCount) {
   int touchRecord(int address) {
     byte[] array = getArray(address);
     int offset = getOffset(address);
-    int sum = 0;
-    for (int line = 0; line < TOUCHED_LINE_COUNT; line++) {
-      sum += array[Math.min(offset + line * CACHE_LINE_LENGTH, array.length - 1)];
-    }
-    return sum;
+    return array[offset] + array[offset + CACHE_LINE_LENGTH] + array[offset + 2 * CACHE_LINE_LENGTH] + array[offset + TOUCHED_LENGTH];
   }
 
   RecordMemory withChunk(int chunkId, byte[] array) {

@@ -123,8 +123,9 @@ final class SnapshotCursor implements IndexCursor {
     }
     runTask(
         () -> {
-          ByteWriter output = new ByteWriter();
-          try {
+          // Most scans are short, but a cursor that has filled one batch will fill the next.
+ByteWriter output = hasPendingRow ? new ByteWriter(Math.min(targetLength, 1 << 20) + 4096) : new ByteWriter();
+try {
             fillBatch(output);
             return () -> deliverBatch(output);
           } catch (IOException e) {
