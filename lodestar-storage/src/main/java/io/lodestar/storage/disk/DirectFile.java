@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * can be written only by appending to a new file, from one thread at a time.
  */
 final class DirectFile implements DiskFile {
-  private static final int PAGE_LENGTH = 4096;
+  static final int PAGE_LENGTH = 4096;
+
   private static final int BUFFER_LENGTH = 512 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(
@@ -31,6 +32,9 @@ final class DirectFile implements DiskFile {
   private byte @Nullable [] tail;
 
   private volatile long size;
+
+  /** A second descriptor, because a channel hides its own. Opened on first use. */
+  private int readDescriptor = -1;
 
   DirectFile(Path path, Set<? extends OpenOption> options) throws IOException {
     this.path = path;
@@ -99,8 +103,20 @@ final class DirectFile implements DiskFile {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (readDescriptor >= 0) {
+      LinuxCalls.closeDescriptor(readDescriptor);
+      readDescriptor = -1;
+    }
     channel.close();
+  }
+
+  /** Returns a descriptor for {@link BatchReader}, or a negative value. */
+  synchronized int getReadDescriptor() {
+    if (readDescriptor < 0 && channel.isOpen()) {
+      readDescriptor = LinuxCalls.openForDirectReads(path);
+    }
+    return readDescriptor;
   }
 
   /** The option is exported, but naming it draws a compiler warning that cannot be suppressed. */
@@ -113,7 +129,7 @@ final class DirectFile implements DiskFile {
     }
   }
 
-  private static int roundUpToPage(int length) {
+  static int roundUpToPage(int length) {
     return (length + PAGE_LENGTH - 1) & -PAGE_LENGTH;
   }
 }

@@ -23,6 +23,7 @@ public final class LocalDisk implements Disk {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final boolean usesDirectIo;
+  private final boolean batchesReads;
 
   public LocalDisk() {
     this(false);
@@ -30,6 +31,7 @@ public final class LocalDisk implements Disk {
 
   private LocalDisk(boolean usesDirectIo) {
     this.usesDirectIo = usesDirectIo;
+    batchesReads = usesDirectIo && BatchReader.isAvailable();
   }
 
   @Override
@@ -89,6 +91,20 @@ public final class LocalDisk implements Disk {
   @Override
   public long getFreeBytes(Path directory) {
     return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public int getMaxReadCount() {
+    return batchesReads ? BatchReader.MAX_READ_COUNT : 1;
+  }
+
+  @Override
+  public void readAll(List<FileRead> reads) {
+    if (batchesReads && reads.size() > 1) {
+      BatchReader.readAll(reads);
+    } else {
+      Disk.super.readAll(reads);
+    }
   }
 
   private DiskFile openChannel(Path file, Set<OpenOption> options) throws IOException {

@@ -54,8 +54,8 @@ final class CacheWarmer implements IndexCursor.Callback {
     }
     cache.evictIfNeeded();
     if (!continues) {
-finishBucket();
-}
+      finishBucket();
+    }
   }
 
   @Override

@@ -6,10 +6,12 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.RowLookup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One bucket's view of the shard's row cache, over its partition of the engine. */
@@ -314,13 +316,13 @@ final class CachedBucketIndex implements BucketIndex {
     private final long sortKey;
     private final ReadCallback callback;
     private long flushCountAtStart = NOT_READ;
-    private byte @Nullable [] storedRow;
-    private @Nullable IOException error;
+    private final RowLookup lookup;
 
     Read(byte[] key, long sortKey, ReadCallback callback) {
       this.key = key;
       this.sortKey = sortKey;
       this.callback = callback;
+      lookup = new RowLookup(source, sortKey, key);
     }
 
     boolean findCachedRow() {
@@ -334,16 +336,13 @@ final class CachedBucketIndex implements BucketIndex {
     }
 
     @Override
-    public void readFromDisk() {
-      try {
-        storedRow = source.readRow(sortKey, key);
-      } catch (IOException e) {
-        error = e;
-      }
+    public RowLookup getLookup() {
+      return lookup;
     }
 
     @Override
     public void complete() {
+      IOException error = lookup.getFailure();
       if (error != null) {
         reportCorruption(source, error);
       }
@@ -358,7 +357,7 @@ final class CachedBucketIndex implements BucketIndex {
           submitToDisk();
           return;
         }
-        byte[] row = storedRow == null ? createTombstone() : storedRow;
+        byte[] row = Objects.requireNonNullElseGet(lookup.getRow(), this::createTombstone);
         cache.evictIfNeeded();
         cache.putCleanRowIfAbsent(ownerId, row, 0);
         scratchRow.wrap(row, 0);

@@ -43,7 +43,7 @@ public final class IndexFactory {
           loop,
           engine,
           options,
-          new ReadQueue(loop, readExecutor, READ_THREAD_COUNT),
+          new ReadQueue(loop, engine, readExecutor, READ_THREAD_COUNT),
           scanExecutor,
           environment.newBackgroundExecutor("index-flush", 1));
     } catch (IOException | RuntimeException e) {

@@ -29,11 +29,11 @@ final class RecordLog {
     Chunk(int id, byte[] array) {
       this.id = id;
       this.array = array;
-}
+    }
 
-boolean hasSpace(int recordLength) {
-return Math.max(recordLength, RecordMemory.TOUCHED_LENGTH + 1) <= array.length - length;
-}
+    boolean hasSpace(int recordLength) {
+      return Math.max(recordLength, RecordMemory.TOUCHED_LENGTH + 1) <= array.length - length;
+    }
   }
 
   private static final int MIN_CHUNK_SIZE = 4 << 10;

@@ -9,7 +9,10 @@ import java.util.Arrays;
 record RecordMemory(byte[][] chunks, int offsetBitCount) {
   private static final int CACHE_LINE_LENGTH = 64;
 
-  /** How far {@link #touchRecord} reads, which covers a typical row. No record starts this close to a chunk's end. */
+  /**
+   * How far {@link #touchRecord} reads, which covers a typical row. No record starts this close to
+   * a chunk's end.
+   */
   static final int TOUCHED_LENGTH = 3 * CACHE_LINE_LENGTH;
 
   byte[] getArray(int address) {
@@ -35,7 +38,10 @@ record RecordMemory(byte[][] chunks, int offsetBitCount) {
   int touchRecord(int address) {
     byte[] array = getArray(address);
     int offset = getOffset(address);
-    return array[offset] + array[offset + CACHE_LINE_LENGTH] + array[offset + 2 * CACHE_LINE_LENGTH] + array[offset + TOUCHED_LENGTH];
+    return array[offset]
+        + array[offset + CACHE_LINE_LENGTH]
+        + array[offset + 2 * CACHE_LINE_LENGTH]
+        + array[offset + TOUCHED_LENGTH];
   }
 
   RecordMemory withChunk(int chunkId, byte[] array) {

@@ -124,8 +124,11 @@ final class SnapshotCursor implements IndexCursor {
     runTask(
         () -> {
           // Most scans are short, but a cursor that has filled one batch will fill the next.
-ByteWriter output = hasPendingRow ? new ByteWriter(Math.min(targetLength, 1 << 20) + 4096) : new ByteWriter();
-try {
+          ByteWriter output =
+              hasPendingRow
+                  ? new ByteWriter(Math.min(targetLength, 1 << 20) + 4096)
+                  : new ByteWriter();
+          try {
             fillBatch(output);
             return () -> deliverBatch(output);
           } catch (IOException e) {

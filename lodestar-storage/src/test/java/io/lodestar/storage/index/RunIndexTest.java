@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
 import io.lodestar.storage.wal.SteppedEnvironment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +122,24 @@ final class RunIndexTest extends IndexContract {
     harness.open();
     buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
     checkAllRows(harness, buckets);
+  }
+
+  @Test
+  void matchesModelWithDirectIo() throws IOException {
+    Assumptions.assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
+    RandomGenerator random = new SplittableRandom(1);
+    IndexOptions options = new IndexOptions(getEngine(), MEMORY_BYTES, true);
+    try (IndexHarness harness = new IndexHarness(new LocalDisk(), directory, options, random)) {
+      List<ModelBucket> buckets = openBuckets(harness, 4);
+      for (int i = 0; i < 15_000; i++) {
+        runRandomOperation(harness, buckets, random);
+      }
+      harness.close();
+      harness.open();
+      buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+      checkAllRows(harness, buckets);
+      buckets.forEach(bucket -> assertThat(bucket.corruption).isNull());
+    }
   }
 
   @Test

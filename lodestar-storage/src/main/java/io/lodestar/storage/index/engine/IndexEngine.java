@@ -3,7 +3,6 @@ package io.lodestar.storage.index.engine;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The durable, sorted storage of one shard's rows, in {@link RowLayout}. Thread-safe. */
 public interface IndexEngine extends AutoCloseable {
@@ -14,9 +13,6 @@ public interface IndexEngine extends AutoCloseable {
 
     /** Returns false only if the key has no row. Does not block. */
     boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength);
-
-    /** Returns the encoded row or tombstone of {@code key}, or null. Blocks. */
-    byte @Nullable [] readRow(long sortKey, byte[] key) throws IOException;
 
     /**
      * Returns the rows and tombstones in an inclusive range of sort keys, as of now. This call does
@@ -58,6 +54,14 @@ public interface IndexEngine extends AutoCloseable {
    * Commits do not overlap. After an exception, the same commit may be retried.
    */
   void commit(List<Update> updates, List<Partition> droppedPartitions) throws IOException;
+
+  /** Returns how many lookups one call of {@link #readRows} may have, all of which then overlap. */
+  int getMaxLookupCount();
+
+  /**
+   * Sets the outcome of each lookup, as of the commits that have completed or a later one. Blocks.
+   */
+  void readRows(List<RowLookup> lookups);
 
   /** Returns whether merges are so far behind that writes must wait. Does not block. */
   boolean isBacklogged();

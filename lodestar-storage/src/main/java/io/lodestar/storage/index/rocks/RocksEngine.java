@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.RowLookup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -128,6 +129,24 @@ public final class RocksEngine implements IndexEngine {
           });
     }
     resumeMerges();
+  }
+
+  @Override
+  public int getMaxLookupCount() {
+    // The Java binding's multiGet does not overlap its reads.
+    return 1;
+  }
+
+  @Override
+  public void readRows(List<RowLookup> lookups) {
+    for (RowLookup lookup : lookups) {
+      try {
+        lookup.setRow(
+            ((RocksPartition) lookup.getPartition()).readRow(lookup.getSortKey(), lookup.getKey()));
+      } catch (IOException e) {
+        lookup.setFailure(e);
+      }
+    }
   }
 
   @Override

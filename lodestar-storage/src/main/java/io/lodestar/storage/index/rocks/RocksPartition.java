@@ -39,8 +39,7 @@ record RocksPartition(RocksEngine engine, RocksStore store, long id, long groupI
     }
   }
 
-  @Override
-  public byte @Nullable [] readRow(long sortKey, byte[] key) throws IOException {
+  byte @Nullable [] readRow(long sortKey, byte[] key) throws IOException {
     byte[] storedKey = RocksStore.encodeKey(id, sortKey, key, 0, key.length);
     byte[] storedValue = engine.callStore(store, () -> store.getDatabase().get(storedKey));
     return storedValue == null ? null : RocksStore.decodeRow(storedKey, storedValue);

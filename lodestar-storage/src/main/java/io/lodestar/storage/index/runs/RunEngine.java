@@ -6,6 +6,7 @@ import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
+import io.lodestar.storage.index.engine.RowLookup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class RunEngine implements IndexEngine {
   private static final int MAX_RUN_COUNT = 96;
 
   private final Disk disk;
+  private final Disk runDisk;
   private final Path path;
   private final RunDirectory directory;
   private final RunCatalog catalog;
@@ -38,8 +40,9 @@ public final class RunEngine implements IndexEngine {
   public RunEngine(
       Environment environment, Disk disk, Path path, long filterBudgetBytes, boolean usesDirectIo) {
     this.disk = disk;
+    runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
-    directory = new RunDirectory(usesDirectIo ? disk.withDirectIo() : disk, path);
+    directory = new RunDirectory(runDisk, path);
     catalog = new RunCatalog(environment, disk, path);
     filters = new FilterCache(filterBudgetBytes);
     merges =
@@ -84,7 +87,7 @@ public final class RunEngine implements IndexEngine {
 
   @Override
   public Partition createPartition(long groupId) {
-    return new RunPartition(groupId, blockReadCount);
+    return new RunPartition(groupId);
   }
 
   @Override
@@ -109,6 +112,16 @@ public final class RunEngine implements IndexEngine {
       flushedBytes.add(writer.getWrittenLength());
     }
     merges.schedulePlanning();
+  }
+
+  @Override
+  public int getMaxLookupCount() {
+    return runDisk.getMaxReadCount();
+  }
+
+  @Override
+  public void readRows(List<RowLookup> lookups) {
+    blockReadCount.add(RunSearch.searchAll(runDisk, lookups));
   }
 
   @Override
@@ -149,7 +162,7 @@ public final class RunEngine implements IndexEngine {
       for (RunDescriptor descriptor : descriptors) {
         runs.add(Run.open(directory.openFile(descriptor.fileId()), descriptor));
       }
-      RunPartition partition = new RunPartition(groupId, blockReadCount);
+      RunPartition partition = new RunPartition(groupId);
       partition.setRuns(runs);
       return new StoredBucket(groupId, partition, runs.getFirst().readState());
     } catch (CorruptIndexException e) {
