@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class Node {
   static final String CONTROLLER_DIRECTORY = "controller";
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long SEED_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record StoredState(
       NodeStore.@Nullable Identity identity,
@@ -245,7 +247,7 @@ public final class Node {
     listener.onStarted();
   }
 
-  /** Fails if most seeds belong to another cluster, whose nodes would refuse this one forever. */
+  /** Until the node is ready, fails it if most seeds belong to another cluster and so refuse it. */
   private void checkSeeds(UUID ownClusterId) {
     List<Address> seeds = config.get(Settings.SEEDS);
     var checks =
@@ -264,7 +266,12 @@ public final class Node {
     Futures.collectAll(checks)
         .thenAccept(
             refusals -> {
-              if (Collections.frequency(refusals, true) > seeds.size() / 2) {
+              if (ready || stopping != null) {
+                return;
+              }
+              if (Collections.frequency(refusals, true) <= seeds.size() / 2) {
+                loop.schedule(SEED_CHECK_INTERVAL_NANOS, () -> checkSeeds(ownClusterId));
+              } else {
                 listener.onFailure(
                     new ConfigException(
                         "%s belongs to cluster %s, but the seeds %s belong to another cluster or refuse this node's credentials"
