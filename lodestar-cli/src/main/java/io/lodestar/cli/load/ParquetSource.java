@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetSource implements RowSource {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
-  private static final int THREAD_COUNT = 3;
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 6);
   private static final int PAGE_BYTES = 4 << 20;
   private static final int MAX_PAGE_ROW_COUNT = 32_768;
 
