@@ -1,0 +1,43 @@
+# Client batching and failure detection
+
+## Problem
+
+A flush per request costs about twenty times the CPU of a batched one, but a fixed linger adds its whole length to every request of
+an idle client. The client also has to leave a silent leader within about a second, without dropping one that is only slow.
+
+## Batching
+
+Requests gather per shard until the event loop has run the tasks that were already queued, so frames grow when the loop is busy. That
+alone does little for a client that submits single rows at a moderate rate: its loop is never busy. So a frame of writes also waits
+until an interval has passed since the previous one, but only while earlier writes are unanswered. Lookups never wait.
+
+One client, single-row upserts at 50,000/s, three nodes, three alternating 3 s runs on a shared machine
+(`ClientBenchmark.measureWriteCoalescing`):
+
+| Interval | Server CPU per write | Client loop CPU per write |
+|---|---|---|
+| 0 | 103, 95, 88 µs | 13.3, 13.6, 11.5 µs |
+| 250 µs | 85, 75, 76 µs | 14.7, 11.9, 12.3 µs |
+| 1 ms | 81, 69, 65 µs | 14.4, 10.6, 11.0 µs |
+
+The default is 250 µs: it gains 17% of the servers' CPU and adds at most a quarter of an idle write's 1 ms, where 1 ms gains 25% and
+can double it. The interval was expected to save client CPU too, and did not. Latency was not measured in this comparison.
+
+Netty runs its task queue until it is empty, so a task that resubmits itself, as a long scan does, would keep the sockets waiting.
+The event loop therefore has its own queue, and runs only the tasks that were there when it began.
+
+## Silence
+
+Considered and not built: closing a connection after a second of silence. A large write on a slow link would then never get through.
+Instead the connection stays open and is marked suspect, its buckets try the other replicas with a 4 KiB window, and whichever result
+arrives first counts. Silence is counted in timer ticks, so a pause of the client itself is not blamed on the server.
+With one node of three paused, the longest request took 1.08 to 1.10 s; killed, 76 to 325 ms.
+
+## Rejected or unknown
+
+Each write counts its transmissions that were not refused without effect. At its deadline, zero means rejected. Two rules came from
+working through pipelined cases:
+
+- Nothing is sent before a new connection has answered a ping. Otherwise every write to a dead node would be unknown.
+- A permanent refusal may fail only the oldest writes. One in the middle would be resent to fill the gap in the sequence, and could
+  apply after it was reported as rejected.

@@ -1,0 +1,22 @@
+# Credentials
+
+## Problem
+
+Permissions are checked on every write and lookup, and those must keep working without the controller.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Users and grants in the controller | Changes and revocation take effect without a restart | More replicated state, commands and bootstrap rules; a node needs current metadata to admit anyone |
+| Grants signed into the certificate or token (chosen) | No server state; one check per connection, then a list scan per request | A change needs a new credential; revocation needs a setting and a rolling restart |
+
+Only the second was built. TLS is negotiated on the acceptor's thread, and the connection then moves to its shard, so that a burst of
+handshakes delays no lookup. It uses the JDK's provider, which cost about a tenth more server CPU on the main job at a low rate; a
+native provider was not tried.
+
+## HTTP idempotency keys
+
+A key is a session whose id is a hash of the caller's name and the key, so it needs no new replicated state and works on any node. The
+body is left out of the hash on purpose: a retry that differs in a timestamp would otherwise decrement twice. The cost is one session
+per key until it expires, which limits a bucket to about 160 keyed writes per second by default.
