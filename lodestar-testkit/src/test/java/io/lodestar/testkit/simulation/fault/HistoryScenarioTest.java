@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
@@ -11,7 +12,10 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -90,10 +94,40 @@ class HistoryScenarioTest {
           });
       scenario.cluster.pollUntil("the leader is killed " + step, () -> !killed.isEmpty());
       awaitCommits(3);
+      assertMarkersAreConsecutive();
       killed.getFirst().start();
       scenario.cluster.awaitHealthy();
     }
     verifyScenario();
+  }
+
+  @Test
+  void formerLeaderOffersChangesThatItsSuccessorTiered() {
+    // A long lifetime keeps the fence from refusing the file first.
+    startScenario(3, Map.of("history.plan-lifetime", "1h", "history.compaction-interval", "1h"));
+    List<SimulatedProcess> paused = new ArrayList<>();
+    List<String> staleFiles = new ArrayList<>();
+    setFault(
+        (operation, location) -> {
+          if (paused.isEmpty()
+              && operation == Operation.WRITE_RESPONSE
+              && location.contains("/changelog/")) {
+            staleFiles.add(location.substring(location.indexOf("changelog/")));
+            paused.add(scenario.simulation.getCurrentProcess());
+            paused.getFirst().pause();
+          }
+          return false;
+        });
+    scenario.cluster.pollUntil("a node is paused after its upload", () -> !paused.isEmpty());
+    scenario.runMillis(5000);
+    paused.getFirst().resume();
+    awaitCommits(10);
+    verifyScenario();
+
+    RangeIndex index = openReader().openIndex(scenario.workload.getTable());
+    assertThat(index.getHead().segments())
+        .flatMap(segment -> index.getStore().readIndex(segment).getFileNames())
+        .doesNotContainAnyElementsOf(staleFiles);
   }
 
   @Test
@@ -253,6 +287,16 @@ class HistoryScenarioTest {
     scenario.cluster.pollUntil(
         "commit " + sequence + " has a marker",
         () -> openReader().openIndex(table).getHead().sequence() >= sequence);
+  }
+
+  private void assertMarkersAreConsecutive() {
+    TableStore store = openReader().getStore().getTable(scenario.workload.getTable().uuid());
+    List<Long> sequences =
+        Streams.stream(store.listAll())
+            .filter(name -> name.startsWith(ObjectNames.MARKER_DIRECTORY))
+            .map(ObjectNames::parseStamp)
+            .toList();
+    assertThat(sequences).hasSize((int) (sequences.getLast() - sequences.getFirst() + 1));
   }
 
   private void verifyScenario() {
