@@ -74,3 +74,14 @@ the event loops. That is reasoning, not a measurement.
   only listed.
 - Closing an `S3FileIO` stream after a failed write uploads the partial content, so `BlobStore.write`
   does not close it then.
+
+## Can the scenarios fail?
+
+Four bugs were introduced one at a time, against `HistoryScenarioTest`:
+
+| Bug | Caught by |
+|---|---|
+| Delete WAL when a file is accepted | `BlobChecker`, in 5 of 12 scenarios |
+| Collect without regard to the fence | 11 of 12 scenarios |
+| A new controller leader does not write the missing marker | Nothing at first: the periodic listing steps over a gap. The commit-step scenarios now check that markers are consecutive. |
+| Accept a range that does not start at the accepted offset | Nothing at first: no scenario had two leaders upload the same changes. One now pauses a node after its upload. |
