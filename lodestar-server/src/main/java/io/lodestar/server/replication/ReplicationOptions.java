@@ -27,7 +27,7 @@ public record ReplicationOptions(
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(
-          50_000_000, 4_000_000, 250_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
+          50_000_000, 4_000_000, 1_000_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);
