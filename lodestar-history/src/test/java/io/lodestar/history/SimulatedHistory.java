@@ -34,7 +34,7 @@ final class SimulatedHistory {
   private static final int BYTES_PER_CHANGE = 35;
   private static final int WINDOWS_PER_DAY = 27;
   private static final int WINDOWS_PER_COMMIT = 8;
-  private static final int NODE_COUNT = 60;
+  private static final int SERVER_COUNT = 60;
   private static final long ROWS_PER_BUCKET = 250_000_000;
   private static final int FILES_PER_BASE = 20;
   private static final long FILE_BYTES = HistoryOptions.DEFAULT.targetFileBytes();
@@ -90,9 +90,9 @@ final class SimulatedHistory {
     for (int index = 0; index < commitCount; index++) {
       long fromMicros = startMicros + index / 6 * intervalMicros;
       List<ChangelogFile> files = new ArrayList<>();
-      for (int node = index % 6; node < NODE_COUNT; node += 6) {
+      for (int node = index % 6; node < SERVER_COUNT; node += 6) {
         List<FileRange> ranges = new ArrayList<>();
-        for (int bucket = node; bucket < BUCKET_COUNT; bucket += NODE_COUNT) {
+        for (int bucket = node; bucket < BUCKET_COUNT; bucket += SERVER_COUNT) {
           ranges.add(createRange(bucket, fromMicros, fromMicros + intervalMicros));
         }
         files.add(createFile(ranges));
