@@ -2,6 +2,7 @@ package io.lodestar.server.rebuild;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Connection;
@@ -9,38 +10,54 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.server.controller.Futures;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to a peer's {@link CheckpointServer}, with one request at a time. */
+/**
+ * A connection to a peer's {@link CheckpointServer}, from which one caller takes the rows in order.
+ */
 final class CheckpointClient implements ConnectionListener, AutoCloseable {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final EventLoop loop;
   private final Connection connection;
-  private CompletableFuture<byte[]> response = new CompletableFuture<>();
+  private CompletableFuture<byte[]> response = CompletableFuture.completedFuture(new byte[0]);
+  private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+  private boolean hasFetched;
   private @Nullable RpcException closeCause;
 
-  CheckpointClient(Network network, EventLoop loop, NodeInfo peer, long groupId) {
+  CheckpointClient(
+      Network network, EventLoop loop, NodeInfo peer, CheckpointFrames.Request request) {
     this.loop = loop;
     connection =
-        network.connect(loop, peer.address(), GroupIds.getShard(groupId, peer.shardCount()), this);
+        network.connect(
+            loop, peer.address(), GroupIds.getShard(request.groupId(), peer.shardCount()), this);
+    connection.send(request.encode());
   }
 
-  CompletableFuture<CheckpointFrames.Rows> fetchRows(CheckpointFrames.Request request) {
-    if (closeCause != null) {
-      return CompletableFuture.failedFuture(closeCause);
+  /** Returns the next rows, which implies that the previous ones were consumed. */
+  CompletableFuture<CheckpointFrames.Rows> fetchRows() {
+    if (hasFetched) {
+      connection.send(new byte[] {FrameType.CHECKPOINT_CREDIT}, 0, 1);
     }
+    hasFetched = true;
     response = new CompletableFuture<>();
-    connection.send(request.encode());
+    if (!frames.isEmpty()) {
+      response.complete(frames.removeFirst());
+    } else if (closeCause != null) {
+      response.completeExceptionally(closeCause);
+    }
     return Futures.withTimeout(loop, TIMEOUT_NANOS, response)
         .thenApply(CheckpointFrames::decodeResponse);
   }
 
   @Override
   public void onFrame(Connection source, byte[] frame) {
-    response.complete(frame);
+    if (!response.complete(frame)) {
+      frames.add(frame);
+    }
   }
 
   @Override

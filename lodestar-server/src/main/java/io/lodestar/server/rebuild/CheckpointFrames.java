@@ -12,10 +12,13 @@ import io.lodestar.storage.index.RowBatch;
 
 /** The frames with which a replica copies the rows of a peer's index. */
 final class CheckpointFrames {
+  /** How many frames of rows may be on their way, so that reading, sending and storing overlap. */
+  static final int WINDOW_SIZE = 4;
+
   private static final int FORMAT_VERSION = 1;
 
   /**
-   * Asks for the next rows of a bucket.
+   * Asks for the rows of a bucket from a sort key on.
    *
    * @param minEndOffset the offset that the peer's index must have reached
    * @param maxRowCount the index size above which the requester prefers cold history
@@ -49,7 +52,9 @@ final class CheckpointFrames {
     }
   }
 
-  /** All rows from the requested sort key up to {@code nextSortKey}, as of {@code endOffset}. */
+  /**
+   * All rows from the end of the previous frame up to {@code nextSortKey}, as of {@code endOffset}.
+   */
   record Rows(long endOffset, boolean isLast, long nextSortKey, RowBatch rows) {
     ByteWriter encode() {
       ByteWriter frame = new ByteWriter(rows.getLength() + 32);

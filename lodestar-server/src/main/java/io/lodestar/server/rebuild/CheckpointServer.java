@@ -1,6 +1,7 @@
 package io.lodestar.server.rebuild;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
@@ -37,16 +38,11 @@ final class CheckpointServer implements FrameHandler {
       refuse(connection, "only nodes may copy an index");
       return;
     }
-    CheckpointFrames.Request request = CheckpointFrames.Request.decode(frame);
     Transfer transfer = transfers.get(connection);
-    if (transfer == null) {
-      startTransfer(connection, request);
-    } else if (transfer.isReading
-        || !connection.isWritable()
-        || request.startSortKey() != transfer.nextSortKey) {
-      refuse(
-          connection, "startSortKey=" + request.startSortKey() + " does not continue the transfer");
-    } else {
+    if (frame[0] == FrameType.CHECKPOINT_REQUEST && transfer == null) {
+      startTransfer(connection, CheckpointFrames.Request.decode(frame));
+    } else if (transfer != null) {
+      transfer.creditCount = Math.min(transfer.creditCount + 1, CheckpointFrames.WINDOW_SIZE);
       transfer.readNextBatch();
     }
   }
@@ -97,7 +93,7 @@ final class CheckpointServer implements FrameHandler {
     private final IndexCursor cursor;
     private final long endOffset;
     private EventLoop.Timer idleTimer = () -> {};
-    private long nextSortKey;
+    private int creditCount = CheckpointFrames.WINDOW_SIZE;
     private boolean isReading;
 
     Transfer(Connection connection, IndexCursor cursor, long endOffset) {
@@ -107,6 +103,10 @@ final class CheckpointServer implements FrameHandler {
     }
 
     void readNextBatch() {
+      if (isReading || creditCount == 0) {
+        return;
+      }
+      creditCount--;
       isReading = true;
       idleTimer.cancel();
       idleTimer =
@@ -119,6 +119,7 @@ final class CheckpointServer implements FrameHandler {
     @Override
     public void onBatch(RowBatch rows, boolean isLast) {
       IndexRow row = new IndexRow();
+      long nextSortKey = 0;
       while (rows.readRow(row)) {
         // Rows follow a batch that is not the last, so this overflows only where it is unused.
         nextSortKey = row.getSortKey() + 1;
@@ -132,6 +133,8 @@ final class CheckpointServer implements FrameHandler {
                 connection.send(frame);
                 if (isLast) {
                   onClose(connection);
+                } else if (equals(transfers.get(connection))) {
+                  readNextBatch();
                 }
               });
     }

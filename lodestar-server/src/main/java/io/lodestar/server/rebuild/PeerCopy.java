@@ -67,13 +67,13 @@ final class PeerCopy {
             context.node().environment().getNetwork(),
             context.loop(),
             peer,
-            changelog.getGroupId());
+            createRequest(maxRowCount));
     return Futures.repeatWhile(
             context.loop(),
             () -> target.isActive() && !hasAllRows,
             () ->
                 client
-                    .fetchRows(createRequest(maxRowCount))
+                    .fetchRows()
                     .thenCompose(
                         rows -> {
                           storeRows(rows);

@@ -24,8 +24,8 @@ final class Rebuild {
   /** Less history than this is read without asking a peer. */
   private static final long MIN_PEER_ROW_COUNT = 100_000;
 
-  /** A copy loads a serving node, so it must be this many times smaller than the history read. */
-  private static final int PEER_COST_FACTOR = 2;
+  /** A row from history is decompressed and assembled, which costs at least this many raw rows. */
+  private static final int HISTORY_COST_FACTOR = 2;
 
   /** After this many failed attempts with one source, the other gets its turn. */
   private static final int MAX_SOURCE_FAILURE_COUNT = 3;
@@ -100,11 +100,12 @@ final class Rebuild {
     if (!peerCopy.canResume() || target.getIndexedOffset() != IndexTarget.INCOMPLETE) {
       peerCopy = new PeerCopy(context, target);
     }
-    // A usable index is given up only after history has failed repeatedly.
-    int patternLength =
-        target.getIndexedOffset() > 0 || peerCopy.canResume() ? MAX_SOURCE_FAILURE_COUNT + 1 : 2;
-    boolean switchesSource = failureCount % patternLength == patternLength - 1;
-    if (peerCopy.canResume() != switchesSource) {
+    // An old index or a partial copy is given up only after its source has failed repeatedly.
+    boolean hasProgress = target.getIndexedOffset() > 0 || peerCopy.canResume();
+    int attemptsPerSwitch = hasProgress ? MAX_SOURCE_FAILURE_COUNT + 1 : 2;
+    boolean switchesSource = (failureCount + 1) % attemptsPerSwitch == 0;
+    boolean prefersPeers = peerCopy.canResume();
+    if (switchesSource ? !prefersPeers : prefersPeers) {
       return copyFromPeers(Long.MAX_VALUE);
     }
     HistoryCopy historyCopy = new HistoryCopy(context, target);
@@ -113,7 +114,7 @@ final class Rebuild {
             plan ->
                 plan.rowCount() < MIN_PEER_ROW_COUNT || peerCopy.canResume()
                     ? loadFromHistory(historyCopy, plan)
-                    : copyFromPeers(plan.rowCount() / PEER_COST_FACTOR)
+                    : copyFromPeers(plan.rowCount() * HISTORY_COST_FACTOR)
                         .exceptionallyCompose(
                             failure ->
                                 peerCopy.canResume() || !isUnchanged(plan)

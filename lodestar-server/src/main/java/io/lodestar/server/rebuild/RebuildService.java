@@ -46,7 +46,8 @@ public final class RebuildService implements IndexRecovery {
   public void attachShard(Shard shard) {
     shard.addFrameHandler(
         new CheckpointServer(shard, new Throttle(context.loop(), bytesPerSecond)),
-        FrameType.CHECKPOINT_REQUEST);
+        FrameType.CHECKPOINT_REQUEST,
+        FrameType.CHECKPOINT_CREDIT);
     shard.addChangelogListener(
         new ChangelogListener() {
           @Override
