@@ -154,7 +154,7 @@ public final class RaftReplica {
   /** Reports a change of {@link RaftContext#getLostNodes}. */
   public void onLostNodesChanged() {
     state.membership.updateQuorum();
-    if (leader != null && state.membership.hasLostMember(state.commitIndex)) {
+    if (leader != null && hasLostMember()) {
       // Only a new term can start a new epoch.
       loseLeader();
     }
@@ -339,6 +339,11 @@ public final class RaftReplica {
 
   public Configuration getCommittedConfiguration() {
     return state.membership.getCommitted(state.commitIndex);
+  }
+
+  /** Returns true until the removal of every lost member is known to be committed. */
+  public boolean hasLostMember() {
+    return state.membership.hasLostMember(state.commitIndex);
   }
 
   public boolean isRecovering() {

@@ -155,6 +155,11 @@ public final class Bucket implements StateMachine, Changelog {
    * @return whether a flush of the index would allow a later cut
    */
   public boolean compactLog(long maxIndex) {
+    if (replica.hasLostMember()
+        || EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number()) {
+      // The tail may differ from history at the same offsets; the next epoch must compare them.
+      return false;
+    }
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
     boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
     hotLog.cut(isPinned ? hotLog.findCutPosition(flushedIndex) : tiered);

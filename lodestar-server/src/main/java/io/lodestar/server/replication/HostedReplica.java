@@ -284,6 +284,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean hasLostMember() {
+    return raft.hasLostMember();
+  }
+
+  @Override
   public boolean isRecovering() {
     return raft.isRecovering();
   }

@@ -97,6 +97,9 @@ public interface Replica {
    */
   boolean transferLeadership(int nodeId);
 
+  /** Returns true while a member has been declared lost and the epoch has yet to grow. */
+  boolean hasLostMember();
+
   /** Returns true while this replica's disk is not proven current. */
   boolean isRecovering();
 

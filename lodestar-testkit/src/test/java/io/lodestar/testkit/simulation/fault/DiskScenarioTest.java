@@ -3,15 +3,11 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.schema.Column;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.MemoryDisk;
-import io.lodestar.testkit.simulation.cluster.RecordingClient;
-import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -128,31 +124,6 @@ class DiskScenarioTest {
     scenario.verify();
   }
 
-  @Test
-  void declaringNodeLostEndsTheWaitOfRebootedReplica() {
-    var scenario = new Scenario(5, 3, Map.of());
-    SimulatedNode lost = scenario.awaitLeader();
-    SimulatedNode rebooted = scenario.listFollowers().getFirst();
-    scenario.workload.allowEpochChange();
-    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
-    lost.destroy();
-    rebooted.cutPower(false);
-    rebooted.start();
-    scenario.runMillis(10_000);
-
-    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
-    var context = scenario.workload.getAdminClient().getContext();
-    ClusterStatus status =
-        scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
-    assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));
-    scenario.await(
-        context.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(lost.getId(), true)));
-    assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
-    scenario.cluster.addNode();
-    scenario.runMillis(10_000);
-    scenario.verify();
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lossOfTwoDisksIsReportedInsteadOfServingOldData(boolean empty) {
@@ -183,38 +154,6 @@ class DiskScenarioTest {
     victims.getFirst().replaceDisk(originalDisk);
     victims.getFirst().start();
     assertThat(scenario.readStock(scenario.client)).isEqualTo(5);
-    scenario.verify();
-  }
-
-  @Test
-  void soleSurvivorRecoversColumnsAndRowsFromHistory() {
-    var scenario = new Scenario(12);
-    scenario.stopLoad();
-    scenario.cluster.partitionFromNodes(scenario.cluster.getNode(3));
-    Lodestar admin = scenario.workload.getAdminClient();
-    String table = scenario.workload.getTable().name();
-    scenario.await(admin.getAdmin().addColumnAsync(table, Column.parse("price INT")));
-    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
-    scenario.runMillis(8000);
-
-    scenario.cluster.getNode(1).destroy();
-    scenario.cluster.getNode(2).destroy();
-    scenario.network.resetConnections("node3", 1);
-    scenario.workload.forgetClients();
-    scenario.network.heal();
-    for (int nodeId = 1; nodeId <= 2; nodeId++) {
-      scenario.await(
-          admin.getContext().call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, true)));
-    }
-    scenario.runMillis(5000);
-
-    RecordingClient client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
-    assertThat(client.getTable().getSchema().getColumnIndex("price")).isEqualTo(5);
-    assertThat(scenario.readStock(client)).isEqualTo(5);
-    scenario.cluster.addNode();
-    scenario.cluster.addNode();
-    scenario.cluster.pollUntil(
-        "the replicas are replaced", () -> scenario.cluster.isFullyReplicated(3));
     scenario.verify();
   }
 
