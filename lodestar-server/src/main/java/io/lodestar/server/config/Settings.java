@@ -8,6 +8,7 @@ import static io.lodestar.server.config.SettingType.ofSize;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.server.replication.LeaseMode;
 import io.lodestar.storage.index.IndexOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,6 +105,13 @@ public final class Settings {
           "half the cores, from 1 to 8",
           config -> Math.clamp(config.getMachine().coreCount() / 2, 1, 8),
           "The number of event loops that own replicas. Fixed when the node joins.");
+
+  public static final Setting<LeaseMode> LEASE =
+      define(
+          "lease",
+          SettingType.ofEnum(LeaseMode.class),
+          "off",
+          "With `use`, a leader answers lookups for 200 ms after one confirmation by a majority, and returns stale rows if its clock stops. Every change of leader takes 250 ms longer. Set `honor` on all nodes before the first `use`, and again before `off`.");
 
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(

@@ -129,6 +129,6 @@ final class StorageOpener {
                         wal,
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
-                        ReplicationOptions.DEFAULT)));
+                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE)))));
   }
 }

@@ -9,7 +9,6 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Entry;
 import io.lodestar.raft.Placement;
-import io.lodestar.raft.RaftOptions;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
@@ -42,6 +41,7 @@ final class HostedReplica implements Replica {
   private final ReplicaContext context;
   private final RaftReplica raft;
   private final EntryApplier applier;
+  private final Lease lease;
   private final BooleanSupplier canApply = this::canApply;
   private final EntryApplier.CommandConsumer commandConsumer = this::applyCommand;
   private @Nullable StateMachine stateMachine;
@@ -58,13 +58,16 @@ final class HostedReplica implements Replica {
   private long announcedConfigurationIndex;
   private boolean closed;
 
-  HostedReplica(RaftReplicaHost host, GroupLog log, Placement placement, RaftOptions options) {
+  HostedReplica(
+      RaftReplicaHost host, GroupLog log, Placement placement, ReplicationOptions options) {
     this.host = host;
     this.log = log;
     raftLog = new WalRaftLog(log, this::wake);
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
-        new RaftReplica(host.getNodeId(), log.getGroupId(), placement, options, raftLog, context);
+        new RaftReplica(
+            host.getNodeId(), log.getGroupId(), placement, options.raft(), raftLog, context);
+    lease = new Lease(options.leaseMode(), host.getLoop(), raft, this::wake);
     applier = new EntryApplier(raft, log, this::wake);
   }
 
@@ -121,13 +124,13 @@ final class HostedReplica implements Replica {
       reportedLeaderId = raft.getLeaderId();
       machine.onLeaderChanged(reportedLeaderId);
     }
-    if (servingTerm == 0 && raft.isServing() && !closed) {
+    if (servingTerm == 0 && raft.isServing() && !closed && lease.hasPredecessorExpired()) {
       servingTerm = raft.getTerm();
       lastProposedIndex = log.getLastIndex();
       logger.debug("Leading group {} in term {}", GroupIds.format(getGroupId()), servingTerm);
       machine.onLeadershipGained(servingTerm);
     }
-    raft.deliverReads();
+    deliverReads();
     if (raft.needsFlush() || raft.needsSync()) {
       host.scheduleFlush(this);
     }
@@ -144,7 +147,7 @@ final class HostedReplica implements Replica {
     endLeadership();
     context.announceLeadership(List.of(), 0);
     raft.stop();
-    host.getLoop().execute(raft::deliverReads);
+    host.getLoop().execute(this::deliverReads);
   }
 
   @Override
@@ -195,7 +198,9 @@ final class HostedReplica implements Replica {
       host.getLoop().execute(listener::onRefused);
       return;
     }
-    raft.requestRead(listener);
+    if (!isServingTermCurrent() || !lease.tryAdmitRead(listener)) {
+      raft.requestRead(listener);
+    }
     wake();
   }
 
@@ -315,6 +320,11 @@ final class HostedReplica implements Replica {
 
   private boolean isServingTermCurrent() {
     return raft.isLeader() && raft.getTerm() == servingTerm;
+  }
+
+  private void deliverReads() {
+    raft.deliverReads();
+    lease.deliverReads();
   }
 
   private boolean canApply() {

@@ -100,7 +100,7 @@ public final class RaftReplicaHost implements ReplicaHost {
       long groupId, Placement placement, Function<Replica, S> stateMachineFactory) {
     checkState(!closed, "the replica host is closed");
     checkState(!replicas.containsKey(groupId), "groupId=%s is already open", groupId);
-    var replica = new HostedReplica(this, storedGroups.openLog(groupId), placement, options.raft());
+    var replica = new HostedReplica(this, storedGroups.openLog(groupId), placement, options);
     S stateMachine = stateMachineFactory.apply(replica);
     replicas.put(groupId, replica);
     replica.start(stateMachine);

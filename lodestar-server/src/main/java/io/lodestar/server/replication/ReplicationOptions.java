@@ -24,13 +24,33 @@ public record ReplicationOptions(
     long confirmationIntervalNanos,
     int stallTicks,
     long maxUnsyncedBytes,
+    LeaseMode leaseMode,
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(
-          50_000_000, 4_000_000, 1_000_000, 250_000, 30, 64 << 20, RaftOptions.DEFAULT);
+          50_000_000,
+          4_000_000,
+          1_000_000,
+          250_000,
+          30,
+          64 << 20,
+          LeaseMode.OFF,
+          RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);
     checkArgument(stallTicks > 0, "stallTicks=%s must be positive", stallTicks);
+  }
+
+  public ReplicationOptions withLeaseMode(LeaseMode newLeaseMode) {
+    return new ReplicationOptions(
+        tickNanos,
+        sealIntervalNanos,
+        flushIntervalNanos,
+        confirmationIntervalNanos,
+        stallTicks,
+        maxUnsyncedBytes,
+        newLeaseMode,
+        raft);
   }
 }
