@@ -12,14 +12,16 @@ import io.lodestar.core.schema.Schema;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.apache.flink.core.memory.MemorySegment;
+import org.apache.flink.core.memory.MemorySegmentFactory;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
+import org.apache.flink.table.data.binary.BinaryStringData;
 import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
@@ -60,11 +62,7 @@ public final class RowDataCodec {
   }
 
   public GenericRowData decodeRow(RowReader reader, RowKind rowKind) {
-    GenericRowData row = new GenericRowData(rowKind, columns.length);
-    for (int field = 0; field < columns.length; field++) {
-      row.setField(field, decodeField(reader, field));
-    }
-    return row;
+    return decodeFields(reader, new GenericRowData(rowKind, columns.length));
   }
 
   /** Decodes the before-image of an update. Unchanged fields share the after-image's values. */
@@ -72,13 +70,48 @@ public final class RowDataCodec {
       RowReader before, RowReader after, GenericRowData decodedAfter) {
     GenericRowData row = new GenericRowData(RowKind.UPDATE_BEFORE, columns.length);
     for (int field = 0; field < columns.length; field++) {
-      row.setField(
-          field,
-          before.hasSameCell(columns[field], after)
-              ? decodedAfter.getField(field)
-              : decodeField(before, field));
+      int column = columns[field];
+      if (before.sharesCell(column, after)) {
+        row.setField(field, decodedAfter.getField(field));
+      }
+    }
+    return decodeFields(before, row);
+  }
+
+  /** Decodes the fields that are still null in {@code row}. */
+  private GenericRowData decodeFields(RowReader reader, GenericRowData row) {
+    int stringByteCount = 0;
+    for (int field = 0; field < columns.length; field++) {
+      if (row.isNullAt(field) && !reader.isNull(columns[field])) {
+        if (kinds[field] == Kind.STRING) {
+          stringByteCount += reader.getCellLength(columns[field]);
+        } else {
+          row.setField(field, decodeField(reader, field));
+        }
+      }
+    }
+    if (stringByteCount > 0) {
+      copyStrings(reader, new byte[stringByteCount], row);
     }
     return row;
+  }
+
+  /**
+   * Flink keeps strings as UTF-8 too. Those of a row share one segment, which is costly to make.
+   */
+  private void copyStrings(RowReader reader, byte[] bytes, GenericRowData row) {
+    MemorySegment[] segments = {MemorySegmentFactory.wrap(bytes)};
+    int offset = 0;
+    for (int field = 0; field < columns.length; field++) {
+      int column = columns[field];
+      if (row.isNullAt(field) && !reader.isNull(column)) {
+        int length = reader.getContentLength(column);
+        System.arraycopy(
+            reader.getArray(column), reader.getContentOffset(column), bytes, offset, length);
+        row.setField(field, BinaryStringData.fromAddress(segments, offset, length));
+        offset += length;
+      }
+    }
   }
 
   public GenericRowData convertRow(Row values) {
@@ -116,22 +149,12 @@ public final class RowDataCodec {
     };
   }
 
-  private @Nullable Object decodeField(RowReader reader, int field) {
+  private Object decodeField(RowReader reader, int field) {
     int column = columns[field];
-    if (reader.isNull(column)) {
-      return null;
-    }
     return switch (kinds[field]) {
       case INT, DATE -> Integer.valueOf(reader.getInt(column));
       case BIGINT -> Long.valueOf(reader.getLong(column));
       case TIMESTAMP -> toTimestamp(field, reader.getLong(column));
-      case STRING -> {
-        // Flink keeps strings as UTF-8 too, so they are only copied.
-        int offset = reader.getContentOffset(column);
-        yield StringData.fromBytes(
-            Arrays.copyOfRange(
-                reader.getArray(column), offset, offset + reader.getContentLength(column)));
-      }
       default -> toFlinkValue(field, requireNonNull(reader.getObject(column)));
     };
   }

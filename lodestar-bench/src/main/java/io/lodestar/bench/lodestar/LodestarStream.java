@@ -135,19 +135,12 @@ final class LodestarStream implements ChangeStream {
     if (type == ChangeType.UPDATE) {
       RowReader before = cursor.getBefore();
       for (int column : columns) {
-        if (!sharesCell(before, row, column)) {
+        if (!before.sharesCell(column, row)) {
           change.addChangedColumn(column);
           converter.decodeColumn(before, column, change.getOldValues());
         }
       }
     }
-  }
-
-  /** Both images point to the same bytes for an unchanged column, which is then decoded once. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean sharesCell(RowReader before, RowReader after, int column) {
-    return before.getCellOffset(column) == after.getCellOffset(column)
-        && before.getArray(column) == after.getArray(column);
   }
 
   private static Change.Type convertType(ChangeType type) {

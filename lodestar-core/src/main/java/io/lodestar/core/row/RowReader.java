@@ -199,6 +199,16 @@ public final class RowReader {
     output.writeBytes(getArray(column), starts[column], getCellLength(column));
   }
 
+  /**
+   * Returns whether {@code column} is null in both rows, or is the very same cell, as a column that
+   * an update did not change is in its two images. It compares no bytes.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean sharesCell(int column, RowReader other) {
+    return starts[column] == other.starts[column]
+        && (isNull(column) || getArray(column) == other.getArray(column));
+  }
+
   /** Returns whether {@code column} is null in both rows, or has the same bytes in both. */
   public boolean hasSameCell(int column, RowReader other) {
     if (isNull(column) || other.isNull(column)) {
