@@ -36,6 +36,23 @@ reordered writes, stale and invented lookups, gaps, wrong images, wrong history 
 conditions). Each is reported under the expected promise, and the store without a defect passes, also
 when one write in 25 has an unknown outcome.
 
+## The generator's own cost
+
+The first profile of the reference workload showed about 30 µs of generator CPU per write, which would
+fill 20 cores at 600,000 writes/s. Live readers took 45%, cold readers 23%, and the request path with the
+clients' event loops 22%. The guess had been that flyweight rows would be cheap enough; but each cell
+went through three layers with unpredictable branches. Readers other than the verifier now decode and
+digest a block one column at a time.
+
+| CPU of the reader's thread per change, three alternating runs | By row | By column |
+|---|---|---|
+| 4 columns | 264, 273, 267 ns | 119, 125, 126 ns |
+| 12 columns | 843, 744, 653 ns | 425, 386, 367 ns |
+
+The machine had a load average near 70, so only the ratio is reliable. A cold reader costs about 2 µs per
+change over all of its threads, mostly to turn Parquet columns into rows. Four of them are now the largest
+cost, and handing out Parquet's columns directly is the next step.
+
 ## Wrong guesses
 
 - The generator first ran on G1. Its pauses were 7 to 43 ms every two to three seconds at 75,000

@@ -18,3 +18,10 @@ and the alert stayed forever.
 Deleting on every `UPDATE_BEFORE` is correct in the end, but lookups would see a row vanish during each
 update, and the changelog would get a delete and an insert. The sink now holds a retraction for 200 ms,
 twice Flink's default buffer timeout, or until the next checkpoint, and drops it if a new value arrives.
+
+## Strings
+
+`StringData.fromBytes` makes a memory segment for each string. With five strings a row, one subtask read
+0.76M, 0.79M and 0.87M changes/s. With one segment per row, and unchanged columns found by position
+instead of by comparing bytes, it read 1.04M, 1.12M and 1.14M. The two changes were not timed separately,
+and the runs were minutes apart on a busy machine.
