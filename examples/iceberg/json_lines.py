@@ -4,18 +4,19 @@ import base64
 import datetime
 import decimal
 import json
+from collections.abc import Iterable, Mapping
 
 
-def encode_value(value):
+def encode_value(value: object) -> str:
     if isinstance(value, (bytes, bytearray)):
         return base64.b64encode(value).decode()
     if isinstance(value, datetime.datetime):
-        return value.astimezone(datetime.timezone.utc).isoformat()
+        return value.astimezone(datetime.UTC).isoformat()
     if isinstance(value, decimal.Decimal):
         return format(value, "f")
     return str(value)
 
 
-def print_rows(rows):
+def print_rows(rows: Iterable[Mapping[str, object]]) -> None:
     for row in rows:
         print(json.dumps(row, default=encode_value))

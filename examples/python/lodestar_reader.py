@@ -11,7 +11,11 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
 
 # An idle stream sends a position every 5 s, so a longer silence means that the node is gone.
 TIMEOUT_SECONDS = 40
@@ -21,33 +25,36 @@ MAX_FAILURE_COUNT = 30
 class Table:
     """A table that is reached through any of several nodes."""
 
-    def __init__(self, node_urls, name, credentials_directory=None):
+    def __init__(
+        self, node_urls: Iterable[str], name: str, credentials_directory: Path | None = None
+    ) -> None:
         self.node_urls = itertools.cycle(node_urls)
         self.node_url = next(self.node_urls)
         self.name = name
         self.failure_count = 0
         self.headers = {"Content-Type": "application/json"}
-        self.tls_context = None
+        self.tls_context: ssl.SSLContext | None = None
         if credentials_directory:
             self.tls_context = ssl.create_default_context(cafile=credentials_directory / "ca.crt")
             token = (credentials_directory / "token").read_text().strip()
             self.headers["Authorization"] = f"Bearer {token}"
 
-    def lookup_row(self, key):
+    def lookup_row(self, key: JsonObject) -> JsonObject | None:
         """Returns the row of a primary key as a dictionary, or None."""
         while True:
             try:
                 with self._send_request("lookup", json.dumps(key).encode()) as response:
-                    return json.load(response)["row"]
+                    row: JsonObject | None = json.load(response)["row"]
+                    return row
             except (OSError, http.client.HTTPException) as error:
                 self._switch_node(error)
 
-    def read_changes(self, start="earliest", follow=False):
+    def read_changes(self, start: str = "earliest", follow: bool = False) -> Iterator[JsonObject]:
         """Yields each change once, in each bucket's offset order, across node failures.
 
         start is earliest, latest, an ISO 8601 time or BUCKET:OFFSET,...
         """
-        next_offsets = {}
+        next_offsets: dict[int, int] = {}
         while True:
             position = ",".join(f"{bucket}:{offset}" for bucket, offset in next_offsets.items())
             query = {"from": position or start, "follow": str(follow).lower()}
@@ -65,14 +72,16 @@ class Table:
             except (OSError, http.client.HTTPException) as error:
                 self._switch_node(error)
 
-    def _send_request(self, action, body=None):
+    def _send_request(self, action: str, body: bytes | None = None) -> http.client.HTTPResponse:
         url = f"{self.node_url}/v1/tables/{urllib.parse.quote(self.name, safe='')}/{action}"
         request = urllib.request.Request(url, body, self.headers)
-        response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS, context=self.tls_context)
+        response: http.client.HTTPResponse = urllib.request.urlopen(
+            request, timeout=TIMEOUT_SECONDS, context=self.tls_context
+        )
         self.failure_count = 0
         return response
 
-    def _switch_node(self, error):
+    def _switch_node(self, error: Exception) -> None:
         if isinstance(error, urllib.error.HTTPError) and error.code < 500:
             raise ValueError(json.load(error)["error"]) from None
         self.failure_count += 1
@@ -82,7 +91,7 @@ class Table:
         time.sleep(0.5)
 
 
-def read_json_lines(response):
+def read_json_lines(response: http.client.HTTPResponse) -> Iterator[JsonObject]:
     """Yields each complete line. Unlike readline, read1 raises when a chunked response is cut."""
     remainder = b""
     while data := response.read1(1 << 16):
@@ -90,12 +99,14 @@ def read_json_lines(response):
         yield from map(json.loads, lines)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("table")
     parser.add_argument("--urls", default="http://127.0.0.1:7480", help="comma-separated nodes")
     parser.add_argument("--credentials", type=Path, help="a directory with ca.crt and token")
-    parser.add_argument("--key", type=json.loads, help="looks up this key instead of reading changes")
+    parser.add_argument(
+        "--key", type=json.loads, help="looks up this key instead of reading changes"
+    )
     parser.add_argument("--follow", action="store_true", help="waits for new changes")
     arguments = parser.parse_args()
     table = Table(arguments.urls.split(","), arguments.table, arguments.credentials)

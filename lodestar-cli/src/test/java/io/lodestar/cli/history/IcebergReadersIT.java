@@ -56,7 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reads through the REST catalog with Spark and PyIceberg, which share no code with the project.
- * {@code .ci/install-iceberg-readers} installs them.
+ * {@code .ci/install-tools} installs them.
  */
 @Tag("integration")
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

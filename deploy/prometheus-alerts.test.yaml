@@ -1,0 +1,29 @@
+# Unit tests of the alerting rules: promtool test rules prometheus-alerts.test.yaml
+rule_files: [prometheus-alerts.yaml]
+tests:
+  # The cluster is healthy for 20 minutes, and then every signal is unhealthy.
+  - interval: 1m
+    input_series:
+      - {series: 'lodestar_buckets{table="stock",health="unavailable"}', values: 0x20 2x20}
+      - {series: 'lodestar_buckets{table="stock",health="under_replicated"}', values: 0x20 3x20}
+      - {series: lodestar_controller_leader, values: 1x20 0x20}
+      - {series: lodestar_nodes_down, values: 0x20 1x20}
+      - {series: 'lodestar_history_lag_seconds{table="stock"}', values: 40x20 200x20}
+      - {series: lodestar_replicas_recovering, values: 0x20 4x20}
+      - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
+      - {series: lodestar_wal_full, values: 0x20 1x20}
+      - {series: lodestar_disk_free_bytes, values: 50x20 10x20}
+      - {series: lodestar_disk_total_bytes, values: 100x41}
+    promql_expr_test:
+      - {eval_time: 20m, expr: ALERTS, exp_samples: []}
+      - eval_time: 40m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="LodestarBucketsUnavailable"}', value: 1}
+          - {labels: '{alertname="LodestarBucketsUnderReplicated"}', value: 1}
+          - {labels: '{alertname="LodestarControllerUnavailable"}', value: 1}
+          - {labels: '{alertname="LodestarNodesDown"}', value: 1}
+          - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
+          - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
+          - {labels: '{alertname="LodestarWalFull"}', value: 1}
+          - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}
