@@ -165,7 +165,9 @@ class TlsTransportTest {
             new TransportConfig(
                 credentials == null ? null : Credentials.load(credentials),
                 Set.of("revoked"),
-                100));
+                100,
+                0,
+                0));
     servers.add(environment);
     EventLoop loop = environment.newEventLoop("server");
     var rpc = new RpcServer(loop);

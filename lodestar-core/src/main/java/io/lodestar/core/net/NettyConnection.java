@@ -42,6 +42,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final FrameDecoder decoder;
   private final SendQueue output;
   private final ArrayDeque<ByteBuf> inputChunks = new ArrayDeque<>();
+  private final Runnable flushTask = this::flush;
   private final Runnable writtenTask = this::handleWritten;
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
@@ -144,7 +145,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void flush() {
+  private void flush() {
     flushRequested = false;
     if (channel != null) {
       output.flush(channel, writtenTask);
@@ -277,7 +278,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
-      loop.requestFlush(this);
+      loop.requestFlush(flushTask, /* toClient= */ memory != null);
     }
   }
 

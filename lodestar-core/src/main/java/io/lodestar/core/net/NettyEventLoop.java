@@ -8,7 +8,6 @@ import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -30,16 +29,23 @@ final class NettyEventLoop implements EventLoop {
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
-  private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final FlushQueue responseFlushes;
+  private final FlushQueue otherFlushes;
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final RandomGenerator random;
   private final Consumer<Throwable> failureHandler;
   private final IoLoop ioLoop;
 
   NettyEventLoop(
-      String name, IoHandlerFactory handlerFactory, long seed, Consumer<Throwable> failureHandler) {
+      String name,
+      IoHandlerFactory handlerFactory,
+      TransportConfig config,
+      long seed,
+      Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     random = new SplittableRandom(seed);
+    responseFlushes = new FlushQueue(this, config.maxResponseFlushRate());
+    otherFlushes = new FlushQueue(this, config.maxFlushRate());
     ioLoop = new IoLoop(name, handlerFactory);
     // Netty starts the thread on the first task.
     ioLoop.execute(() -> IS_LOOP_THREAD.set(true));
@@ -93,8 +99,9 @@ final class NettyEventLoop implements EventLoop {
     connections.remove(connection);
   }
 
-  void requestFlush(NettyConnection connection) {
-    unflushedConnections.add(connection);
+  /** Clients have a queue of their own, so that replication never waits for its turn among them. */
+  void requestFlush(Runnable flush, boolean toClient) {
+    (toClient ? responseFlushes : otherFlushes).add(flush);
   }
 
   void runTask(Runnable task) {
@@ -131,7 +138,10 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     protected boolean hasTasks() {
-      return super.hasTasks() || !tasks.isEmpty() || !unflushedConnections.isEmpty();
+      return super.hasTasks()
+          || !tasks.isEmpty()
+          || otherFlushes.hasDueFlushes()
+          || responseFlushes.hasDueFlushes();
     }
 
     @Override
@@ -142,9 +152,8 @@ final class NettyEventLoop implements EventLoop {
         // thread.
         NettyEventLoop.this.runTask(tasks.remove());
       }
-      for (int remaining = unflushedConnections.size(); remaining > 0; remaining--) {
-        unflushedConnections.remove().flush();
-      }
+      otherFlushes.runDueFlushes();
+      responseFlushes.runDueFlushes();
     }
   }
 }

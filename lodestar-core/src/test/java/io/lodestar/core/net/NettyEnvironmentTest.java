@@ -38,7 +38,8 @@ class NettyEnvironmentTest {
   private final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
   private final NettyEnvironment server =
       new NettyEnvironment(
-          new TransportConfig(null, Set.of(), 2), (reason, cause) -> uncaughtExceptions.add(cause));
+          new TransportConfig(null, Set.of(), 2, 0, 0),
+          (reason, cause) -> uncaughtExceptions.add(cause));
   private final NettyEnvironment client =
       new NettyEnvironment(
           TransportConfig.DEFAULT, (reason, cause) -> uncaughtExceptions.add(cause));
