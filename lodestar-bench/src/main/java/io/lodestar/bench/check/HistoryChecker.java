@@ -6,8 +6,12 @@ import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.Threshold;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +24,11 @@ public final class HistoryChecker {
 
   private final TableChecker checker;
   private final Query[] queries;
+  private final int maxScannedBuckets;
 
-  public HistoryChecker(TableChecker checker) {
+  /** Each scan covers a new sample of {@code maxScannedBuckets} buckets, or all if that is 0. */
+  public HistoryChecker(TableChecker checker, int maxScannedBuckets) {
+    this.maxScannedBuckets = maxScannedBuckets;
     this.checker = checker;
     queries = checker.table.getQueries().toArray(Query[]::new);
     // The last aggregate covers all rows, and sums their digests.
@@ -78,7 +85,8 @@ public final class HistoryChecker {
       ToLongFunction<Row> addend) {
     long[] endOffsets = new long[buckets.length];
     long[] expected = new long[2];
-    for (int bucket = 0; bucket < buckets.length; bucket++) {
+    // The other buckets are scanned as of offset 0, at which they are empty.
+    for (int bucket : chooseScannedBuckets()) {
       long[] totals = buckets[bucket];
       synchronized (totals) {
         endOffsets[bucket] = totals[0];
@@ -105,6 +113,15 @@ public final class HistoryChecker {
                   Arrays.toString(expected),
                   Arrays.toString(endOffsets)));
     }
+  }
+
+  private List<Integer> chooseScannedBuckets() {
+    List<Integer> numbers = new ArrayList<>(IntStream.range(0, buckets.length).boxed().toList());
+    if (maxScannedBuckets == 0) {
+      return numbers;
+    }
+    Collections.shuffle(numbers);
+    return numbers.subList(0, Math.min(maxScannedBuckets, numbers.size()));
   }
 
   private static int getCountIndex(int aggregateIndex) {

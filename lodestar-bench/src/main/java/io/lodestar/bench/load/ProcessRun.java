@@ -42,7 +42,7 @@ final class ProcessRun implements AutoCloseable {
     plan =
         ProcessPlan.createPlan(
             workload, checksEnabled, assignment.processIndex(), assignment.processCount());
-    verifies = checksEnabled && plan.clientCount() > 0;
+    verifies = checksEnabled && plan.verifies();
     verifiesLive =
         verifies
             && (plan.verifierIsReader()
@@ -54,11 +54,16 @@ final class ProcessRun implements AutoCloseable {
           new KeyChooser(
               model.getSpec(),
               assignment.seed(),
-              assignment.processIndex(),
+              plan.clientProcessIndex(),
               plan.clientProcessCount());
       var checker = new TableChecker(workload, model, verifies, violations);
       tables.add(
-          new RunContext.Table(tables.size(), model, keys, checker, new HistoryChecker(checker)));
+          new RunContext.Table(
+              tables.size(),
+              model,
+              keys,
+              checker,
+              new HistoryChecker(checker, workload.checks().maxScannedBuckets())));
     }
     context =
         new RunContext(

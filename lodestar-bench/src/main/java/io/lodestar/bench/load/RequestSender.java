@@ -98,7 +98,7 @@ final class RequestSender {
   }
 
   private long drawNextArrival(Source source, long previousNanos) {
-    double rate = source.rate * context.workload().burst().getFactor(previousNanos - startNanos);
+    double rate = source.rate * context.workload().getRateFactor(previousNanos - startNanos);
     double meanGapNanos = 1e9 * source.load.batchSize() / rate;
     return previousNanos + (long) (source.client.getRandom().nextExponential() * meanGapNanos);
   }

@@ -17,6 +17,7 @@ public record Workload(
     Load writes,
     Load lookups,
     Burst burst,
+    double ramp,
     List<TableSpec> tables,
     List<ReaderGroup> readers,
     Limits limits,
@@ -27,6 +28,7 @@ public record Workload(
   public Workload {
     checkArgument(duration.toSeconds() >= 1, "duration must be at least 1s");
     checkArgument(interval.toSeconds() >= 1, "interval must be at least 1s");
+    checkArgument(ramp >= 0, "ramp=%s must not be negative", ramp);
     checkArgument(!tables.isEmpty(), "tables must not be empty");
     checkArgument(
         tables.stream().map(TableSpec::name).distinct().count() == tables.size(),
@@ -134,15 +136,26 @@ public record Workload(
       double failedRatio,
       Duration dispatchLagP99) {}
 
-  /** The settings of the promise checkers. */
+  /**
+   * The settings of the promise checkers.
+   *
+   * @param verifiers the number of processes that verify the stream, or 0 for all that have clients
+   * @param maxScannedBuckets the size of the random sample of buckets that a history query or the
+   *     final scan covers, or 0 for all
+   */
   public record Checks(
       boolean enabled,
       int threads,
+      int verifiers,
+      int maxScannedBuckets,
       int maxTrackedKeys,
       int finalLookups,
       boolean finalScan,
       Duration timeout) {
     public Checks {
+      checkArgument(
+          verifiers >= 0 && maxScannedBuckets >= 0,
+          "verifiers and max_scanned_buckets must not be negative");
       checkArgument(threads >= 1, "threads=%s must be at least 1", threads);
       checkArgument(
           maxTrackedKeys >= 1 && maxTrackedKeys <= 500_000_000,
@@ -153,6 +166,14 @@ public record Workload(
 
   public double getLookupRate() {
     return lookups.perWrite() > 0 ? lookups.perWrite() * writes.rate() : lookups.rate();
+  }
+
+  /**
+   * Returns the multiple of the rates that applies {@code elapsedNanos} after the warm-up began.
+   */
+  public double getRateFactor(long elapsedNanos) {
+    long intervalIndex = Math.max(0, elapsedNanos - warmup.toNanos()) / interval.toNanos();
+    return burst.getFactor(elapsedNanos) * (1 + ramp * (double) intervalIndex);
   }
 
   public long getKeyCount() {
@@ -168,7 +189,10 @@ public record Workload(
   public long estimateWriteCount() {
     double closedLoopRate = 2_000_000;
     double burstShare = (double) burst.duration().toNanos() / burst.every().toNanos();
-    double rate = writes.rate() * (1 + burstShare * (burst.factor() - 1));
+    double rate =
+        writes.rate()
+            * (1 + burstShare * (burst.factor() - 1))
+            * (1 + ramp * (double) duration.toNanos() / (double) interval.toNanos() / 2);
     return (long)
         ((writes.closedLoop() ? closedLoopRate : rate) * warmup.plus(duration).toSeconds());
   }

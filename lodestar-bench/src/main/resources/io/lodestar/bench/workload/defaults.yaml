@@ -8,6 +8,7 @@ clients: {count: 1, threads: 0, max_rows_per_request: 100, options: {}}
 writes: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight: 10000}
 lookups: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight: 10000}
 burst: {every: 1m, duration: 0, factor: 1}
+ramp: 0
 tables:
   - weight: 1
     replicas: 3
@@ -33,6 +34,8 @@ limits:
 checks:
   enabled: true
   threads: 3
+  verifiers: 0
+  max_scanned_buckets: 0
   max_tracked_keys: 100000000
   final_lookups: 100000
   final_scan: true

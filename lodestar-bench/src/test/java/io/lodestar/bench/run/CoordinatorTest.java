@@ -103,15 +103,27 @@ class CoordinatorTest {
 
   @Test
   void mergesResultsOfSeveralProcesses() throws Exception {
-    JsonNode report = runWithRemoteWorkers(new ModelStore(null, true));
+    JsonNode report = runWithRemoteWorkers(createWorkload(), new ModelStore(null, true));
 
     assertCorrect(report);
     assertThat(report.path("process_count").asInt()).isEqualTo(4);
   }
 
   @Test
+  void reconcilesWritesOfProcessesWithoutVerifier() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("checks.verifiers", "1");
+    file.setField("checks.max_scanned_buckets", "2");
+    JsonNode report = runWithRemoteWorkers(file, new ModelStore(null, true));
+
+    assertCorrect(report);
+    assertThat(report.path("writes_per_second").asDouble()).isPositive();
+  }
+
+  @Test
   void comparesReadersOfDifferentProcesses() throws Exception {
-    JsonNode report = runWithRemoteWorkers(new ModelStore(Defect.CORRUPT_PROJECTION, false));
+    JsonNode report =
+        runWithRemoteWorkers(createWorkload(), new ModelStore(Defect.CORRUPT_PROJECTION, false));
 
     assertThat(report.path("violations").toString()).contains("another process");
   }
@@ -160,7 +172,8 @@ class CoordinatorTest {
     return runWorkers(file, store, List.of(new LocalWorker(store)));
   }
 
-  private static JsonNode runWithRemoteWorkers(ModelStore store) throws Exception {
+  private static JsonNode runWithRemoteWorkers(WorkloadFile file, ModelStore store)
+      throws Exception {
     var address = new Address("127.0.0.1", Ports.allocatePort());
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     try {
@@ -173,7 +186,7 @@ class CoordinatorTest {
       }
       List<Worker> workers = new ArrayList<>(List.of(new LocalWorker(store)));
       workers.addAll(RemoteWorkers.acceptWorkers(address, 3));
-      return runWorkers(createWorkload(), store, workers);
+      return runWorkers(file, store, workers);
     } finally {
       executor.shutdownNow();
     }
