@@ -17,10 +17,14 @@ final class DurableOutputStream extends PositionOutputStream {
   /** Bounds the direct buffer that the JDK keeps per thread for heap-buffer I/O. */
   static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** One fsync of a whole large file would delay the WAL's on the same device for as long. */
+  private static final int MAX_UNSYNCED_BYTES = 2 << 20;
+
   private final Path file;
   private final Path temporaryFile;
   private final FileChannel channel;
   private long position;
+  private long syncedPosition;
 
   DurableOutputStream(Path file) throws IOException {
     this.file = file;
@@ -51,9 +55,14 @@ final class DurableOutputStream extends PositionOutputStream {
     try {
       for (int total = 0; total < length; ) {
         int count = Math.min(length - total, MAX_TRANSFER_BYTES);
-        total += channel.write(ByteBuffer.wrap(array, offset + total, count));
+        int writtenCount = channel.write(ByteBuffer.wrap(array, offset + total, count));
+        total += writtenCount;
+        position += writtenCount;
+        if (position - syncedPosition >= MAX_UNSYNCED_BYTES) {
+          channel.force(false);
+          syncedPosition = position;
+        }
       }
-      position += length;
     } catch (IOException e) {
       discardFile();
       throw e;
