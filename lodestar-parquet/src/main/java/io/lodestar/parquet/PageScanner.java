@@ -83,6 +83,27 @@ final class PageScanner implements Closeable {
     }
   }
 
+  /**
+   * Extends the current run with the rows of the next slice, if they follow it in the same page.
+   * That slice becomes the current one.
+   */
+  boolean extendRun() throws IOException {
+    int pageRowCount = readers.get(FileLayout.OFFSET_INDEX).getPageEndRow() - pageStartRow;
+    if (endRow == pageRowCount || sliceIndex + 1 == slices.size()) {
+      return false;
+    }
+    FileSlice next = slices.get(sliceIndex + 1);
+    if (!next.location().equals(getSlice().location())
+        || getFirstRow(findRange(next), next) != nextRow) {
+      return false;
+    }
+    beginSlice(++sliceIndex);
+    int rowCount = (int) Math.min(pageRowCount - endRow, sliceEndRow - nextRow);
+    endRow += rowCount;
+    nextRow += rowCount;
+    return true;
+  }
+
   FileSlice getSlice() {
     return slices.get(sliceIndex);
   }
@@ -99,6 +120,11 @@ final class PageScanner implements Closeable {
   /** Returns the current page of {@link FileLayout#OFFSET} or of a selected field. */
   ColumnVector readField(int field) throws IOException {
     return readers.get(field).readPage(pageStartRow);
+  }
+
+  /** Like {@link #readField}, with {@link ChunkReader#readDensePage}. */
+  ColumnVector readDenseField(int field) throws IOException {
+    return readers.get(field).readDensePage(pageStartRow);
   }
 
   @Override

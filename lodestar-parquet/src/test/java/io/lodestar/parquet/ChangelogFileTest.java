@@ -28,7 +28,7 @@ class ChangelogFileTest {
   @ValueSource(ints = {1, 2, 33, 129, 130, 4096, 4097, 45_000})
   void readsBackEveryChange(int changeCount) throws IOException {
     List<FileSlice> slices = table.appendFile(changeCount, 1, 5);
-    assertThat(readChanges(null, slices)).isEqualTo(getExpectedChanges(slices));
+    assertThat(readChanges(null, slices)).isEqualTo(table.getChanges(slices));
   }
 
   @Test
@@ -41,19 +41,9 @@ class ChangelogFileTest {
       BitSet columns = BitSet.valueOf(new long[] {round == 0 ? 0 : random.nextLong(1 << 19)});
       long startOffset = random.nextInt(5000);
       long endOffset = random.nextInt(5000, 10_001);
-      List<FileSlice> selected =
-          slices.stream()
-              .map(
-                  slice ->
-                      new FileSlice(
-                          slice.location(),
-                          slice.fileLength(),
-                          slice.bucket(),
-                          Math.max(startOffset, slice.startOffset()),
-                          Math.min(endOffset, slice.endOffset())))
-              .toList();
+      List<FileSlice> selected = RandomTable.clipSlices(slices, startOffset, endOffset);
       assertThat(project(readChanges(columns, selected), columns))
-          .isEqualTo(project(getExpectedChanges(selected), columns));
+          .isEqualTo(project(table.getChanges(selected), columns));
     }
   }
 
@@ -202,18 +192,7 @@ class ChangelogFileTest {
     return RandomTable.decodeChanges(new ChangelogReader(table.getOpener(), columns, slices));
   }
 
-  private List<Change> getExpectedChanges(List<FileSlice> slices) {
-    return slices.stream()
-        .flatMap(
-            slice ->
-                table
-                    .getChanges(slice.bucket())
-                    .subList((int) slice.startOffset(), (int) slice.endOffset())
-                    .stream())
-        .toList();
-  }
-
-  private static List<Change> project(List<Change> changes, BitSet columns) {
+  static List<Change> project(List<Change> changes, BitSet columns) {
     return changes.stream()
         .map(
             change ->

@@ -81,6 +81,30 @@ final class RandomTable {
     return changes.get(bucket);
   }
 
+  List<Change> getChanges(List<FileSlice> slices) {
+    return slices.stream()
+        .flatMap(
+            slice ->
+                getChanges(slice.bucket())
+                    .subList((int) slice.startOffset(), (int) slice.endOffset())
+                    .stream())
+        .toList();
+  }
+
+  /** Limits each slice to {@code [startOffset, endOffset)}, which it must overlap or touch. */
+  static List<FileSlice> clipSlices(List<FileSlice> slices, long startOffset, long endOffset) {
+    return slices.stream()
+        .map(
+            slice ->
+                new FileSlice(
+                    slice.location(),
+                    slice.fileLength(),
+                    slice.bucket(),
+                    Math.max(startOffset, slice.startOffset()),
+                    Math.min(endOffset, slice.endOffset())))
+        .toList();
+  }
+
   byte[] getFile(String location) {
     return files.get(location);
   }
@@ -138,13 +162,20 @@ final class RandomTable {
    * Appends {@code changeCount} changes to each of {@code buckets}, and writes them to a new file.
    */
   List<FileSlice> appendFile(int changeCount, int... buckets) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    ChangelogWriter writer = new ChangelogWriter(schema, output);
+    List<OffsetRange> ranges = new ArrayList<>();
     for (int bucket : buckets) {
       long startOffset = changes.get(bucket).size();
       appendChanges(bucket, changeCount);
-      for (ChangeBatch batch :
-          getBatches(new OffsetRange(bucket, startOffset, startOffset + changeCount))) {
+      ranges.add(new OffsetRange(bucket, startOffset, startOffset + changeCount));
+    }
+    return writeFile(ranges);
+  }
+
+  List<FileSlice> writeFile(List<OffsetRange> ranges) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ChangelogWriter writer = new ChangelogWriter(schema, output);
+    for (OffsetRange range : ranges) {
+      for (ChangeBatch batch : getBatches(range)) {
         writer.append(batch);
       }
     }

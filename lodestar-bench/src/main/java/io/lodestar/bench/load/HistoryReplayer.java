@@ -6,6 +6,7 @@ import io.lodestar.bench.check.ReaderChecker;
 import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
+import io.lodestar.bench.store.DigestBatch;
 import io.lodestar.bench.store.StoreTable;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class HistoryReplayer {
   private final long windowMask;
   private final double changesPerSecond;
   private final LongAdder reportedCount;
+  private final DigestBatch batch = new DigestBatch(/* writeIdColumn= */ -1);
   private long changeCount;
   private volatile boolean stopped;
 
@@ -91,7 +93,10 @@ final class HistoryReplayer {
         store.openHistoryStream(startOffsets, endOffsets, checker.getColumns())) {
       while (changeCount < expectedCount && !stopped) {
         long previousCount = changeCount;
-        stream.pollChanges(LiveReader.POLL_TIMEOUT, consumer);
+        batch.clear();
+        stream.pollDigests(LiveReader.POLL_TIMEOUT, consumer, batch);
+        checker.checkBatch(batch);
+        changeCount += batch.getChangeCount();
         reportedCount.add(changeCount - previousCount);
         if (changesPerSecond > 0) {
           context.clock().sleepUntil(startNanos + (long) (changeCount * 1e9 / changesPerSecond));

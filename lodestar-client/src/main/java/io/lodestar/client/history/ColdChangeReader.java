@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.routing.TableContext;
-import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.stream.DecodedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class ColdChangeReader {
   private static final int MAX_WORKER_COUNT = 4;
 
+  private final BlockPool pool = new BlockPool();
   private final List<ColdReadWorker> workers = new ArrayList<>();
-  private @Nullable CompletableFuture<List<ChangeBatch>> pendingRead;
+  private @Nullable CompletableFuture<List<DecodedBlock>> pendingRead;
   private int nextWorker;
   private boolean closed;
 
   /**
-   * Creates a reader, which starts at the first {@link #readBatches}.
+   * Creates a reader, which starts at the first {@link #readBlocks}.
    *
    * @param columns the indexes of the columns to read, or null for all
    * @param ranges at most one for each bucket. A range ends at an offset that is known to be
@@ -41,23 +42,28 @@ public final class ColdChangeReader {
     for (List<OffsetRange> part :
         Lists.partition(
             sorted, Math.max(1, (sorted.size() + MAX_WORKER_COUNT - 1) / MAX_WORKER_COUNT))) {
-      workers.add(new ColdReadWorker(table, columns, part, this::completePendingRead));
+      workers.add(new ColdReadWorker(table, columns, part, pool, this::completePendingRead));
     }
   }
 
   /**
-   * Returns the next batches, about 1 MiB of them, or an empty list after the last. Each bucket's
-   * batches are contiguous. The future completes on the event loop, possibly before this method
+   * Returns the next blocks, about 1 MiB of them, or an empty list after the last. Each bucket's
+   * blocks are contiguous. The future completes on the event loop, possibly before this method
    * returns, and fails with {@link LodestarException}.
    */
-  public CompletableFuture<List<ChangeBatch>> readBatches() {
+  public CompletableFuture<List<DecodedBlock>> readBlocks() {
     checkState(
         pendingRead == null && !closed, "the reader is closed, or its previous read is incomplete");
-    CompletableFuture<List<ChangeBatch>> read = new CompletableFuture<>();
+    CompletableFuture<List<DecodedBlock>> read = new CompletableFuture<>();
     pendingRead = read;
     workers.forEach(ColdReadWorker::resume);
     completePendingRead();
     return read;
+  }
+
+  /** Returns the pool to which the consumer releases the blocks that it has read. */
+  public BlockPool getPool() {
+    return pool;
   }
 
   /** Frees files and buffers. An incomplete read never completes. */
@@ -68,17 +74,17 @@ public final class ColdChangeReader {
   }
 
   private void completePendingRead() {
-    CompletableFuture<List<ChangeBatch>> read = pendingRead;
+    CompletableFuture<List<DecodedBlock>> read = pendingRead;
     if (read == null) {
       return;
     }
     for (int attempt = 0; attempt < workers.size(); attempt++) {
       ColdReadWorker worker = workers.get(nextWorker);
       nextWorker = (nextWorker + 1) % workers.size();
-      List<ChangeBatch> batches = worker.pollBatches();
-      if (batches != null) {
+      List<DecodedBlock> blocks = worker.pollBlocks();
+      if (blocks != null) {
         pendingRead = null;
-        read.complete(batches);
+        read.complete(blocks);
         return;
       }
       LodestarException failure = worker.getFailure();

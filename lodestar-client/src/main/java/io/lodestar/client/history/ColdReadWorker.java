@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
-import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
-import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.core.stream.DecodedBlock;
+import io.lodestar.parquet.BlockReader;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.PlanSlices;
 import io.lodestar.parquet.SliceOrder;
@@ -31,23 +31,21 @@ final class ColdReadWorker {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_READY_CHUNK_COUNT = 2;
 
-  /** The estimated memory of a batch object, which dominates with narrow projections. */
-  private static final int BATCH_OVERHEAD_BYTES = 56;
-
   /** What one task read before it reached the end of its plan, failed, or had enough. */
-  private record Chunk(List<ChangeBatch> batches, boolean isLast, @Nullable Throwable failure) {}
+  private record Chunk(List<DecodedBlock> blocks, boolean isLast, @Nullable Throwable failure) {}
 
   private final TableContext table;
   private final ClientContext client;
   private final @Nullable BitSet columns;
+  private final BlockPool pool;
   private final Runnable onChange;
   private final RetryBackoff backoff;
 
   /** The unread part of each unfinished range, as {@code {nextOffset, endOffset}}. */
   private final Map<Integer, long[]> remaining = new LinkedHashMap<>();
 
-  private final ArrayDeque<List<ChangeBatch>> readyChunks = new ArrayDeque<>();
-  private @Nullable ChangelogReader reader;
+  private final ArrayDeque<List<DecodedBlock>> readyChunks = new ArrayDeque<>();
+  private @Nullable BlockReader reader;
   private @Nullable LodestarException failure;
 
   /** Whether a plan request, a task or a retry delay is in progress. */
@@ -56,7 +54,12 @@ final class ColdReadWorker {
   private boolean closed;
 
   ColdReadWorker(
-      TableContext table, @Nullable BitSet columns, List<OffsetRange> ranges, Runnable onChange) {
+      TableContext table,
+      @Nullable BitSet columns,
+      List<OffsetRange> ranges,
+      BlockPool pool,
+      Runnable onChange) {
+    this.pool = pool;
     this.table = table;
     this.columns = columns;
     this.onChange = onChange;
@@ -68,10 +71,10 @@ final class ColdReadWorker {
     removeFinishedRanges();
   }
 
-  @Nullable List<ChangeBatch> pollBatches() {
-    List<ChangeBatch> batches = readyChunks.poll();
+  @Nullable List<DecodedBlock> pollBlocks() {
+    List<DecodedBlock> blocks = readyChunks.poll();
     resume();
-    return batches;
+    return blocks;
   }
 
   @Nullable LodestarException getFailure() {
@@ -97,7 +100,7 @@ final class ColdReadWorker {
       closeReader();
     } else if (readyChunks.size() < MAX_READY_CHUNK_COUNT) {
       busy = true;
-      ChangelogReader current = reader;
+      BlockReader current = reader;
       if (current == null) {
         requestPlan();
       } else {
@@ -162,7 +165,7 @@ final class ColdReadWorker {
     int rangeCount = remaining.size();
     removeFinishedRanges();
     if (!slices.isEmpty()) {
-      reader = new ChangelogReader(client.getFileOpener(), columns, SliceOrder.groupByFile(slices));
+      reader = new BlockReader(client.getFileOpener(), columns, SliceOrder.groupByFile(slices));
     } else if (remaining.size() == rangeCount) {
       HistoryPlan.BucketPlan bucket = plan.buckets().get(0);
       retryLater(
@@ -176,40 +179,38 @@ final class ColdReadWorker {
     }
   }
 
-  private static Chunk readChunk(ChangelogReader source) {
-    List<ChangeBatch> batches = new ArrayList<>();
+  private Chunk readChunk(BlockReader source) {
+    List<DecodedBlock> blocks = new ArrayList<>();
     try {
-      for (int byteCount = 0; byteCount < CHUNK_BYTES; ) {
-        ChangeBatch batch = source.readBatch();
-        if (batch == null) {
-          return new Chunk(batches, true, null);
+      for (long byteCount = 0; byteCount < CHUNK_BYTES; ) {
+        DecodedBlock block = pool.acquireBlock();
+        if (!source.readBlock(block)) {
+          pool.releaseBlock(block);
+          return new Chunk(blocks, true, null);
         }
-        batches.add(batch);
-        byteCount += batch.byteCount() + BATCH_OVERHEAD_BYTES;
+        blocks.add(block);
+        byteCount += block.getRetainedBytes();
       }
-      return new Chunk(batches, false, null);
+      return new Chunk(blocks, false, null);
     } catch (IOException | RuntimeException | LinkageError e) {
-      return new Chunk(batches, true, e);
+      return new Chunk(blocks, true, e);
     }
   }
 
   private void acceptChunk(Chunk chunk) {
-    int bucket = -1;
-    long[] range = {};
-    for (ChangeBatch batch : chunk.batches()) {
-      if (batch.bucket() != bucket) {
-        bucket = batch.bucket();
-        range = requireNonNull(remaining.get(bucket));
+    for (DecodedBlock block : chunk.blocks()) {
+      for (OffsetRange decoded : block.getRanges()) {
+        long[] range = requireNonNull(remaining.get(decoded.bucket()));
+        checkState(
+            decoded.startOffset() == range[0],
+            "history continues at offset %s; expected %s",
+            decoded.startOffset(),
+            range[0]);
+        range[0] = decoded.endOffset();
       }
-      checkState(
-          batch.baseOffset() == range[0],
-          "history continues at offset %s; expected %s",
-          batch.baseOffset(),
-          range[0]);
-      range[0] = batch.getEndOffset();
     }
-    if (!chunk.batches().isEmpty()) {
-      readyChunks.add(chunk.batches());
+    if (!chunk.blocks().isEmpty()) {
+      readyChunks.add(chunk.blocks());
       backoff.recordProgress();
     }
     if (chunk.isLast()) {
@@ -234,7 +235,7 @@ final class ColdReadWorker {
   }
 
   private void closeReader() {
-    ChangelogReader finished = reader;
+    BlockReader finished = reader;
     reader = null;
     if (finished != null) {
       client.getBlockingExecutor().execute(() -> HistoryErrors.closeQuietly(finished));

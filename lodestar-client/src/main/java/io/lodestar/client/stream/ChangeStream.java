@@ -51,6 +51,9 @@ public final class ChangeStream implements AutoCloseable {
   private ChangeCursor openCursor;
   private long openChangeCount;
 
+  /** The delivery whose pooled block the last cursor reads. */
+  private Delivery.@Nullable Decoded borrowedDelivery;
+
   private ChangeStream(TableContext table, StreamPlan plan) {
     client = table.getClient();
     projection = plan.projection();
@@ -98,17 +101,7 @@ public final class ChangeStream implements AutoCloseable {
 
   /** Like {@link #poll}, in the encoding of the log. The result stays valid. */
   public List<ChangeBatch> pollBatches(Duration timeout) {
-    if (openDelivery != null) {
-      return ChangeBatches.copyOf(poll(timeout));
-    }
-    Delivery delivery = takeDelivery(timeout);
-    if (delivery == null) {
-      return List.of();
-    }
-    consume(delivery);
-    return delivery instanceof Delivery.Batches cold
-        ? cold.batches()
-        : ChangeBatches.copyOf(newCursor(delivery));
+    return ChangeBatches.copyOf(poll(timeout));
   }
 
   /** Returns the next change, or null if none arrived within {@code timeout} or none is left. */
@@ -192,6 +185,10 @@ public final class ChangeStream implements AutoCloseable {
         timeoutNanos <= 0 || client.getEnvironment().isBlockingAllowed(),
         "a stream was polled on an event loop with timeout=%s; use a timeout of zero",
         timeout);
+    if (borrowedDelivery != null) {
+      borrowedDelivery.pool().releaseBlock(borrowedDelivery.block());
+      borrowedDelivery = null;
+    }
     Delivery delivery = queue.take(timeoutNanos);
     if (delivery != null && delivery.schema().getColumnCount() > getSchema().getColumnCount()) {
       blockCursor = new BlockCursor(delivery.schema());
@@ -207,7 +204,8 @@ public final class ChangeStream implements AutoCloseable {
       blockCursor.wrap(block.frame());
       return block.isPartial() ? new SelectionCursor(blockCursor, block.ranges()) : blockCursor;
     }
-    return new BatchCursor(getSchema(), ((Delivery.Batches) delivery).batches());
+    borrowedDelivery = (Delivery.Decoded) delivery;
+    return blockCursor.wrap(borrowedDelivery.block());
   }
 
   private void consume(Delivery delivery) {

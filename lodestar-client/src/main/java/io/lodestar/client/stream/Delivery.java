@@ -1,9 +1,9 @@
 package io.lodestar.client.stream;
 
-import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.client.history.BlockPool;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
-import java.util.ArrayList;
+import io.lodestar.core.stream.DecodedBlock;
 import java.util.List;
 
 /** Changes that passed the contiguity check, on their way from the event loop to the reader. */
@@ -24,25 +24,21 @@ sealed interface Delivery {
     }
   }
 
-  /** Changes from cold history. */
-  record Batches(Schema schema, List<OffsetRange> ranges, List<ChangeBatch> batches, long byteCount)
-      implements Delivery {
-    static Batches of(Schema schema, List<ChangeBatch> batches) {
-      List<OffsetRange> ranges = new ArrayList<>();
-      long byteCount = 0;
-      long startOffset = batches.isEmpty() ? 0 : batches.get(0).baseOffset();
-      for (int i = 0; i < batches.size(); i++) {
-        ChangeBatch batch = batches.get(i);
-        ChangeBatch next = i + 1 < batches.size() ? batches.get(i + 1) : null;
-        byteCount += batch.byteCount() + 64;
-        if (next == null
-            || next.bucket() != batch.bucket()
-            || next.baseOffset() != batch.getEndOffset()) {
-          ranges.add(new OffsetRange(batch.bucket(), startOffset, batch.getEndOffset()));
-          startOffset = next == null ? 0 : next.baseOffset();
-        }
-      }
-      return new Batches(schema, ranges, batches, byteCount);
+  /** Changes from cold history. The reader releases the block to the pool after its use. */
+  record Decoded(DecodedBlock block, BlockPool pool) implements Delivery {
+    @Override
+    public Schema schema() {
+      return block.getSchema();
+    }
+
+    @Override
+    public List<OffsetRange> ranges() {
+      return block.getRanges();
+    }
+
+    @Override
+    public long byteCount() {
+      return block.getRetainedBytes();
     }
   }
 }

@@ -2,15 +2,14 @@ package io.lodestar.client.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.client.history.BlockPool;
 import io.lodestar.client.history.ColdChangeReader;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
-import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.DecodedBlock;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ final class HistorySource {
   void resume() {
     if (reader != null && !reading && !closed && !queue.isFull()) {
       reading = true;
-      reader.readBatches().thenCompose(this::awaitSchema).whenCompleteAsync(this::handleRead, loop);
+      reader.readBlocks().whenCompleteAsync(this::handleRead, loop);
     }
   }
 
@@ -70,32 +69,23 @@ final class HistorySource {
     }
   }
 
-  /** A file can have columns that were added after this client fetched the schema. */
-  private CompletableFuture<List<ChangeBatch>> awaitSchema(List<ChangeBatch> batches) {
-    int knownSlotCount = table.getInfo().schema().getValueColumnCount();
-    var change = new ChangeReader();
-    for (ChangeBatch batch : batches) {
-      if (change.wrap(batch).next() && change.getSlotCount() > knownSlotCount) {
-        return table.refreshInfo().thenApply(unused -> batches);
-      }
-    }
-    return CompletableFuture.completedFuture(batches);
-  }
-
-  private void handleRead(List<ChangeBatch> batches, @Nullable Throwable failure) {
+  private void handleRead(List<DecodedBlock> blocks, @Nullable Throwable failure) {
     reading = false;
     if (closed) {
       return;
     }
     if (failure != null) {
       session.stop(ClientContext.convertFailure(failure));
-    } else if (batches.isEmpty()) {
+    } else if (blocks.isEmpty()) {
       requireNonNull(reader).close();
       reader = null;
       roundActive = false;
       session.requestAssignment();
     } else {
-      session.deliver(null, Delivery.Batches.of(table.getInfo().schema(), batches));
+      BlockPool pool = requireNonNull(reader).getPool();
+      for (int index = 0; index < blocks.size() && !closed; index++) {
+        session.deliver(null, new Delivery.Decoded(blocks.get(index), pool));
+      }
       resume();
     }
   }

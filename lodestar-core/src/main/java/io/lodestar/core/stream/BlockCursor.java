@@ -66,11 +66,6 @@ public final class BlockCursor implements ChangeCursor {
   @CanIgnoreReturnValue
   public BlockCursor wrap(byte[] frame) {
     changeCount = 0;
-    changeIndex = -1;
-    beforeIndex = -1;
-    rangeIndex = 0;
-    offset = 0;
-    rangeEndOffset = 1;
     var input = new ByteReader(frame);
     ranges = ChangeBlock.readRanges(input);
     long count = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
@@ -85,14 +80,28 @@ public final class BlockCursor implements ChangeCursor {
     for (columnCount = 0; input.hasRemaining(); columnCount++) {
       decodeColumn(input, (int) count);
     }
-    array = decoded.getArray();
-    row.wrapCells(array);
-    before.wrapCells(array);
-    for (int column = 0; column < positions.length; column++) {
-      row.setCell(column, 0, true);
-      before.setCell(column, 0, true);
+    rewind(decoded.getArray(), (int) count);
+    return this;
+  }
+
+  /** Positions the cursor before the first change of {@code block}, which is not copied. */
+  @CanIgnoreReturnValue
+  public BlockCursor wrap(DecodedBlock block) {
+    ranges = block.getRanges();
+    int count = (int) ranges.stream().mapToLong(OffsetRange::countChanges).sum();
+    timestampsOffset = count;
+    distancesOffset = timestampsOffset + count * Long.BYTES;
+    columnCount = 0;
+    for (DecodedBlock.Column column : block.getColumns()) {
+      ColumnPosition position = positions[columnCount++];
+      position.column = column.index();
+      position.statesOffset = column.statesOffset();
+      position.cellOffset = column.statesOffset() + count;
+      position.cellsEnd = column.oldCellsOffset();
+      position.oldCellOffset = column.oldCellsOffset();
+      position.oldCellsEnd = column.endOffset();
     }
-    changeCount = (int) count;
+    rewind(block.getBuffer().getArray(), count);
     return this;
   }
 
@@ -190,6 +199,22 @@ public final class BlockCursor implements ChangeCursor {
   public RowReader getAfter() {
     checkState(getType() != ChangeType.DELETE, "a delete has no after-image");
     return row;
+  }
+
+  private void rewind(byte[] sections, int count) {
+    array = sections;
+    changeCount = count;
+    changeIndex = -1;
+    beforeIndex = -1;
+    rangeIndex = 0;
+    offset = 0;
+    rangeEndOffset = 1;
+    row.wrapCells(array);
+    before.wrapCells(array);
+    for (int column = 0; column < positions.length; column++) {
+      row.setCell(column, 0, true);
+      before.setCell(column, 0, true);
+    }
   }
 
   private void locateOldCell(ColumnPosition position) {

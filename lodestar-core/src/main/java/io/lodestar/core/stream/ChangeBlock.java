@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * deleted row, and an old cell to the before-image of an update that changed the column.
  */
 public final class ChangeBlock {
-  static final int STATE_CHANGED = 1;
-  static final int STATE_NULL = 2;
-  static final int STATE_OLD_NULL = 4;
+  public static final int STATE_CHANGED = 1;
+  public static final int STATE_NULL = 2;
+  public static final int STATE_OLD_NULL = 4;
 
   /** The limit on changes times columns, which bounds the decoded size of a block of nulls. */
   static final int MAX_CELL_COUNT = 1 << 19;

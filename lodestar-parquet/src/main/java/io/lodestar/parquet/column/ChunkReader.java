@@ -1,5 +1,7 @@
 package io.lodestar.parquet.column;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -34,6 +36,8 @@ public final class ChunkReader {
   private int nextHeaderOffset;
   private int pageStartRow;
   private int pageEndRow;
+  private int valueCount;
+  private boolean isIndexedByRow;
 
   public ChunkReader(DataType dataType, boolean required, ZstdDecompressCtx decompressor) {
     this.required = required;
@@ -63,6 +67,27 @@ public final class ChunkReader {
 
   /** Returns the page that holds {@code row}. The result is valid until the next call. */
   public ColumnVector readPage(int row) throws IOException {
+    seekToPage(row);
+    if (!isIndexedByRow) {
+      moveValuesToRows(pageEndRow - pageStartRow);
+      isIndexedByRow = true;
+    }
+    return vector;
+  }
+
+  /**
+   * Like {@link #readPage}, but the values are adjacent, with no gap for a null. The two methods
+   * cannot be used for the same page.
+   */
+  public ColumnVector readDensePage(int row) throws IOException {
+    seekToPage(row);
+    checkState(
+        !isIndexedByRow || valueCount == 0 || valueCount == pageEndRow - pageStartRow,
+        "the page was already read by row");
+    return vector;
+  }
+
+  private void seekToPage(int row) throws IOException {
     if (row < pageStartRow) {
       rewind();
     }
@@ -83,7 +108,6 @@ public final class ChunkReader {
             decompress(header, bodyOffset, body), header.getData_page_header().getEncoding());
       }
     }
-    return vector;
   }
 
   private void rewind() {
@@ -117,8 +141,8 @@ public final class ChunkReader {
 
   private void decodePage(ByteReader input, Encoding encoding) {
     int rowCount = pageEndRow - pageStartRow;
-    int valueCount =
-        required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
+    valueCount = required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
+    isIndexedByRow = valueCount == 0 || valueCount == rowCount;
     if (valueCount == 0) {
       return;
     }
@@ -133,9 +157,6 @@ public final class ChunkReader {
       case RLE_DICTIONARY -> decodeDictionaryIds(input, values, valueCount);
       case PLAIN -> decodePlain(input, values, valueCount);
       default -> throw new MalformedDataException("unsupported page encoding " + encoding);
-    }
-    if (valueCount < rowCount) {
-      moveValuesToRows(values, valueCount, rowCount);
     }
   }
 
@@ -187,7 +208,8 @@ public final class ChunkReader {
   }
 
   /** Works backwards, because a value's row is never below its index. */
-  private void moveValuesToRows(long[] values, int valueCount, int rowCount) {
+  private void moveValuesToRows(int rowCount) {
+    long[] values = vector.values;
     int index = valueCount;
     for (int word = (rowCount - 1) >>> 6; word >= 0; word--) {
       for (long bits = vector.presence[word]; bits != 0; ) {

@@ -1,10 +1,14 @@
 package io.lodestar.parquet.column;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.DataType;
 
-/** One decoded page of one column. Rows are numbered from the start of the page. */
+/**
+ * One decoded page of one column. Rows are numbered from the start of the page. A vector from
+ * {@link ChunkReader#readDensePage} supports only the methods that say so.
+ */
 public final class ColumnVector {
   /** The number of bytes after a value that a copy may read and write. */
   public static final int PADDING = 64;
@@ -12,8 +16,8 @@ public final class ColumnVector {
   private final int width;
   private final boolean isNumber;
 
-  /** One bit for each non-null row. */
-  final long[] presence = new long[ColumnBuffer.MAX_ROW_COUNT / Long.SIZE];
+  /** One bit for each non-null row, and a word of padding. */
+  final long[] presence = new long[ColumnBuffer.MAX_ROW_COUNT / Long.SIZE + 1];
 
   /**
    * For each non-null row, the value's bits, or {@code offset << 32 | length} in {@link #contents}.
@@ -79,6 +83,80 @@ public final class ColumnVector {
       System.arraycopy(contents, (int) (value >>> 32), target, position, length);
     }
     return position + length;
+  }
+
+  /** Returns the non-null bits of the 64 rows from {@code row}. The vector may be dense. */
+  public long getPresenceBits(int row) {
+    // Two shifts, because a shift by 64 would be one by 0.
+    return presence[row >>> 6] >>> row | presence[(row >>> 6) + 1] << 1 << ~row;
+  }
+
+  /** Appends the cells of the non-null rows in {@code [startRow, endRow)} of a dense vector. */
+  public void copyCells(int startRow, int endRow, ByteWriter output) {
+    int from = countValuesBefore(startRow);
+    int to = countValuesBefore(endRow);
+    if (from == to) {
+      return;
+    }
+    if (width == DataType.VARIABLE_WIDTH) {
+      copySizedCells(from, to, output);
+    } else if (isNumber) {
+      copyNumbers(from, to, output);
+    } else {
+      output.writeBytes(contents, getContentOffset(from), (to - from) * width);
+    }
+  }
+
+  int countValuesBefore(int row) {
+    int count = Long.bitCount(presence[row >>> 6] & ((1L << row) - 1));
+    for (int word = 0; word < row >>> 6; word++) {
+      count += Long.bitCount(presence[word]);
+    }
+    return count;
+  }
+
+  private void copyNumbers(int from, int to, ByteWriter output) {
+    int count = to - from;
+    int offset = output.reserve(count * width);
+    byte[] target = output.getArray();
+    long[] numbers = values;
+    if (width == Long.BYTES) {
+      for (int index = 0; index < count; index++) {
+        Bytes.putLong(target, offset + index * Long.BYTES, numbers[from + index]);
+      }
+    } else if (width == Integer.BYTES) {
+      for (int index = 0; index < count; index++) {
+        Bytes.putInt(target, offset + index * Integer.BYTES, (int) numbers[from + index]);
+      }
+    } else {
+      for (int index = 0; index < count; index++) {
+        target[offset + index] = (byte) numbers[from + index];
+      }
+    }
+  }
+
+  private void copySizedCells(int from, int to, ByteWriter output) {
+    long[] references = values;
+    int byteCount = (to - from) * Bytes.getVarIntLength(maxContentLength);
+    for (int index = from; index < to; index++) {
+      byteCount += (int) references[index];
+    }
+    int position = output.reserve(byteCount + PADDING);
+    byte[] target = output.getArray();
+    if (maxContentLength <= PADDING) {
+      byte[] source = contents;
+      for (int index = from; index < to; index++) {
+        long reference = references[index];
+        target[position] = (byte) reference;
+        System.arraycopy(source, (int) (reference >>> 32), target, position + 1, PADDING);
+        position += 1 + (int) reference;
+      }
+    } else {
+      for (int index = from; index < to; index++) {
+        position = copyCell(index, target, position);
+      }
+    }
+    output.truncate(position);
   }
 
   static long toContentReference(int offset, int length) {
