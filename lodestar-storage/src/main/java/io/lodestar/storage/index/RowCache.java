@@ -18,9 +18,12 @@ final class RowCache {
   private static final int HEADROOM_CHUNK_COUNT = 4;
 
   /**
-   * Eviction scans at most this many bytes per appended byte, unless the cache is over capacity.
+   * Eviction scans this many bytes per appended byte for each chunk by which memory exceeds its
+   * target. A constant high rate would work in bursts that saturate the event loop.
    */
-  private static final int SCAN_RATIO = 16;
+  private static final int SCAN_RATIO_PER_CHUNK = 4;
+
+  private static final int MAX_SCAN_RATIO = 16;
 
   private static final int EVICTION_BATCH_SIZE = 32;
 
@@ -172,12 +175,14 @@ final class RowCache {
 
   /** Frees memory in proportion to what was appended since the last call. Moves records. */
   void evictIfNeeded() {
-    long scanBudget = SCAN_RATIO * appendedBytesSinceEviction;
-    appendedBytesSinceEviction = 0;
     long headroomBytes = (long) HEADROOM_CHUNK_COUNT * log.getChunkLength();
     // A small index does not take the whole budget just to hold overwritten records.
     long targetBytes =
         Math.min(capacityBytes - headroomBytes, 2 * liveBytes + writeBufferBytes + headroomBytes);
+    long scanRatio =
+        Math.ceilDiv(SCAN_RATIO_PER_CHUNK * (getMemoryBytes() - targetBytes), log.getChunkLength());
+    long scanBudget = Math.min(scanRatio, MAX_SCAN_RATIO) * appendedBytesSinceEviction;
+    appendedBytesSinceEviction = 0;
     while (getMemoryBytes() > targetBytes && scanBudget > 0) {
       RecordLog.Chunk chunk = log.getOldestEvictableChunk();
       if (chunk == null) {

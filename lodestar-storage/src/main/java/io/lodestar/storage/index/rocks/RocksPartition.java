@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
-import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -25,18 +24,8 @@ record RocksPartition(RocksEngine engine, RocksStore store, long id, long groupI
 
   @Override
   public boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength) {
-    Lock lock = engine.getUsageLock();
-    if (!lock.tryLock()) {
-      return true;
-    }
-    try {
-      return store.isClosed()
-          || store
-              .getDatabase()
-              .keyMayExist(RocksStore.encodeKey(id, sortKey, key, keyOffset, keyLength), null);
-    } finally {
-      lock.unlock();
-    }
+    // keyMayExist took 48 µs of the event loop once the filters outgrew the block cache.
+    return true;
   }
 
   byte @Nullable [] readRow(long sortKey, byte[] key) throws IOException {
