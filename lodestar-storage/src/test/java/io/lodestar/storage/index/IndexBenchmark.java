@@ -3,7 +3,6 @@ package io.lodestar.storage.index;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.net.NettyEnvironment;
@@ -14,7 +13,6 @@ import io.lodestar.core.units.Units;
 import io.lodestar.storage.disk.LocalDisk;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -26,13 +24,16 @@ import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 
 /**
- * Drives one shard's index open-loop with Zipf 0.75 puts and reads of 200-byte rows, and checks
- * every read. It loads the directory first if that is empty. See docs/performance.md for the
- * properties.
+ * Drives one shard's index open-loop with Zipf 0.75 puts and reads of rows that average 200 bytes,
+ * whose hot set changes every minute, and checks every read. It loads the directory first if that
+ * is empty. See docs/performance.md for the properties.
  */
 final class IndexBenchmark implements BucketIndex.Listener {
   private static final int KEY_LENGTH = 16;
-  private static final int VALUE_LENGTH = 184;
+  private static final int MIN_VALUE_LENGTH = 152;
+  private static final int MAX_VALUE_LENGTH = 216;
+  private static final long HOT_SET_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final byte UNKNOWN_VERSION = 0;
   private static final int BATCH_SIZE = 64;
   private static final int MAX_PENDING_READ_COUNT = 4096;
 
@@ -43,7 +44,13 @@ final class IndexBenchmark implements BucketIndex.Listener {
   private final RandomGenerator random = new SplittableRandom();
   private final Histogram latencies = new Histogram(2);
   private final byte[] key = new byte[KEY_LENGTH];
-  private final byte[] value = new byte[VALUE_LENGTH];
+  private final byte[] value = new byte[MAX_VALUE_LENGTH];
+  private final Histogram stepDurations = new Histogram(2);
+
+  /** By key, the low byte of the last version that this process put. */
+  private final byte[] versions = new byte[keyCount];
+
+  private final byte[] batchVersions = new byte[BATCH_SIZE];
   private final long[] batchIds = new long[BATCH_SIZE];
   private final IndexRow row = new IndexRow();
   private final EventLoop loop;
@@ -53,6 +60,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
   private long putNanos;
   private long probeNanos;
   private int pendingReadCount;
+  private long hotSetOffset;
 
   private IndexBenchmark(EventLoop loop, ShardIndex index) {
     this.loop = loop;
@@ -101,33 +109,40 @@ final class IndexBenchmark implements BucketIndex.Listener {
     throw new AssertionError(cause);
   }
 
-  private void runPhase(String name, Consumer<Runnable> phase) {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private void runPhase(String name, Consumer<Runnable> phase) throws IOException {
     IndexStatistics before = CompletableFuture.supplyAsync(index::getStatistics, loop).join();
-    long startCpuNanos = system.getProcessCpuTime();
+    ProcessUsage startUsage = ProcessUsage.read();
     long startNanos = System.nanoTime();
     putCount = readCount = putNanos = probeNanos = 0;
     latencies.reset();
+    stepDurations.reset();
     var result = new CompletableFuture<IndexStatistics>();
     loop.execute(() -> phase.accept(() -> result.complete(index.getStatistics())));
     IndexStatistics after = result.join();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
+    ProcessUsage usage = ProcessUsage.read().subtract(startUsage);
     long missCount = after.missCount() - before.missCount();
     System.out.printf(
-        "%s %.0f s: %.0f puts/s, %.0f reads/s | CPU %.2f us/put in all; on the loop %.2f us/put, %.2f us/read"
-            + " | misses %.1f%%, %.2f blocks/miss | flushed %.0f + merged %.0f B/put | disk %.0f B/key, metadata %.2f B/key"
-            + " | read p50 %.2f, p99 %.2f, p99.9 %.2f, max %.0f ms%n",
+        "%s %.0f s: %.0f puts/s, %.0f reads/s | ns/put: loop %.0f, flush %.0f, merge %.0f, other %.0f"
+            + " | ns/read: loop %.0f | step p99.99 %.2f, max %.1f ms"
+            + " | misses %.1f%%, each %.2f blocks, %.1f us | device B/put: written %.0f, read %.0f"
+            + " | B/key: disk %.0f, metadata %.2f | read p50 %.2f, p99 %.2f, p99.9 %.2f, max %.0f ms%n",
         name,
         seconds,
         putCount / seconds,
         readCount / seconds,
-        (system.getProcessCpuTime() - startCpuNanos) / 1e3 / putCount,
-        putNanos / 1e3 / putCount,
-        probeNanos / 1e3 / readCount,
+        (double) putNanos / putCount,
+        (double) usage.flushNanos() / putCount,
+        (double) usage.mergeNanos() / putCount,
+        (double) usage.otherNanos() / putCount,
+        (double) probeNanos / readCount,
+        stepDurations.getValueAtPercentile(99.99) / 1e6,
+        stepDurations.getMaxValue() / 1e6,
         100.0 * missCount / readCount,
         (double) (after.blockReadCount() - before.blockReadCount()) / missCount,
-        (double) (after.flushedBytes() - before.flushedBytes()) / putCount,
-        (double) (after.mergedBytes() - before.mergedBytes()) / putCount,
+        usage.readNanos() / 1e3 / missCount,
+        (double) usage.writtenBytes() / putCount,
+        (double) usage.readBytes() / putCount,
         (double) after.diskBytes() / keyCount,
         (double) after.metadataBytes() / keyCount,
         latencies.getValueAtPercentile(50) / 1e6,
@@ -139,6 +154,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
   private void loadRows(Runnable onDone) {
     long startNanos = System.nanoTime();
     for (int i = 0; i < 10_000 && putCount < keyCount; i++) {
+      versions[(int) putCount] = (byte) putCount;
       putRow(putCount);
     }
     putNanos += System.nanoTime() - startNanos;
@@ -158,6 +174,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
       onDone.run();
       return;
     }
+    hotSetOffset = loop.getNanoTime() / HOT_SET_NANOS * 7_654_321L & Integer.MAX_VALUE;
     boolean isBehind = false;
     if (elapsedNanos <= durationNanos) {
       if (putCount + BATCH_SIZE <= elapsedNanos * 1e-9 * putRate && !index.isFull()) {
@@ -180,24 +197,33 @@ final class IndexBenchmark implements BucketIndex.Listener {
 
   private void putBatch() {
     Arrays.setAll(batchIds, _ -> chooseId());
+    for (int i = 0; i < BATCH_SIZE; i++) {
+      versions[(int) batchIds[i]] = (byte) (putCount + i);
+    }
     long startNanos = System.nanoTime();
     for (long id : batchIds) {
       putRow(id);
     }
-    putNanos += System.nanoTime() - startNanos;
+    long durationNanos = System.nanoTime() - startNanos;
+    putNanos += durationNanos;
+    stepDurations.recordValue(durationNanos);
   }
 
   private void readBatch(long dueNanos) {
     Arrays.setAll(batchIds, _ -> chooseId());
+    for (int i = 0; i < BATCH_SIZE; i++) {
+      batchVersions[i] = versions[(int) batchIds[i]];
+    }
     long startNanos = System.nanoTime();
     for (long id : batchIds) {
       getBucket(id).prefetch(encodeKey(id), 0, KEY_LENGTH, hashId(id));
     }
     int foundCount = 0;
-    for (long id : batchIds) {
+    for (int i = 0; i < BATCH_SIZE; i++) {
+      long id = batchIds[i];
       switch (getBucket(id).probe(encodeKey(id), 0, KEY_LENGTH, hashId(id), row)) {
         case FOUND -> {
-          checkRow(id, row);
+          checkRow(id, batchVersions[i], row);
           foundCount++;
         }
         case ABSENT -> throw new AssertionError("key " + id + " is absent");
@@ -220,7 +246,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
             new BucketIndex.ReadCallback() {
               @Override
               public void onRow(IndexRow storedRow) {
-                checkRow(id, storedRow);
+                checkRow(id, versions[(int) id], storedRow);
                 pendingReadCount--;
                 latencies.recordValue(Math.max(0, loop.getNanoTime() - dueNanos));
               }
@@ -232,23 +258,26 @@ final class IndexBenchmark implements BucketIndex.Listener {
             });
   }
 
-  private static void checkRow(long id, IndexRow actual) {
+  private static void checkRow(long id, byte expectedVersion, IndexRow actual) {
     checkState(
-        Bytes.getLong(actual.getArray(), actual.getValueOffset() + VALUE_LENGTH - 8) == id,
-        "key %s has another key's row",
+        Bytes.getLong(actual.getArray(), actual.getValueOffset()) == id
+            && (expectedVersion == UNKNOWN_VERSION
+                || expectedVersion == (byte) actual.getVersion()),
+        "key %s has an outdated row or that of another key",
         id);
   }
 
   private void putRow(long id) {
-    Bytes.putLong(value, VALUE_LENGTH - 8, id);
-    getBucket(id).put(encodeKey(id), 0, KEY_LENGTH, hashId(id), value, 0, VALUE_LENGTH, putCount++);
+    Bytes.putLong(value, 0, id);
+    int valueLength = random.nextInt(MIN_VALUE_LENGTH, MAX_VALUE_LENGTH);
+    getBucket(id).put(encodeKey(id), 0, KEY_LENGTH, hashId(id), value, 0, valueLength, putCount++);
   }
 
   /** Inverts the continuous Zipf distribution, and then scrambles the ranks. */
   private long chooseId() {
     double root = 1 + random.nextDouble() * (Math.sqrt(Math.sqrt(keyCount)) - 1);
     long rank = (long) (root * root * root * root);
-    return rank * 2_654_435_761L % keyCount;
+    return (rank * 2_654_435_761L + hotSetOffset) % keyCount;
   }
 
   private byte[] encodeKey(long id) {
