@@ -13,6 +13,8 @@ import io.lodestar.core.units.Units;
 import io.lodestar.storage.disk.LocalDisk;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -29,6 +31,7 @@ import org.HdrHistogram.Histogram;
  * is empty. See docs/performance.md for the properties.
  */
 final class IndexBenchmark implements BucketIndex.Listener {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int KEY_LENGTH = 16;
   private static final int MIN_VALUE_LENGTH = 152;
   private static final int MAX_VALUE_LENGTH = 216;
@@ -152,12 +155,12 @@ final class IndexBenchmark implements BucketIndex.Listener {
   }
 
   private void loadRows(Runnable onDone) {
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     for (int i = 0; i < 10_000 && putCount < keyCount; i++) {
       versions[(int) putCount] = (byte) putCount;
       putRow(putCount);
     }
-    putNanos += System.nanoTime() - startNanos;
+    putNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     if (putCount < keyCount) {
       index.whenNotFull(() -> loadRows(onDone));
     } else {
@@ -200,11 +203,11 @@ final class IndexBenchmark implements BucketIndex.Listener {
     for (int i = 0; i < BATCH_SIZE; i++) {
       versions[(int) batchIds[i]] = (byte) (putCount + i);
     }
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     for (long id : batchIds) {
       putRow(id);
     }
-    long durationNanos = System.nanoTime() - startNanos;
+    long durationNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
     putNanos += durationNanos;
     stepDurations.recordValue(durationNanos);
   }
@@ -214,7 +217,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
     for (int i = 0; i < BATCH_SIZE; i++) {
       batchVersions[i] = versions[(int) batchIds[i]];
     }
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     for (long id : batchIds) {
       getBucket(id).prefetch(encodeKey(id), 0, KEY_LENGTH, hashId(id));
     }
@@ -230,7 +233,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
         case NEEDS_IO -> readFromDisk(id, dueNanos);
       }
     }
-    probeNanos += System.nanoTime() - startNanos;
+    probeNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     latencies.recordValueWithCount(Math.max(0, loop.getNanoTime() - dueNanos), foundCount);
     readCount += BATCH_SIZE;
   }
