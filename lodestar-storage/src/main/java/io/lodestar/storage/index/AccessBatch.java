@@ -13,18 +13,17 @@ final class AccessBatch {
   private static final int MAX_ROWS_LENGTH = 16 << 10;
 
   private final RowCache cache;
-  private final Runnable onPutsApplied;
+
   private final ByteWriter rows = new ByteWriter(2 * MAX_ROWS_LENGTH);
-  private final CachedBucketIndex[] putBuckets = new CachedBucketIndex[MAX_PUT_COUNT];
+  private final RecordOwner[] putOwners = new RecordOwner[MAX_PUT_COUNT];
   private final int[] putHashes = new int[MAX_PUT_COUNT];
   private final int[] probeHashes = new int[MAX_PROBE_COUNT];
   private int putCount;
   private int probeCount;
   private long totalPutBytes;
 
-  AccessBatch(RowCache cache, Runnable onPutsApplied) {
+  AccessBatch(RowCache cache) {
     this.cache = cache;
-    this.onPutsApplied = onPutsApplied;
   }
 
   /** Returns the length of all rows that were ever put, coalesced or not. */
@@ -33,7 +32,7 @@ final class AccessBatch {
   }
 
   void addPut(
-      CachedBucketIndex bucket,
+      RecordOwner owner,
       long sortKey,
       long version,
       byte[] key,
@@ -46,8 +45,8 @@ final class AccessBatch {
     RowLayout.writeHeader(rows.getArray(), offset, sortKey, version, keyLength, valueLength);
     rows.writeBytes(key, keyOffset, keyLength);
     rows.writeBytes(value, valueOffset, valueLength);
-    putBuckets[putCount] = bucket;
-    putHashes[putCount++] = RecordLayout.computeHash(bucket.getOwnerId(), sortKey);
+    putOwners[putCount] = owner;
+    putHashes[putCount++] = RecordLayout.computeHash(owner.id, sortKey);
     if (putCount == MAX_PUT_COUNT || rows.getLength() >= MAX_ROWS_LENGTH) {
       applyPuts();
     }
@@ -79,12 +78,11 @@ final class AccessBatch {
     cache.touchRecords(putHashes, putCount);
     byte[] array = rows.getArray();
     for (int i = 0, offset = 0; i < putCount; i++, offset += RowLayout.getLength(array, offset)) {
-      cache.putDirtyRow(putBuckets[i].getOwnerId(), putBuckets[i].getDirtyRows(), array, offset);
+      cache.putDirtyRow(putOwners[i], array, offset);
     }
     totalPutBytes += rows.getLength();
     putCount = 0;
     rows.clear();
     cache.evictIfNeeded();
-    onPutsApplied.run();
   }
 }

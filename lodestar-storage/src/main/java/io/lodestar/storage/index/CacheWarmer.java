@@ -49,24 +49,25 @@ final class CacheWarmer implements IndexCursor.Callback {
     IndexRow row = new IndexRow();
     while (rows.readRow(row)) {
       cache.putCleanRowIfAbsent(
-          bucket.getOwnerId(), row.getArray(), row.getKeyOffset() - RowLayout.HEADER_LENGTH);
+          bucket.getOwner(), row.getArray(), row.getKeyOffset() - RowLayout.HEADER_LENGTH);
       nextSortKey = row.getSortKey();
     }
     cache.evictIfNeeded();
     if (!continues) {
-      finishBucket();
+      finishBucket(isLast);
     }
   }
 
   @Override
   public void onFailure(Throwable cause) {
-    finishBucket();
+    finishBucket(false);
   }
 
-  private void finishBucket() {
-    buckets.removeFirst();
+  private void finishBucket(boolean isComplete) {
+    buckets.removeFirst().getOwner().finishLoading(isComplete);
     nextSortKey = Long.MIN_VALUE;
     if (!cache.hasSpareCapacity()) {
+      buckets.forEach(bucket -> bucket.getOwner().finishLoading(false));
       buckets.clear();
     }
     openCursor();

@@ -28,9 +28,7 @@ final class CachedBucketIndex implements BucketIndex {
   private byte @Nullable [] durableState;
 
   /** Identifies the cached rows. It changes with the partition. */
-  private int ownerId;
-
-  private DirtyRows dirtyRows;
+  private RecordOwner owner;
 
   /** The rows of the flush in progress. */
   private DirtyRows.@Nullable Snapshot flushingRows;
@@ -47,23 +45,19 @@ final class CachedBucketIndex implements BucketIndex {
       CachedShardIndex shard,
       long groupId,
       IndexEngine.Partition partition,
-      byte @Nullable [] state) {
+      byte @Nullable [] state,
+      RecordOwner.Residency residency) {
     this.shard = shard;
     this.groupId = groupId;
     this.partition = partition;
     cache = shard.getCache();
     batch = shard.getBatch();
-    ownerId = cache.registerOwner();
+    owner = cache.registerOwner(residency);
     durableState = state;
-    dirtyRows = new DirtyRows(cache.getLog());
   }
 
-  int getOwnerId() {
-    return ownerId;
-  }
-
-  DirtyRows getDirtyRows() {
-    return dirtyRows;
+  RecordOwner getOwner() {
+    return owner;
   }
 
   long getFlushCount() {
@@ -119,7 +113,7 @@ final class CachedBucketIndex implements BucketIndex {
   @Override
   public long estimateRowCount() {
     return partition.estimateRowCount()
-        + dirtyRows.getCount()
+        + owner.dirtyRows.getCount()
         + (flushingRows == null ? 0 : flushingRows.count());
   }
 
@@ -147,7 +141,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   @Override
   public void prefetch(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
-    batch.addProbe(ownerId, RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash));
+    batch.addProbe(owner.id, RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash));
   }
 
   @Override
@@ -155,10 +149,11 @@ final class CachedBucketIndex implements BucketIndex {
       byte[] key, int keyOffset, int keyLength, long bucketKeyHash, IndexRow row) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     batch.drain();
-    if (cache.findRow(ownerId, sortKey, key, keyOffset, keyLength, row)) {
+    if (cache.findRow(owner.id, sortKey, key, keyOffset, keyLength, row)) {
       return row.isTombstone() ? ProbeResult.ABSENT : ProbeResult.FOUND;
     }
-    return failure != null || partition.mayContain(sortKey, key, keyOffset, keyLength)
+    return failure != null
+            || (!owner.isResident() && partition.mayContain(sortKey, key, keyOffset, keyLength))
         ? ProbeResult.NEEDS_IO
         : ProbeResult.ABSENT;
   }
@@ -170,7 +165,7 @@ final class CachedBucketIndex implements BucketIndex {
     Read read =
         new Read(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), sortKey, callback);
     batch.drain();
-    if (failure != null || read.findCachedRow()) {
+    if (failure != null || owner.isResident() || read.findCachedRow()) {
       shard.getReadQueue().submitCompletion(read);
     } else {
       read.submitToDisk();
@@ -209,20 +204,24 @@ final class CachedBucketIndex implements BucketIndex {
 
   /** Freezes the changes since the last flush. Returns null if there are none. */
   IndexEngine.@Nullable Update beginFlush() {
-    if (listener == null || failure != null || (dirtyRows.getCount() == 0 && !isStateChanged)) {
+    if (listener == null
+        || failure != null
+        || (owner.dirtyRows.getCount() == 0 && !isStateChanged)) {
       return null;
     }
     isStateChanged = false;
     byte[] state = listener.captureState();
-    DirtyRows.Snapshot rows = dirtyRows.freeze(cache.getLog());
+    DirtyRows.Snapshot rows = owner.dirtyRows.freeze(cache.getLog());
     flushingRows = rows;
-    dirtyRows = new DirtyRows(cache.getLog());
+    owner.dirtyRows = new DirtyRows(cache.getLog());
     return new IndexEngine.Update(
         partition,
         () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
         rows.count(),
         rows.length(),
-        state);
+        state,
+        cache.getLog().getActiveGeneration(),
+        cache.getCoverage(owner));
   }
 
   /** Records that {@code update} is durable. Must precede the eviction of its rows. */
@@ -254,7 +253,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   void drop() {
     discardRows(new IllegalStateException("bucket " + GroupIds.format(groupId) + " was dropped"));
-    cache.unregisterOwner(ownerId);
+    cache.unregisterOwner(owner);
     listener = null;
   }
 
@@ -269,10 +268,9 @@ final class CachedBucketIndex implements BucketIndex {
 
   private void discardRows(@Nullable Throwable newFailure) {
     batch.drain();
-    cache.unregisterOwner(ownerId);
-    ownerId = cache.registerOwner();
+    cache.unregisterOwner(owner);
+    owner = cache.registerOwner(RecordOwner.Residency.RESIDENT);
     partition = shard.replacePartition(groupId, partition);
-    dirtyRows = new DirtyRows(cache.getLog());
     flushingRows = null;
     durableState = null;
     failure = newFailure;
@@ -291,14 +289,14 @@ final class CachedBucketIndex implements BucketIndex {
         keyLength <= MAX_KEY_LENGTH, "keyLength=%s exceeds %s", keyLength, MAX_KEY_LENGTH);
     if (failure == null) {
       batch.addPut(
-          this, sortKey, version, key, keyOffset, keyLength, value, valueOffset, valueLength);
+          owner, sortKey, version, key, keyOffset, keyLength, value, valueOffset, valueLength);
     }
   }
 
   private IndexCursor openCursor(long minSortKey, long maxSortKey, byte[] prefix) {
     batch.drain();
     List<DirtyRows.Snapshot> newestFirst = new ArrayList<>();
-    newestFirst.add(dirtyRows.freeze(cache.getLog()));
+    newestFirst.add(owner.dirtyRows.freeze(cache.getLog()));
     if (flushingRows != null) {
       newestFirst.add(flushingRows);
     }
@@ -326,7 +324,7 @@ final class CachedBucketIndex implements BucketIndex {
     }
 
     boolean findCachedRow() {
-      return cache.findRow(ownerId, sortKey, key, 0, key.length, scratchRow);
+      return cache.findRow(owner.id, sortKey, key, 0, key.length, scratchRow);
     }
 
     void submitToDisk() {
@@ -353,13 +351,17 @@ final class CachedBucketIndex implements BucketIndex {
       }
       batch.drain();
       if (!findCachedRow()) {
+        if (owner.isResident()) {
+          callback.onRow(null);
+          return;
+        }
         if (flushCountAtStart != flushCount) {
           submitToDisk();
           return;
         }
         byte[] row = Objects.requireNonNullElseGet(lookup.getRow(), this::createTombstone);
         cache.evictIfNeeded();
-        cache.putCleanRowIfAbsent(ownerId, row, 0);
+        cache.putCleanRowIfAbsent(owner, row, 0);
         scratchRow.wrap(row, 0);
       }
       callback.onRow(scratchRow.isTombstone() ? null : scratchRow);

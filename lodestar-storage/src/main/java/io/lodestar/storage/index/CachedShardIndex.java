@@ -69,14 +69,19 @@ final class CachedShardIndex implements ShardIndex {
     this.scanExecutor = scanExecutor;
     this.flushExecutor = flushExecutor;
     writeBufferBytes = options.getWriteBufferBytes();
-    cache = new RowCache(options, scanExecutor);
-    batch = new AccessBatch(cache, this::flushIfBufferIsFull);
+    cache = new RowCache(options, scanExecutor, this::flushIfBufferIsFull);
+    batch = new AccessBatch(cache);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
     synchronized (buckets) {
       for (IndexEngine.StoredBucket stored : engine.recoverBuckets(this::onEngineCorruption)) {
         buckets.put(
             stored.groupId(),
-            new CachedBucketIndex(this, stored.groupId(), stored.partition(), stored.state()));
+            new CachedBucketIndex(
+                this,
+                stored.groupId(),
+                stored.partition(),
+                stored.state(),
+                RecordOwner.Residency.LOADING));
       }
     }
     warmer =
@@ -95,9 +100,17 @@ final class CachedShardIndex implements ShardIndex {
     CachedBucketIndex bucket =
         buckets.computeIfAbsent(
             groupId,
-            _ -> new CachedBucketIndex(this, groupId, engine.createPartition(groupId), null));
+            _ ->
+                new CachedBucketIndex(
+                    this,
+                    groupId,
+                    engine.createPartition(groupId),
+                    null,
+                    RecordOwner.Residency.RESIDENT));
     bucket.open(listener);
-    if (warmer != null && bucket.getDurableState() != null) {
+    if (warmer == null) {
+      bucket.getOwner().finishLoading(false);
+    } else if (!bucket.getOwner().isResident()) {
       warmer.addBucket(bucket);
     }
     return bucket;

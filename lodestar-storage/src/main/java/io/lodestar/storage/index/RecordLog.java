@@ -75,6 +75,11 @@ final class RecordLog {
   private long activeGeneration = 1;
   private long durableGeneration;
 
+  /** No chunk holds a dirty record of this generation or an earlier one. */
+  private long freedGeneration;
+
+  private boolean hasNewCleanRecord;
+
   RecordLog(long capacityBytes, Executor executor) {
     this.executor = executor;
     int chunkSize =
@@ -97,6 +102,14 @@ final class RecordLog {
 
   long getUsedBytes() {
     return usedBytes;
+  }
+
+  long getActiveGeneration() {
+    return activeGeneration;
+  }
+
+  long getFreedGeneration() {
+    return freedGeneration;
   }
 
   /** Returns the length of all records that were ever appended as dirty. */
@@ -130,12 +143,19 @@ final class RecordLog {
       cleanTail = createChunk(length);
       chunkPositions[cleanTail.id] = Long.MIN_VALUE;
     }
+    hasNewCleanRecord = true;
     return allocate(cleanTail, length);
   }
 
   /** Starts a new generation. The previous one must be durable. */
   void freezeGeneration() {
     activeGeneration++;
+    // The last records of a warm-up would otherwise stay clean forever.
+    if (!hasNewCleanRecord && cleanTail.length > 0) {
+      evictableChunks.add(cleanTail);
+      cleanTail = new Chunk(0, NO_ARRAY);
+    }
+    hasNewCleanRecord = false;
   }
 
   void markFrozenGenerationDurable() {
@@ -165,6 +185,8 @@ final class RecordLog {
     memory = memory.withChunk(chunk.id, NO_ARRAY);
     usedChunkIds.clear(chunk.id);
     usedBytes -= chunk.array.length;
+    // Dirty chunks are freed in order, and the next one may continue this one's last generation.
+    freedGeneration = Math.max(freedGeneration, chunk.generation - 1);
 
     if (chunk.array.length == chunkLength
         && recycledArrays.size() < MAX_SPARE_COUNT

@@ -1,8 +1,9 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.RowLayout;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,16 +15,17 @@ import java.util.concurrent.Executor;
  */
 final class RowCache {
 
-  /** Eviction starts this many chunks below the capacity, because it moves rows before it frees. */
-  private static final int HEADROOM_CHUNK_COUNT = 4;
+  /**
+   * Eviction starts at least this far below the capacity, because it moves rows before it frees.
+   */
+  private static final int MIN_HEADROOM_CHUNK_COUNT = 4;
 
   /**
-   * Eviction scans this many bytes per appended byte for each chunk by which memory exceeds its
-   * target. A constant high rate would work in bursts that saturate the event loop.
+   * Eviction scans this many bytes per appended byte when the headroom is used up, and
+   * proportionally fewer before. A constant high rate would work in bursts that saturate the event
+   * loop.
    */
-  private static final int SCAN_RATIO_PER_CHUNK = 4;
-
-  private static final int MAX_SCAN_RATIO = 16;
+  private static final int MAX_SCAN_RATIO = 32;
 
   private static final int EVICTION_BATCH_SIZE = 32;
 
@@ -31,16 +33,21 @@ final class RowCache {
   private final RecordLog log;
   private final long capacityBytes;
   private final long writeBufferBytes;
-  private final IntSet ownerIds = new IntOpenHashSet();
+  private final long headroomBytes;
+  private final Runnable onDirtyBytesAdded;
+  private final Int2ObjectMap<RecordOwner> owners = new Int2ObjectOpenHashMap<>();
   private final int[] evictionOffsets = new int[EVICTION_BATCH_SIZE];
   private final int[] evictionHashes = new int[EVICTION_BATCH_SIZE];
   private int lastOwnerId;
 
-  /** The length of the records in the address table. */
+  /** The length of the registered owners' records in the address table. */
   private long liveBytes;
 
   private long activeDirtyBytes;
   private long appendedBytesSinceEviction;
+
+  /** The bytes that eviction may still scan. Negative after a batch that exceeded them. */
+  private long scanCredit;
 
   /** The next record to examine in the oldest evictable chunk. */
   private int scanOffset;
@@ -48,10 +55,13 @@ final class RowCache {
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private long touchSum;
 
-  RowCache(IndexOptions options, Executor executor) {
+  RowCache(IndexOptions options, Executor executor, Runnable onDirtyBytesAdded) {
+    this.onDirtyBytesAdded = onDirtyBytesAdded;
     capacityBytes = options.getCacheBytes();
     writeBufferBytes = options.getWriteBufferBytes();
     log = new RecordLog(capacityBytes, executor);
+    headroomBytes =
+        Math.max((long) MIN_HEADROOM_CHUNK_COUNT * log.getChunkLength(), capacityBytes / 16);
   }
 
   RecordLog getLog() {
@@ -71,14 +81,29 @@ final class RowCache {
     return liveBytes + table.getMemoryBytes() < capacityBytes - capacityBytes / 4;
   }
 
-  int registerOwner() {
-    ownerIds.add(++lastOwnerId);
-    return lastOwnerId;
+  RecordOwner registerOwner(RecordOwner.Residency residency) {
+    RecordOwner owner = new RecordOwner(++lastOwnerId, residency, new DirtyRows(log));
+    owners.put(owner.id, owner);
+    return owner;
   }
 
   /** Abandons the owner's records, which eviction then discards. */
-  void unregisterOwner(int ownerId) {
-    ownerIds.remove(ownerId);
+  void unregisterOwner(RecordOwner owner) {
+    if (owners.remove(owner.id) != null) {
+      liveBytes -= owner.liveBytes;
+    }
+  }
+
+  /** Returns what a flush of {@code owner} that starts now may assume. */
+  CacheCoverage getCoverage(RecordOwner owner) {
+    return switch (owner.residency) {
+      case LOADING -> CacheCoverage.LOADING;
+      case PARTIAL -> CacheCoverage.PARTIAL;
+      case RESIDENT ->
+          new CacheCoverage(
+              owner.liveBytes,
+              owner.cleanRecordCount == 0 ? log.getFreedGeneration() : CacheCoverage.NO_GENERATION);
+    };
   }
 
   void freezeGeneration() {
@@ -129,12 +154,12 @@ final class RowCache {
   }
 
   /** Stores an encoded row or tombstone as a dirty record. */
-  void putDirtyRow(int ownerId, DirtyRows dirtyRows, byte[] row, int rowOffset) {
+  void putDirtyRow(RecordOwner owner, byte[] row, int rowOffset) {
     long sortKey = RowLayout.getSortKey(row, rowOffset);
     int rowLength = RowLayout.getLength(row, rowOffset);
     int length = RecordLayout.computeLength(rowLength);
-    int hash = RecordLayout.computeHash(ownerId, sortKey);
-    int slot = findSlotOfRow(hash, ownerId, row, rowOffset);
+    int hash = RecordLayout.computeHash(owner.id, sortKey);
+    int slot = findSlotOfRow(hash, owner.id, row, rowOffset);
     byte status = RecordLayout.LIVE;
     if (slot != AddressTable.NOT_FOUND) {
       int oldAddress = table.getAddress(hash, slot);
@@ -143,19 +168,16 @@ final class RowCache {
       int oldLength = RecordLayout.getLength(array, offset);
       if (length <= oldLength
           && oldLength - length <= RecordLayout.MAX_SLACK_LENGTH
-          && dirtyRows.isMutable(log.getDirtyPosition(oldAddress))) {
+          && owner.dirtyRows.isMutable(log.getDirtyPosition(oldAddress))) {
         System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
         RecordLayout.setSlackLength(array, offset, oldLength - length);
         return;
       }
       status = RecordLayout.getStatus(array, offset);
       RecordLayout.setStatus(array, offset, RecordLayout.DEAD);
-      liveBytes -= oldLength;
+      subtractRecord(owner, oldAddress, oldLength);
     }
-    int address = log.allocateDirty(length);
-    writeRecord(address, ownerId, status, row, rowOffset);
-    dirtyRows.addRecord(sortKey, address, length);
-    activeDirtyBytes += length;
+    int address = appendDirtyRecord(owner, status, row, rowOffset);
     appendedBytesSinceEviction += length;
     if (slot == AddressTable.NOT_FOUND) {
       table.addEntry(hash, address);
@@ -165,35 +187,36 @@ final class RowCache {
   }
 
   /** Caches an encoded row or tombstone that was read from disk, unless its key is cached. */
-  void putCleanRowIfAbsent(int ownerId, byte[] row, int rowOffset) {
-    int hash = RecordLayout.computeHash(ownerId, RowLayout.getSortKey(row, rowOffset));
-    if (findSlotOfRow(hash, ownerId, row, rowOffset) == AddressTable.NOT_FOUND) {
-      table.addEntry(hash, appendCleanRecord(ownerId, row, rowOffset));
+  void putCleanRowIfAbsent(RecordOwner owner, byte[] row, int rowOffset) {
+    int hash = RecordLayout.computeHash(owner.id, RowLayout.getSortKey(row, rowOffset));
+    if (findSlotOfRow(hash, owner.id, row, rowOffset) == AddressTable.NOT_FOUND) {
+      table.addEntry(hash, appendCleanRecord(owner, row, rowOffset));
       appendedBytesSinceEviction += RowLayout.getLength(row, rowOffset);
     }
   }
 
   /** Frees memory in proportion to what was appended since the last call. Moves records. */
   void evictIfNeeded() {
-    long headroomBytes = (long) HEADROOM_CHUNK_COUNT * log.getChunkLength();
     // A small index does not take the whole budget just to hold overwritten records.
     long targetBytes =
         Math.min(capacityBytes - headroomBytes, 2 * liveBytes + writeBufferBytes + headroomBytes);
-    long scanRatio =
-        Math.ceilDiv(SCAN_RATIO_PER_CHUNK * (getMemoryBytes() - targetBytes), log.getChunkLength());
-    long scanBudget = Math.min(scanRatio, MAX_SCAN_RATIO) * appendedBytesSinceEviction;
+    double scanRatio =
+        MAX_SCAN_RATIO * Math.min(1, (double) (getMemoryBytes() - targetBytes) / headroomBytes);
+    scanCredit = scanRatio > 0 ? scanCredit + (long) (scanRatio * appendedBytesSinceEviction) : 0;
     appendedBytesSinceEviction = 0;
-    while (getMemoryBytes() > targetBytes && scanBudget > 0) {
+    while (scanCredit > 0) {
       RecordLog.Chunk chunk = log.getOldestEvictableChunk();
       if (chunk == null) {
-        return;
+        scanCredit = 0;
+        break;
       }
-      scanBudget -= scanBatch(chunk);
+      scanCredit -= scanBatch(chunk);
       if (scanOffset == chunk.length) {
         log.freeOldestChunk();
         scanOffset = 0;
       }
     }
+    onDirtyBytesAdded.run();
   }
 
   /** Moves or evicts the next live records of {@code chunk}, and returns the length scanned. */
@@ -215,45 +238,70 @@ final class RowCache {
       sum += table.touchSlot(evictionHashes[i]);
     }
     touchSum = sum;
-    boolean keepsAll = hasSpareCapacity();
     boolean isOverCapacity = getMemoryBytes() > capacityBytes;
+    boolean keepsAll = hasSpareCapacity() && !isOverCapacity;
     for (int i = 0; i < count; i++) {
       int offset = evictionOffsets[i];
       int hash = evictionHashes[i];
-      int ownerId = RecordLayout.getOwnerId(array, offset);
-      int slot = table.getSlot(hash, log.getMemory().getAddress(chunk.id, offset));
-      liveBytes -= RecordLayout.getLength(array, offset);
-      if (!ownerIds.contains(ownerId)) {
+      int address = log.getMemory().getAddress(chunk.id, offset);
+      int slot = table.getSlot(hash, address);
+      RecordOwner owner = owners.get(RecordLayout.getOwnerId(array, offset));
+      if (owner == null) {
         table.removeSlot(hash, slot);
-      } else if (!isOverCapacity && isWorthKeeping(array, offset, keepsAll)) {
-        table.setAddress(
-            hash, slot, appendCleanRecord(ownerId, array, offset + RecordLayout.ROW_OFFSET));
+        continue;
+      }
+      subtractRecord(owner, address, RecordLayout.getLength(array, offset));
+      int rowOffset = offset + RecordLayout.ROW_OFFSET;
+      boolean isRow = !RowLayout.isTombstone(array, rowOffset);
+      boolean isReferenced = RecordLayout.getStatus(array, offset) == RecordLayout.REFERENCED;
+      if (isRow && keepsAll && owner.isResident()) {
+        table.setAddress(hash, slot, appendDirtyRecord(owner, RecordLayout.LIVE, array, rowOffset));
+      } else if ((isRow && keepsAll)
+          || (isReferenced && !isOverCapacity && (isRow || !owner.isResident()))) {
+        table.setAddress(hash, slot, appendCleanRecord(owner, array, rowOffset));
       } else {
         table.removeSlot(hash, slot);
+        if (isRow) {
+          owner.residency = RecordOwner.Residency.PARTIAL;
+        }
       }
     }
     return scanOffset - startOffset;
   }
 
-  private static boolean isWorthKeeping(byte[] array, int offset, boolean keepsAll) {
-    return RecordLayout.getStatus(array, offset) == RecordLayout.REFERENCED
-        || (keepsAll && !RowLayout.isTombstone(array, offset + RecordLayout.ROW_OFFSET));
+  private void subtractRecord(RecordOwner owner, int address, int length) {
+    liveBytes -= length;
+    owner.liveBytes -= length;
+    if (log.getDirtyPosition(address) < 0) {
+      owner.cleanRecordCount--;
+    }
   }
 
-  private int appendCleanRecord(int ownerId, byte[] row, int rowOffset) {
-    int address =
-        log.allocateClean(RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)));
-    writeRecord(address, ownerId, RecordLayout.LIVE, row, rowOffset);
+  private int appendDirtyRecord(RecordOwner owner, byte status, byte[] row, int rowOffset) {
+    int length = RecordLayout.computeLength(RowLayout.getLength(row, rowOffset));
+    int address = log.allocateDirty(length);
+    writeRecord(address, owner, status, row, rowOffset);
+    owner.dirtyRows.addRecord(RowLayout.getSortKey(row, rowOffset), address, length);
+    activeDirtyBytes += length;
     return address;
   }
 
-  private void writeRecord(int address, int ownerId, byte status, byte[] row, int rowOffset) {
+  private int appendCleanRecord(RecordOwner owner, byte[] row, int rowOffset) {
+    int address =
+        log.allocateClean(RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)));
+    writeRecord(address, owner, RecordLayout.LIVE, row, rowOffset);
+    owner.cleanRecordCount++;
+    return address;
+  }
+
+  private void writeRecord(int address, RecordOwner owner, byte status, byte[] row, int rowOffset) {
     byte[] array = log.getMemory().getArray(address);
     int offset = log.getMemory().getOffset(address);
     int rowLength = RowLayout.getLength(row, rowOffset);
-    RecordLayout.writeHeader(array, offset, ownerId, status);
+    RecordLayout.writeHeader(array, offset, owner.id, status);
     System.arraycopy(row, rowOffset, array, offset + RecordLayout.ROW_OFFSET, rowLength);
     liveBytes += RecordLayout.computeLength(rowLength);
+    owner.liveBytes += RecordLayout.computeLength(rowLength);
   }
 
   private int findSlotOfRow(int hash, int ownerId, byte[] row, int rowOffset) {

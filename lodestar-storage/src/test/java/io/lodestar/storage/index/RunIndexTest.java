@@ -188,6 +188,54 @@ final class RunIndexTest extends IndexContract {
     assertThat(disk.listAllFiles()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void deletesSupersededRunsOfCachedBucketsWithoutMerging(long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    IndexHarness harness = openHarness(4 << 20, random);
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    int rowCount = 3500;
+    fillBuckets(harness, buckets, rowCount);
+    long loadedBytes = disk.getUsedBytes();
+    updateLowerHalf(harness, buckets, rowCount, 60_000, random);
+    IndexStatistics statistics = harness.getIndex().getStatistics();
+    assertThat(statistics.flushedBytes()).isGreaterThan(5 * loadedBytes);
+    assertThat(statistics.mergedBytes()).isZero();
+    assertThat(disk.getUsedBytes()).isLessThan(3 * loadedBytes);
+
+    // The upper half survives only if its rows are stored again before their runs are deleted.
+    for (int round = 0; round < 8; round++) {
+      crash(harness, random);
+      harness.open();
+      buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+      buckets.forEach(bucket -> bucket.checkSnapshot(1 << 20));
+      updateLowerHalf(harness, buckets, rowCount, random.nextInt(60_000), random);
+    }
+    checkAllRows(harness, buckets);
+    assertThat(harness.getIndex().getStatistics().missCount()).isZero();
+  }
+
+  @Test
+  void keepsRowsOfBucketThatOutgrowsCache() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(2 << 20, random);
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    for (int id = 0; id < 8000; id++) {
+      buckets.forEach(bucket -> bucket.checkKey(new RowKey(0, 0)));
+      for (ModelBucket bucket : buckets) {
+        bucket.putRow(new RowKey(id, id), 200);
+      }
+      updateLowerHalf(harness, buckets, id + 2, 10, random);
+    }
+    checkAllRows(harness, buckets);
+    assertThat(harness.getIndex().getStatistics().missCount()).isPositive();
+    harness.flush();
+    crash(harness, random);
+    harness.open();
+    buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+    checkAllRows(harness, buckets);
+  }
+
   @Test
   void flushesThousandsOfBucketsIntoFewFiles() throws IOException {
     IndexHarness harness = openHarness(16 << 20, new SplittableRandom(1));
@@ -197,6 +245,24 @@ final class RunIndexTest extends IndexContract {
     }
     assertThat(disk.listAllFiles()).hasSizeLessThan(30);
     checkAllRows(harness, buckets);
+  }
+
+  private static void updateLowerHalf(
+      IndexHarness harness,
+      List<ModelBucket> buckets,
+      int rowCount,
+      int updateCount,
+      RandomGenerator random) {
+    for (int i = 0; i < updateCount; i++) {
+      int id = random.nextInt(rowCount / 2);
+      ModelBucket bucket = buckets.get(i % buckets.size());
+      if (random.nextInt(10) == 0) {
+        bucket.deleteRow(new RowKey(id, id));
+      } else {
+        bucket.putRow(new RowKey(id, id), random.nextInt(150, 250));
+      }
+      harness.runTasks(1);
+    }
   }
 
   private static final class PowerLoss extends Error {

@@ -31,9 +31,17 @@ public interface IndexEngine extends AutoCloseable {
 
   /**
    * Sorted rows and tombstones, at most as many and as long as stated, and the state after them.
+   *
+   * @param generation positive, and higher than that of every earlier commit since the restart
    */
   record Update(
-      Partition partition, Supplier<RowIterator> rows, int rowCount, long length, byte[] state) {}
+      Partition partition,
+      Supplier<RowIterator> rows,
+      int rowCount,
+      long length,
+      byte[] state,
+      long generation,
+      CacheCoverage coverage) {}
 
   /** The engine's part of the index statistics. */
   record Statistics(

@@ -41,7 +41,7 @@ final class Merge implements AutoCloseable {
     }
     for (long length = 0; length < stepLength; length += rows.getLength()) {
       if (!rows.advance()) {
-        writer.endRun(inputs.getFirst().readState());
+        writer.endRun(inputs.getFirst().readState(), inputs.getFirst().getGeneration());
         return true;
       }
       if (!includesBase || !rows.isTombstone()) {
@@ -51,12 +51,15 @@ final class Merge implements AutoCloseable {
     return false;
   }
 
-  /** Replaces the inputs with {@code output}, unless the partition was dropped meanwhile. */
+  /**
+   * Replaces the inputs with {@code output}. Meanwhile, flushes may have dropped the partition, or
+   * deleted its oldest runs and so some or all of the inputs.
+   */
   void replaceInputs(Map<RunPartition, List<Run>> runsByPartition, Run output) {
-    List<Run> runs = runsByPartition.get(partition);
-    if (runs != null) {
-      int start = runs.indexOf(inputs.getFirst());
-      runs.subList(start, start + inputs.size()).clear();
+    List<Run> runs = runsByPartition.getOrDefault(partition, List.of());
+    int start = runs.indexOf(inputs.getFirst());
+    if (start >= 0) {
+      runs.removeAll(inputs);
       runs.add(start, output);
     }
   }

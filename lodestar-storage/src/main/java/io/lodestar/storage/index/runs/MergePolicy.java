@@ -1,12 +1,14 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.storage.index.engine.CacheCoverage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 
 /**
  * Chooses consecutive runs of a bucket to merge. The oldest run is the base. Newer runs merge in
  * tiers of similar size, and into the base once they reach a fraction of it, which bounds the space
- * of overwritten rows and the memory of filters.
+ * of overwritten rows and the memory of filters. A fully cached bucket is merged only as a last
+ * resort, because no lookup reads its runs and flushes supersede them.
  */
 final class MergePolicy {
   private static final int TIER_RUN_COUNT = 8;
@@ -23,19 +25,35 @@ final class MergePolicy {
   /** A file above this length is vacated when less than a quarter of it is live. */
   private static final long MIN_SPARSE_FILE_LENGTH = 256 << 10;
 
+  /** Twice what the runs of a fully cached bucket take while all buckets are equally busy. */
+  private static final int MAX_CACHED_SPACE_AMPLIFICATION = 4;
+
+  private static final int MAX_CACHED_RUN_COUNT = 48;
+
   private MergePolicy() {}
 
   /** Returns the runs to merge, none of which is being merged, or an empty list. */
-  static List<Run> chooseRuns(long groupId, List<Run> newestFirst) {
+  static List<Run> chooseRuns(RunPartition partition, List<Run> newestFirst) {
     int idleCount = 0;
     while (idleCount < newestFirst.size() && !newestFirst.get(idleCount).isMerging) {
       idleCount++;
     }
-    if (idleCount == newestFirst.size() && hasOutgrownBase(groupId, newestFirst)) {
+    CacheCoverage coverage = partition.coverage;
+    long dataLength = newestFirst.stream().mapToLong(run -> run.getDescriptor().dataLength()).sum();
+    if (idleCount == newestFirst.size()
+        && idleCount >= 2
+        && dataLength >= MIN_TIER_LENGTH
+        && (coverage.isPartial()
+            ? hasOutgrownBase(partition.getGroupId(), newestFirst)
+            : dataLength / MAX_CACHED_SPACE_AMPLIFICATION > coverage.liveLength())) {
       return newestFirst;
     }
+    // Tiny runs cost more in the manifest than in a merge.
+    boolean mergesTiers =
+        coverage.isPartial()
+            || newestFirst.size() > Math.min(MAX_CACHED_RUN_COUNT, dataLength / MIN_TIER_LENGTH);
     List<Run> idleRuns = newestFirst.subList(0, idleCount);
-    for (int start = 0; start + TIER_RUN_COUNT <= idleCount; start++) {
+    for (int start = 0; mergesTiers && start + TIER_RUN_COUNT <= idleCount; start++) {
       int end = findTierEnd(idleRuns, start);
       if (end - start >= TIER_RUN_COUNT) {
         return idleRuns.subList(start, end);
@@ -52,9 +70,7 @@ final class MergePolicy {
   }
 
   private static boolean hasOutgrownBase(long groupId, List<Run> newestFirst) {
-    if (newestFirst.size() < 2) {
-      return false;
-    }
+
     RunDescriptor base = newestFirst.getLast().getDescriptor();
     long newerLength = 0;
     long newerRowCount = 0;
@@ -62,9 +78,7 @@ final class MergePolicy {
       newerLength += run.getDescriptor().dataLength();
       newerRowCount += run.getDescriptor().rowCount();
     }
-    if (base.dataLength() + newerLength < MIN_TIER_LENGTH) {
-      return false;
-    }
+
     // Buckets grow at the same rate. The jitter keeps them from all merging after the same flush.
     double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + base.fileId()) & 0xff) / 255;
     double growth =

@@ -96,7 +96,7 @@ final class MergeScheduler {
     for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
       RunPartition partition = candidate.getKey();
       List<Run> runs = candidate.getValue();
-      List<Run> inputs = MergePolicy.chooseRuns(partition.getGroupId(), runs);
+      List<Run> inputs = MergePolicy.chooseRuns(partition, runs);
       long length = Merge.getLength(inputs);
       if (inputs.isEmpty()
           || partition.isCorrupt

@@ -21,12 +21,21 @@ final class Run {
   /** Null while the filter is not in memory. */
   private volatile long @Nullable [] filter;
 
+  /** That of the newest flush whose rows the run holds, or 0 if that preceded the restart. */
+  private final long generation;
+
   /** Whether a merge has claimed the run. Confined to the merge executor. */
   boolean isMerging;
 
   /** The caller holds the first reference. */
-  Run(RunFile file, RunDescriptor descriptor, long[] lastSortKeys, long[] blockEnds) {
+  Run(
+      RunFile file,
+      RunDescriptor descriptor,
+      long generation,
+      long[] lastSortKeys,
+      long[] blockEnds) {
     this.file = file;
+    this.generation = generation;
     this.descriptor = descriptor;
     this.lastSortKeys = lastSortKeys;
     this.blockEnds = blockEnds;
@@ -42,6 +51,7 @@ final class Run {
     return new Run(
         file,
         descriptor,
+        /* generation= */ 0,
         file.readWords(descriptor.getSortKeysPosition(), descriptor.blockCount()),
         file.readWords(descriptor.getBlockEndsPosition(), descriptor.blockCount()));
   }
@@ -52,6 +62,10 @@ final class Run {
 
   RunDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  long getGeneration() {
+    return generation;
   }
 
   /** Adds a reference, unless the run is already deleted. */

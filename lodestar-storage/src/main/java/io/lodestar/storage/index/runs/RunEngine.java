@@ -103,10 +103,7 @@ public final class RunEngine implements IndexEngine {
             droppedPartitions.forEach(
                 partition -> runsByPartition.remove((RunPartition) partition));
             for (int i = 0; i < updates.size(); i++) {
-              runsByPartition
-                  .computeIfAbsent(
-                      (RunPartition) updates.get(i).partition(), _ -> new ArrayList<>())
-                  .addFirst(newRuns.get(i));
+              addRun(runsByPartition, updates.get(i), newRuns.get(i));
             }
           });
       flushedBytes.add(writer.getWrittenLength());
@@ -171,6 +168,14 @@ public final class RunEngine implements IndexEngine {
     }
   }
 
+  private static void addRun(Map<RunPartition, List<Run>> runsByPartition, Update update, Run run) {
+    RunPartition partition = (RunPartition) update.partition();
+    partition.coverage = update.coverage();
+    List<Run> runs = runsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    runs.removeIf(old -> old.getGeneration() <= update.coverage().supersededGeneration());
+    runs.addFirst(run);
+  }
+
   private void writeRun(RunWriter writer, Update update) throws IOException {
     writer.beginRun(
         update.length() + update.state().length, filters.getFilterWordCount(update.rowCount()));
@@ -179,6 +184,6 @@ public final class RunEngine implements IndexEngine {
         writer.addRow(rows);
       }
     }
-    writer.endRun(update.state());
+    writer.endRun(update.state(), update.generation());
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
@@ -14,6 +15,9 @@ final class RunPartition implements IndexEngine.Partition {
 
   /** Newest first. Replaced under the {@link RunCatalog}'s lock, before any old run is released. */
   private volatile List<Run> runs = List.of();
+
+  /** As of the last flush. Merges that only lookups need wait for the first one after a restart. */
+  volatile CacheCoverage coverage = CacheCoverage.LOADING;
 
   /** Excludes the partition from merges. Confined to the merge executor. */
   boolean isCorrupt;

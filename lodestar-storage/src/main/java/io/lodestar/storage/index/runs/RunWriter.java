@@ -87,7 +87,7 @@ final class RunWriter implements AutoCloseable {
     }
   }
 
-  void endRun(byte[] state) throws IOException {
+  void endRun(byte[] state, long generation) throws IOException {
     endBlock();
     long dataLength = getPosition() - runPosition;
     writeWords(lastSortKeys.elements(), lastSortKeys.size());
@@ -106,7 +106,9 @@ final class RunWriter implements AutoCloseable {
             blockEnds.size(),
             filter.length,
             state.length);
-    Run run = new Run(runFile, descriptor, lastSortKeys.toLongArray(), blockEnds.toLongArray());
+    Run run =
+        new Run(
+            runFile, descriptor, generation, lastSortKeys.toLongArray(), blockEnds.toLongArray());
     run.setFilter(filter.length > 0 ? filter : null);
     runs.add(run);
   }

@@ -1,0 +1,46 @@
+package io.lodestar.storage.index;
+
+/**
+ * The cache's account of one bucket, from its opening or last clearing on.
+ *
+ * <p>A bucket is resident while all its rows are cached. Eviction moves a resident bucket's records
+ * as dirty ones, so the next flush stores them again. The runs on disk then mirror the {@link
+ * RecordLog}, and its oldest generations are deleted without a merge. See
+ * journal/index-resident-buckets.md.
+ */
+final class RecordOwner {
+  /** How much of the bucket is cached. */
+  enum Residency {
+    /** No row has been evicted, but the stored ones are not all loaded yet. */
+    LOADING,
+    RESIDENT,
+    PARTIAL
+  }
+
+  final int id;
+  Residency residency;
+  DirtyRows dirtyRows;
+
+  /** The length of this owner's records in the address table. */
+  long liveBytes;
+
+  /** How many of them were appended as clean records. Any run may hold their only stored copy. */
+  long cleanRecordCount;
+
+  RecordOwner(int id, Residency residency, DirtyRows dirtyRows) {
+    this.id = id;
+    this.residency = residency;
+    this.dirtyRows = dirtyRows;
+  }
+
+  boolean isResident() {
+    return residency == Residency.RESIDENT;
+  }
+
+  /** Ends {@link Residency#LOADING}. {@code isComplete} says whether every stored row was read. */
+  void finishLoading(boolean isComplete) {
+    if (residency == Residency.LOADING) {
+      residency = isComplete ? Residency.RESIDENT : Residency.PARTIAL;
+    }
+  }
+}
