@@ -40,7 +40,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Obtains the metadata for a node that has none. It joins the cluster that a seed belongs to. The
  * first seed creates a cluster only after every seed has said that it belongs to none, so a seed
- * with a new disk never starts a second cluster next to its old one.
+ * with a new disk never starts a second cluster next to its old one. A sole seed asks its former
+ * peers instead, which it finds in the {@link MemberRegistry}.
  */
 final class Joiner {
   private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
@@ -52,6 +53,7 @@ final class Joiner {
   private final ServerConfig config;
   private final EventLoop loop;
   private final RpcClient client;
+  private final MemberRegistry registry;
   private final NodeInfo candidate;
   private final List<Address> seeds;
   private final NodeStore.@Nullable Identity identity;
@@ -60,7 +62,12 @@ final class Joiner {
 
   /** {@code identity} is null, unless only the node's copy of the metadata is missing. */
   Joiner(
-      ServerConfig config, Network network, EventLoop loop, NodeStore.@Nullable Identity identity) {
+      ServerConfig config,
+      Network network,
+      EventLoop loop,
+      MemberRegistry registry,
+      NodeStore.@Nullable Identity identity) {
+    this.registry = registry;
     this.config = config;
     this.loop = loop;
     this.identity = identity;
@@ -87,9 +94,7 @@ final class Joiner {
   }
 
   private void startAttempt() {
-    var calls = seeds.stream().map(seed -> NodeRpcs.describeNode(client, seed, 0)).toList();
-    Futures.collectSuccessful(calls)
-        .thenCompose(descriptions -> chooseCluster(descriptions, calls))
+    (seeds.equals(List.of(candidate.address())) ? askFormerPeers() : askSeeds())
         .whenComplete(
             (metadata, failure) -> {
               if (failure == null) {
@@ -100,6 +105,68 @@ final class Joiner {
                 result.completeExceptionally(failure);
               }
             });
+  }
+
+  private CompletableFuture<ClusterMetadata> askSeeds() {
+    var calls = describeNodes(seeds);
+    return Futures.collectSuccessful(calls)
+        .thenCompose(descriptions -> chooseCluster(descriptions, calls));
+  }
+
+  private List<CompletableFuture<Description>> describeNodes(List<Address> addresses) {
+    return addresses.stream().map(address -> NodeRpcs.describeNode(client, address, 0)).toList();
+  }
+
+  private CompletableFuture<ClusterMetadata> askFormerPeers() {
+    return registry
+        .findFormerPeers(candidate.address())
+        .exceptionally(
+            failure -> {
+              throw new RpcException(
+                  RpcError.UNAVAILABLE,
+                  "a sole seed must look for its former cluster in 'blob.location': " + failure);
+            })
+        .thenCompose(
+            clusters -> {
+              var calls =
+                  describeNodes(
+                      clusters.values().stream().flatMap(List::stream).distinct().toList());
+              return Futures.collectSuccessful(calls)
+                  .thenCompose(
+                      descriptions -> chooseFormerCluster(clusters.keySet(), descriptions, calls));
+            });
+  }
+
+  /** Joins a former cluster that still exists; creates one only if all former peers have left. */
+  private CompletableFuture<ClusterMetadata> chooseFormerCluster(
+      Set<UUID> clusterIds,
+      List<Description> descriptions,
+      List<CompletableFuture<Description>> calls) {
+    List<Description> members =
+        descriptions.stream()
+            .filter(peer -> peer.clusterId() != null && clusterIds.contains(peer.clusterId()))
+            .toList();
+    if (!members.isEmpty()) {
+      return chooseCluster(members, calls);
+    }
+    for (CompletableFuture<Description> call : calls) {
+      if (call.isCompletedExceptionally()) {
+        throw new RpcException(
+            RpcError.UNAVAILABLE,
+            "this node has no metadata, and a member of its former cluster does not answer (%s). If that cluster is lost for good, delete %s"
+                .formatted(
+                    RpcException.from(call.exceptionNow()).getMessage(),
+                    clusterIds.stream()
+                        .map(registry::getLocation)
+                        .collect(Collectors.joining(" and "))));
+      }
+    }
+    if (!clusterIds.isEmpty() && identity == null) {
+      LOG.warn(
+          "No node of the former clusters {} at this address has its data directory. Their history stays in 'blob.location'; 'lodestar table restore' recovers their tables",
+          clusterIds);
+    }
+    return askSeeds();
   }
 
   private void scheduleRetry(String cause) {
@@ -165,10 +232,6 @@ final class Joiner {
     if (identity != null) {
       throw new RpcException(
           RpcError.UNAVAILABLE, "the seeds do not know node " + requestedId + " yet");
-    }
-    if (seeds.size() == 1) {
-      LOG.warn(
-          "Joining through a single seed, which will create a second cluster if it loses its disk; list three nodes in 'seeds' on every node");
     }
     NodeState state = config.get(Settings.WORKER) ? NodeState.WORKER : NodeState.ACTIVE;
     return new LeaderClient(NodeInfo.NO_NODE, loop, new RpcServer(loop), client, () -> metadata)

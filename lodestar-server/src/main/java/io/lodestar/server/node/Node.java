@@ -60,6 +60,7 @@ public final class Node {
   private final EventLoop loop;
   private final Executor storeExecutor;
   private final NodeStore store;
+  private final MemberRegistry registry;
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
   private final NodeAcceptor acceptor;
@@ -79,6 +80,8 @@ public final class Node {
     loop = environment.newEventLoop("control");
     storeExecutor = environment.newBlockingExecutor("metadata", 1);
     store = new NodeStore(resources.disk(), config.get(Settings.DATA_DIRECTORY));
+    registry =
+        new MemberRegistry(resources.blobs(), environment.newBlockingExecutor("registry", 1), loop);
     rpcServer = new RpcServer(loop);
     rpcClient = new RpcClient(environment.getNetwork(), loop);
     acceptor = new NodeAcceptor(loop, rpcServer);
@@ -161,7 +164,7 @@ public final class Node {
     if (stored.metadata() != null) {
       return completedFuture(stored.metadata());
     }
-    return new Joiner(config, resources.environment().getNetwork(), loop, identity)
+    return new Joiner(config, resources.environment().getNetwork(), loop, registry, identity)
         .joinCluster()
         .thenCompose(this::storeMembership);
   }
@@ -219,6 +222,7 @@ public final class Node {
         new MetadataCache(loop, storeExecutor, store, metadata, lostNodes, this::onMetadataChanged);
     cache = newCache;
     checkSeeds(metadata.clusterId());
+    registry.registerMember(metadata.clusterId(), self.address());
     var leaderClient =
         new LeaderClient(self.id(), loop, rpcServer, rpcClient, newCache::getMetadata);
     var context =

@@ -93,6 +93,12 @@ public final class SimulatedCluster {
     return startNode(listAddresses(nodes.size() + 1));
   }
 
+  /** Starts a node. From now on the first node is the only seed. */
+  @CanIgnoreReturnValue
+  public SimulatedNode addNodeThroughSoleSeed() {
+    return startNode(listAddresses(1));
+  }
+
   /** Starts a production client on a host of its own. */
   public SimulatedClient startClient(Duration requestTimeout) {
     String host = "client" + ++clientCount;

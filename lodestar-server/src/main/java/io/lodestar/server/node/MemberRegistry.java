@@ -1,0 +1,89 @@
+package io.lodestar.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.server.controller.Futures;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The addresses of each cluster's nodes, as empty objects in the blob store. A sole seed that has
+ * lost its disk has no other way to find its cluster.
+ */
+final class MemberRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberRegistry.class);
+  private static final String DIRECTORY = "members";
+  private static final Pattern OBJECT_NAME =
+      Pattern.compile(DIRECTORY + "/([-0-9a-f]{36})/([^/]+%3A[0-9]+)");
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final BlobStore blobs;
+  private final Executor executor;
+  private final EventLoop loop;
+
+  MemberRegistry(BlobStore blobs, Executor executor, EventLoop loop) {
+    this.blobs = blobs;
+    this.executor = executor;
+    this.loop = loop;
+  }
+
+  /** Records a member in the background, so that a blob outage does not delay its start. */
+  void registerMember(UUID clusterId, Address address) {
+    String name = getDirectory(clusterId) + "/" + URLEncoder.encode(address.toString(), UTF_8);
+    executor.execute(
+        () -> {
+          try {
+            blobs.write(name, new byte[0]);
+          } catch (RuntimeException e) {
+            LOG.debug("Cannot write {}; retrying: {}", name, e.toString());
+            loop.execute(
+                () -> loop.schedule(RETRY_DELAY_NANOS, () -> registerMember(clusterId, address)));
+          }
+        });
+  }
+
+  /** Completes with the other members of each cluster to which {@code address} has belonged. */
+  CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
+          for (String name : blobs.list(DIRECTORY)) {
+            Matcher matcher = OBJECT_NAME.matcher(name);
+            if (matcher.matches()) {
+              clusters
+                  .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
+                  .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
+            }
+          }
+          clusters.values().removeIf(members -> !members.contains(address));
+          clusters.values().forEach(members -> members.remove(address));
+          return clusters;
+        });
+  }
+
+  /** Returns the absolute location of a cluster's records, for messages. */
+  String getLocation(UUID clusterId) {
+    return blobs.getLocation(getDirectory(clusterId));
+  }
+
+  private static String getDirectory(UUID clusterId) {
+    return DIRECTORY + "/" + clusterId;
+  }
+}
