@@ -86,6 +86,14 @@ public final class RaftReplica {
     election.start(NodeInfo.NO_NODE);
   }
 
+  /**
+   * Reports, right after {@link #start}, that this node provably never had a replica of the group.
+   * The replica then waits only one election timeout for members that do not answer.
+   */
+  public void markFirstIncarnation() {
+    recovery.markFirstIncarnation();
+  }
+
   public void receive(int senderId, Message message) {
     switch (message) {
       case RecoveryRequest request -> onRecoveryRequest(senderId, request);

@@ -35,6 +35,9 @@ final class Recovery {
   /** True if a round has been completed since the last node was declared lost. */
   private boolean lostNodesChecked;
 
+  /** True while this replica is its node's first of the group, and has taken no part in it. */
+  private boolean hasNoPast;
+
   Recovery(ReplicaState state) {
     this.state = state;
   }
@@ -55,6 +58,11 @@ final class Recovery {
    */
   boolean trustsQuorum() {
     return lostNodesChecked || !state.membership.isQuorumReduced();
+  }
+
+  /** Lets the first round end after an election timeout, even if a member has not answered. */
+  void markFirstIncarnation() {
+    hasNoPast = bound == null;
   }
 
   void onLostNodesChanged() {
@@ -86,7 +94,12 @@ final class Recovery {
   void tick() {
     elapsedTicks++;
     if (elapsedTicks % state.options.electionTicks() == 0) {
-      if (roundOpen) {
+      if (hasNoPast) {
+        // It has forgotten nothing. The round only gave the preferred leader time to open.
+        hasNoPast = false;
+        bound = LogPosition.EMPTY;
+        clearMarkIfCaughtUp();
+      } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
         askAllNodes();
         completeRoundIfAnswered();
@@ -185,6 +198,7 @@ final class Recovery {
       state.saveHardState();
     }
     bound = bestLogEnd;
+    hasNoPast = false;
     lostNodesChecked = true;
     roundOpen = false;
     clearMarkIfCaughtUp();

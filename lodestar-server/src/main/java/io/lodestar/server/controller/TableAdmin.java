@@ -50,7 +50,7 @@ final class TableAdmin {
   CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request) {
     checkArgument(request.schema() != null, "the request has no schema");
     Map<String, String> options = mergeOptions(Map.of(), checkOptions(request.options()));
-    // A new bucket elects its first leader only once all of its replicas run.
+    // A replica on a node that is down would start without redundancy.
     return leadership
         .probeNodes()
         .thenCompose(

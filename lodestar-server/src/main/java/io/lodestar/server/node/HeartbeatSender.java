@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +61,32 @@ final class HeartbeatSender {
     stopped = true;
   }
 
-  void sendHeartbeat() {
+  /**
+   * Fetches all metadata that was committed before this process started, passes it to {@code
+   * onCurrent}, and only then sends heartbeats, which make this node eligible for new tables.
+   */
+  void start(Consumer<ClusterMetadata> onCurrent) {
+    if (stopped) {
+      return;
+    }
+    node.controller()
+        .callLeader(
+            ControllerRpcs.FETCH_METADATA,
+            new ControllerRpcs.FetchMetadata(cache.getMetadata().version()),
+            RESPONSE_TIMEOUT_NANOS)
+        .thenCompose(update -> cache.applyDelta(update.delta()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                onCurrent.accept(cache.getMetadata());
+                sendHeartbeat();
+              } else {
+                handleFailure(RpcException.from(failure), () -> start(onCurrent));
+              }
+            });
+  }
+
+  private void sendHeartbeat() {
     if (stopped) {
       return;
     }
@@ -72,7 +98,7 @@ final class HeartbeatSender {
               if (failure == null) {
                 node.controlLoop().execute(this::sendHeartbeat);
               } else {
-                handleFailure(RpcException.from(failure));
+                handleFailure(RpcException.from(failure), this::sendHeartbeat);
               }
             });
   }
@@ -136,7 +162,7 @@ final class HeartbeatSender {
     }
   }
 
-  private void handleFailure(RpcException failure) {
+  private void handleFailure(RpcException failure, Runnable retry) {
     if (controllerReachable && !stopped) {
       LOG.warn(
           "Heartbeat failed; continuing with metadata version {}: {}",
@@ -145,7 +171,7 @@ final class HeartbeatSender {
     }
     controllerReachable = false;
     pullFromPeer();
-    node.controlLoop().schedule(RETRY_DELAY_NANOS, this::sendHeartbeat);
+    node.controlLoop().schedule(RETRY_DELAY_NANOS, retry);
   }
 
   /** The controller may have moved to nodes that this node's metadata does not name. */

@@ -82,7 +82,13 @@ final class Member {
 
   void start() {
     publishMetadata();
-    heartbeats.sendHeartbeat();
+    heartbeats.start(
+        current ->
+            shards.forEach(
+                shard ->
+                    shard
+                        .getLoop()
+                        .execute(() -> shard.setLastEarlierTableId(current.lastTableId()))));
   }
 
   NodeContext getContext() {

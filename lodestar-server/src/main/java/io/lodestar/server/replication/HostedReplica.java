@@ -289,6 +289,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void markFirstIncarnation() {
+    raft.markFirstIncarnation();
+  }
+
+  @Override
   public boolean hasLostMember() {
     return raft.hasLostMember();
   }

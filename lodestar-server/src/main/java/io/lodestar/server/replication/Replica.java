@@ -97,6 +97,12 @@ public interface Replica {
    */
   boolean transferLeadership(int nodeId);
 
+  /**
+   * Reports, in the task that opened this replica, that its node provably never had one of this
+   * group. Such a replica has forgotten nothing, so it does not wait for members that are down.
+   */
+  void markFirstIncarnation();
+
   /** Returns true while a member has been declared lost and the epoch has yet to grow. */
   boolean hasLostMember();
 

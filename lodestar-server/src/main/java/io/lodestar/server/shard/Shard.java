@@ -56,6 +56,7 @@ public final class Shard {
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
   private long metadataVersion = -1;
+  private int lastEarlierTableId = Integer.MAX_VALUE;
   private boolean closed;
 
   /**
@@ -187,6 +188,11 @@ public final class Shard {
     metadataVersion = metadata.version();
   }
 
+  /** Reports that every table with an id above {@code tableId} is younger than this process. */
+  public void setLastEarlierTableId(int tableId) {
+    lastEarlierTableId = tableId;
+  }
+
   public boolean isClosed() {
     return closed;
   }
@@ -217,11 +223,18 @@ public final class Shard {
       Placement placement = RaftPlacements.convert(table.buckets().get(number));
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
+        boolean isFirstIncarnation =
+            placement.bootstrap()
+                && table.info().id() > lastEarlierTableId
+                && wal.getGroup(groupId) == null;
         bucket =
             host.openReplica(
                 groupId,
                 placement,
                 replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
+        if (isFirstIncarnation) {
+          bucket.getReplica().markFirstIncarnation();
+        }
         buckets.put(groupId, bucket);
         listeners.onOpen(bucket);
       } else {
