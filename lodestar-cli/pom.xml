@@ -9,6 +9,11 @@
   <artifactId>lodestar-cli</artifactId>
   <description>The lodestar command.</description>
 
+  <properties>
+    <!-- One test JVM, with its cluster, per 8 cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
