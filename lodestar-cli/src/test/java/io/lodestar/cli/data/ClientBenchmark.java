@@ -18,18 +18,12 @@ import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
-import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
 import java.lang.management.ManagementFactory;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,21 +157,13 @@ class ClientBenchmark {
 
   @Test
   void measureLatencies() throws Exception {
-    Address address = cluster.getNode(1).getHttpAddress();
-    try (var socket = new Socket(address.host(), address.port())) {
-      socket.setTcpNoDelay(true);
-      var response =
-          new BufferedReader(
-              new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
-      for (int repetition = 0; repetition <= REPETITION_COUNT; repetition++) {
-        String suffix = repetition == 0 ? " (warm-up)" : "";
-        measureLatency("lookup" + suffix, 10_000, () -> table.lookupRow(drawKey()));
-        measureLatency("HTTP lookup" + suffix, 10_000, () -> lookUpOverHttp(socket, response));
-        measureLatency(
-            "upsert" + suffix,
-            2000,
-            () -> table.upsertRow(drawKey().withValue("value", new byte[180])));
-      }
+    for (int repetition = 0; repetition <= REPETITION_COUNT; repetition++) {
+      String suffix = repetition == 0 ? " (warm-up)" : "";
+      measureLatency("lookup" + suffix, 10_000, () -> table.lookupRow(drawKey()));
+      measureLatency(
+          "upsert" + suffix,
+          2000,
+          () -> table.upsertRow(drawKey().withValue("value", new byte[180])));
     }
   }
 
@@ -277,19 +263,6 @@ class ClientBenchmark {
     System.out.printf(
         "%s: p50 %.2f ms, p99 %.2f ms%n",
         name, nanos[count / 2] / 1e6, nanos[count * 99 / 100] / 1e6);
-  }
-
-  /** Uses a plain socket, so that the time of an HTTP library does not count as the server's. */
-  private String lookUpOverHttp(Socket socket, BufferedReader response) throws IOException {
-    String key = drawKey().toString();
-    String request =
-        "POST /v1/tables/typical/lookup HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
-            + key.length()
-            + "\r\n\r\n"
-            + key;
-    socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-    assertThat(response.readLine()).contains("200");
-    return response.lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow();
   }
 
   private Row drawKey() {
