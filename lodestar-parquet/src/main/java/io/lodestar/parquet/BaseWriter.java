@@ -1,7 +1,6 @@
 package io.lodestar.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
@@ -21,18 +20,18 @@ public final class BaseWriter implements AutoCloseable {
   public BaseWriter(Schema schema, OutputStream output) {
     FileLayout layout = new FileLayout(schema, /* isBase= */ true);
     file = new RowGroupWriter(layout, output);
-    splitter = new RowSplitter(layout, file);
+    splitter = new RowSplitter(layout, file.getBuilder());
   }
 
   /** Starts a bucket. {@code startOffset} is 0, or where the previous file of its base ended. */
   public void beginBucket(int bucket, long startOffset) {
-    splitter.beginRange(bucket, startOffset);
+    file.beginRange(bucket, startOffset);
     nextVersion = startOffset;
   }
 
   /** Appends the cursor's current row, which must have all columns. */
   public void append(RowCursor row) throws IOException {
-    if (row.getBucket() != splitter.getBucket() || row.getVersion() < nextVersion) {
+    if (row.getBucket() != file.getBucket() || row.getVersion() < nextVersion) {
       throw new IllegalArgumentException(
           "version "
               + row.getVersion()
@@ -41,16 +40,12 @@ public final class BaseWriter implements AutoCloseable {
               + " is out of order; expected at least version "
               + nextVersion
               + " of bucket "
-              + splitter.getBucket());
+              + file.getBucket());
     }
     nextVersion = row.getVersion() + 1;
-    splitter.addRow(
-        row.getVersion(),
-        row.getTimestampMicros(),
-        row.getArray(),
-        row.getKeyOffset(),
-        row.getValueOffset());
-    file.endRow(row.getKeyLength() + row.getValueLength());
+    splitter.addRow(row);
+    file.addTimestamp(row.getTimestampMicros());
+    file.writeGroupIfFull();
   }
 
   /**
@@ -58,7 +53,8 @@ public final class BaseWriter implements AutoCloseable {
    */
   public void endBucket(long endOffset) throws IOException {
     checkArgument(endOffset >= nextVersion, "endOffset=%s is below %s", endOffset, nextVersion);
-    splitter.endRange(endOffset);
+    splitter.flush();
+    file.endRange(endOffset);
   }
 
   /** Returns the approximate length of the file so far. */
@@ -69,8 +65,7 @@ public final class BaseWriter implements AutoCloseable {
   /** Writes the remaining rows and the footer, and closes this writer. */
   public FileSummary finish() throws IOException {
     try (file) {
-      checkState(splitter.getBucket() < 0, "bucket %s was not ended", splitter.getBucket());
-      return file.finish(splitter.getRanges());
+      return file.finish();
     }
   }
 

@@ -1,23 +1,18 @@
 package io.lodestar.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.parquet.column.ChunkWriter;
-import io.lodestar.parquet.column.ColumnBuffer;
-import io.lodestar.parquet.column.PageCompressor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 
-/**
- * Divides rows into pages and row groups, and writes them and the footer. All columns share page
- * boundaries.
- */
+/** Decides where the row groups of a file end, tracks its bucket ranges, and writes the file. */
 final class RowGroupWriter implements AutoCloseable {
-  private static final int MAX_PAGE_INPUT_BYTES = 1 << 20;
   private static final int MAX_GROUP_BYTES = 8 << 20;
   private static final int MAX_GROUP_ROW_COUNT = 1 << 20;
 
@@ -29,77 +24,107 @@ final class RowGroupWriter implements AutoCloseable {
 
   private final FileLayout layout;
   private final OutputStream output;
-  private final PageCompressor compressor = new PageCompressor();
-  private final ChunkWriter[] chunks;
+  private final RowGroupBuilder builder;
   private final ByteWriter pending = new ByteWriter();
   private final List<RowGroup> groups = new ArrayList<>();
   private final IntArrayList chunkChecksums = new IntArrayList();
+  private final List<BucketRange> ranges = new ArrayList<>();
   private long writtenLength;
-  private long rowCount;
-  private int pageRowCount;
-  private int pageInputBytes;
-  private int groupRowCount;
-  private long groupInputBytes;
-  private int groupBytes;
+  private long writtenRowCount;
+
+  // The open range.
+  private int bucket = -1;
+  private long startOffset;
+  private long firstRow;
+  private long minTimestampMicros;
+  private long maxTimestampMicros;
 
   RowGroupWriter(FileLayout layout, OutputStream output) {
     this.layout = layout;
     this.output = output;
-    chunks =
-        layout.getFields().stream()
-            .map(field -> new ChunkWriter(field.name(), field.type(), field.required(), compressor))
-            .toArray(ChunkWriter[]::new);
+    builder = new RowGroupBuilder(layout);
     pending.writeInt(FileFooter.MAGIC);
   }
 
-  ColumnBuffer getBuffer(int field) {
-    return chunks[field].getBuffer();
-  }
-
-  /** Returns the index of the next row in its page. */
-  int getPageRow() {
-    return pageRowCount;
-  }
-
-  long getRowCount() {
-    return rowCount;
+  RowGroupBuilder getBuilder() {
+    return builder;
   }
 
   /** Returns the length of the file so far, without the current page and the footer. */
   long getLength() {
-    return writtenLength + groupBytes;
+    return writtenLength + builder.getLength();
   }
 
-  /**
-   * Completes the row whose values were added to the buffers, from {@code inputBytes} encoded
-   * bytes.
-   */
-  void endRow(int inputBytes) throws IOException {
-    rowCount++;
-    pageInputBytes += inputBytes;
-    if (++pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES) {
-      finishPage();
-      if (groupBytes >= MAX_GROUP_BYTES || groupRowCount >= MAX_GROUP_ROW_COUNT) {
-        finishGroup();
-      }
+  /** Returns the bucket of the open range, or -1 if there is none. */
+  int getBucket() {
+    return bucket;
+  }
+
+  void beginRange(int newBucket, long newStartOffset) {
+    checkState(bucket < 0, "the range of bucket %s is still open", bucket);
+    if (!ranges.isEmpty()) {
+      BucketRange last = ranges.get(ranges.size() - 1);
+      checkArgument(
+          newBucket > last.bucket()
+              || (newBucket == last.bucket() && newStartOffset >= last.endOffset()),
+          "offset %s of bucket %s is out of order after offset %s of bucket %s",
+          newStartOffset,
+          newBucket,
+          last.endOffset() - 1,
+          last.bucket());
+    }
+    bucket = newBucket;
+    startOffset = newStartOffset;
+    firstRow = getRowCount();
+    minTimestampMicros = Long.MAX_VALUE;
+    maxTimestampMicros = Long.MIN_VALUE;
+  }
+
+  /** Widens the time span of the open range. */
+  void addTimestamp(long timestampMicros) {
+    minTimestampMicros = Math.min(minTimestampMicros, timestampMicros);
+    maxTimestampMicros = Math.max(maxTimestampMicros, timestampMicros);
+  }
+
+  /** Called after each row. A row group becomes full only at the end of a page. */
+  void writeGroupIfFull() throws IOException {
+    if (builder.getPageRow() == 0
+        && (builder.getLength() >= MAX_GROUP_BYTES
+            || builder.getRowCount() >= MAX_GROUP_ROW_COUNT)) {
+      writeGroup();
     }
   }
 
-  void endBucket() throws IOException {
-    if (groupInputBytes + pageInputBytes >= MIN_GROUP_INPUT_BYTES) {
-      finishGroup();
+  /** Ends the open range, whose rows have all reached the builder. */
+  void endRange(long endOffset) throws IOException {
+    checkState(bucket >= 0, "no range is open");
+    long rowCount = getRowCount() - firstRow;
+    ranges.add(
+        new BucketRange(
+            bucket,
+            startOffset,
+            endOffset,
+            rowCount == 0 ? 0 : minTimestampMicros,
+            rowCount == 0 ? 0 : maxTimestampMicros,
+            firstRow,
+            rowCount,
+            0));
+    bucket = -1;
+    if (builder.getInputBytes() >= MIN_GROUP_INPUT_BYTES) {
+      writeGroup();
     }
   }
 
-  FileSummary finish(List<BucketRange> ranges) throws IOException {
-    finishGroup();
+  FileSummary finish() throws IOException {
+    checkState(bucket < 0, "bucket %s was not ended", bucket);
+    writeGroup();
     List<BucketRange> sizedRanges = FileStatistics.addByteCounts(ranges, groups);
     FileFooter.write(layout, sizedRanges, groups, chunkChecksums, pending);
     writePending();
     output.flush();
     return new FileSummary(
         writtenLength,
-        rowCount,
+        writtenRowCount,
         groups.stream().map(RowGroup::getFile_offset).toList(),
         sizedRanges,
         FileStatistics.summarizeColumns(layout.getFields(), groups));
@@ -107,47 +132,19 @@ final class RowGroupWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    compressor.close();
+    builder.close();
   }
 
-  private void finishPage() throws IOException {
-    groupBytes = 0;
-    for (ChunkWriter chunk : chunks) {
-      chunk.finishPage(pageRowCount);
-      groupBytes += chunk.getLength();
-    }
-    groupRowCount += pageRowCount;
-    groupInputBytes += pageInputBytes;
-    pageRowCount = 0;
-    pageInputBytes = 0;
+  private long getRowCount() {
+    return writtenRowCount + builder.getRowCount();
   }
 
-  private void finishGroup() throws IOException {
-    if (pageRowCount > 0) {
-      finishPage();
+  private void writeGroup() throws IOException {
+    if (builder.getRowCount() > 0) {
+      writtenRowCount += builder.getRowCount();
+      groups.add(builder.finishGroup(writtenLength, pending, chunkChecksums));
+      writePending();
     }
-    if (groupRowCount == 0) {
-      return;
-    }
-    long position = writtenLength + pending.getLength();
-    List<ColumnChunk> columns = new ArrayList<>(chunks.length);
-    long uncompressedLength = 0;
-    for (ChunkWriter chunk : chunks) {
-      int start = pending.getLength();
-      ColumnChunk column = chunk.finishChunk(writtenLength + start, pending);
-      columns.add(column);
-      uncompressedLength += column.getMeta_data().getTotal_uncompressed_size();
-      chunkChecksums.add(
-          FileFooter.computeChecksum(pending.getArray(), start, pending.getLength() - start));
-    }
-    writePending();
-    groups.add(
-        new RowGroup(columns, uncompressedLength, groupRowCount)
-            .setFile_offset(position)
-            .setTotal_compressed_size(writtenLength - position));
-    groupRowCount = 0;
-    groupInputBytes = 0;
-    groupBytes = 0;
   }
 
   private void writePending() throws IOException {

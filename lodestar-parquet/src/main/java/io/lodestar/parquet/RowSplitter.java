@@ -1,126 +1,150 @@
 package io.lodestar.parquet;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ColumnBuffer;
+import io.lodestar.parquet.column.ColumnVector;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Distributes the cells of encoded rows to column buffers, and tracks the bucket ranges of a file.
+ * Distributes the cells of encoded rows to column buffers. It stages up to 64 rows in one array,
+ * and then takes them apart one column at a time, with the rows that have a cell as a bitmap.
  */
-final class RowSplitter {
-  private final RowGroupWriter file;
-  private final ColumnBuffer buckets;
-  private final ColumnBuffer offsets;
-  private final ColumnBuffer timestamps;
+sealed class RowSplitter permits ChangeSplitter {
+  static final int MAX_STAGED_COUNT = Long.SIZE;
+  private static final int MAX_STAGED_BYTES = 64 << 10;
+  private static final long LOWEST_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+
+  /** Multiplying by this moves the lowest bit of each byte to the highest byte. */
+  private static final long BIT_GATHERING_MULTIPLIER = 0x0102040810204080L;
+
+  private final RowGroupBuilder builder;
   private final ColumnBuffer[] keyColumns;
   private final ColumnBuffer[] valueColumns;
-  private final List<BucketRange> ranges = new ArrayList<>();
-  private int bucket = -1;
-  private long startOffset;
-  private long firstRow;
-  private long minTimestampMicros;
-  private long maxTimestampMicros;
+  private final ByteWriter staged = new ByteWriter();
+  private int stagedCount;
 
-  RowSplitter(FileLayout layout, RowGroupWriter file) {
-    this.file = file;
+  // By staged row.
+  private final long[] buckets = new long[MAX_STAGED_COUNT];
+  private final long[] offsets = new long[MAX_STAGED_COUNT];
+  private final long[] timestamps = new long[MAX_STAGED_COUNT];
+  private final int[] keyPositions = new int[MAX_STAGED_COUNT];
+  private final int[] cellPositions = new int[MAX_STAGED_COUNT];
+
+  /** The bitmaps of non-null slots, as {@link #addSlotCells} expects them. */
+  private final byte[] presentSlots;
+
+  RowSplitter(FileLayout layout, RowGroupBuilder builder) {
+    this.builder = builder;
     Schema schema = layout.getSchema();
-    buckets = file.getBuffer(FileLayout.BUCKET_INDEX);
-    offsets = file.getBuffer(FileLayout.OFFSET_INDEX);
-    timestamps = file.getBuffer(FileLayout.TIMESTAMP_INDEX);
     keyColumns = new ColumnBuffer[schema.getKeyColumnCount()];
     Arrays.setAll(
-        keyColumns, slot -> file.getBuffer(layout.getColumnField(schema.getKeyColumn(slot))));
+        keyColumns, slot -> builder.getBuffer(layout.getColumnField(schema.getKeyColumn(slot))));
     valueColumns = new ColumnBuffer[schema.getValueColumnCount()];
     Arrays.setAll(
-        valueColumns, slot -> file.getBuffer(layout.getColumnField(schema.getValueColumn(slot))));
+        valueColumns,
+        slot -> builder.getBuffer(layout.getColumnField(schema.getValueColumn(slot))));
+    presentSlots = new byte[Bytes.getBitmapLength(valueColumns.length) * MAX_STAGED_COUNT];
   }
 
-  /** Returns the bucket of the open range, or -1 if there is none. */
-  int getBucket() {
-    return bucket;
+  /** Adds the cursor's current row. */
+  final void addRow(RowCursor row) throws IOException {
+    int keyOffset = stageBytes(row.getArray(), row.getKeyOffset(), row.getKeyLength());
+    int valueOffset = stageBytes(row.getArray(), row.getValueOffset(), row.getValueLength());
+    stageRow(row.getBucket(), row.getVersion(), row.getTimestampMicros(), keyOffset, valueOffset);
+    endRow();
   }
 
-  List<BucketRange> getRanges() {
-    return ranges;
-  }
-
-  void beginRange(int newBucket, long newStartOffset) {
-    checkState(bucket < 0, "the range of bucket %s is still open", bucket);
-    if (!ranges.isEmpty()) {
-      BucketRange last = ranges.get(ranges.size() - 1);
-      checkArgument(
-          newBucket > last.bucket()
-              || (newBucket == last.bucket() && newStartOffset >= last.endOffset()),
-          "offset %s of bucket %s is out of order after offset %s of bucket %s",
-          newStartOffset,
-          newBucket,
-          last.endOffset() - 1,
-          last.bucket());
+  /** Moves the staged rows to the builder. */
+  final void flush() throws IOException {
+    if (stagedCount == 0) {
+      return;
     }
-    bucket = newBucket;
-    startOffset = newStartOffset;
-    firstRow = file.getRowCount();
-    minTimestampMicros = Long.MAX_VALUE;
-    maxTimestampMicros = Long.MIN_VALUE;
+    int byteCount = staged.getLength();
+    staged.reserve(ColumnVector.PADDING);
+    splitRows(builder.getPageRow(), -1L >>> (Long.SIZE - stagedCount), staged.getArray());
+    builder.endRows(stagedCount, byteCount);
+    staged.clear();
+    stagedCount = 0;
   }
 
-  void endRange(long endOffset) throws IOException {
-    checkState(bucket >= 0, "no range is open");
-    long rowCount = file.getRowCount() - firstRow;
-    ranges.add(
-        new BucketRange(
-            bucket,
-            startOffset,
-            endOffset,
-            rowCount == 0 ? 0 : minTimestampMicros,
-            rowCount == 0 ? 0 : maxTimestampMicros,
-            firstRow,
-            rowCount,
-            0));
-    bucket = -1;
-    file.endBucket();
+  /** Returns the index of the row that is being staged. */
+  final int getStagedCount() {
+    return stagedCount;
   }
 
-  /** Adds the fields that changelogs and bases share, and returns the value's slot count. */
-  @CanIgnoreReturnValue
-  int addRow(long offset, long timestampMicros, byte[] array, int keyOffset, int valueOffset) {
+  /** Copies bytes of the next row, and returns their offset in the staging array. */
+  final int stageBytes(byte[] array, int offset, int length) {
+    int stagedOffset = staged.getLength();
+    staged.writeBytes(array, offset, length);
+    return stagedOffset;
+  }
+
+  /** Records the fields that changelogs and bases share. The offsets are in the staging array. */
+  final void stageRow(
+      int bucket, long offset, long timestampMicros, int keyOffset, int valueOffset) {
+    byte[] array = staged.getArray();
     int slotCount = Bytes.getVarInt(array, valueOffset);
     if (slotCount > valueColumns.length) {
       throw new IllegalArgumentException(
-          "offset "
-              + offset
-              + " of bucket "
-              + bucket
-              + " has "
-              + slotCount
-              + " value columns; the file's schema has "
-              + valueColumns.length);
+          "offset %d of bucket %d has %d value columns; the file's schema has %d"
+              .formatted(offset, bucket, slotCount, valueColumns.length));
     }
-    int row = file.getPageRow();
-    buckets.addLong(row, bucket);
-    offsets.addLong(row, offset);
-    timestamps.addLong(row, timestampMicros);
-    minTimestampMicros = Math.min(minTimestampMicros, timestampMicros);
-    maxTimestampMicros = Math.max(maxTimestampMicros, timestampMicros);
-    int position = keyOffset;
-    for (ColumnBuffer column : keyColumns) {
-      position = column.addCell(row, array, position);
-    }
+    int row = stagedCount;
+    buckets[row] = bucket;
+    offsets[row] = offset;
+    timestamps[row] = timestampMicros;
+    keyPositions[row] = keyOffset;
     int nullsOffset = valueOffset + Bytes.getVarIntLength(slotCount);
-    position = nullsOffset + Bytes.getBitmapLength(slotCount);
-    for (int slot = 0; slot < slotCount; slot++) {
-      if (!Bytes.getBit(array, nullsOffset, slot)) {
-        position = valueColumns[slot].addCell(row, array, position);
-      }
+    int bitmapLength = Bytes.getBitmapLength(slotCount);
+    cellPositions[row] = nullsOffset + bitmapLength;
+    for (int index = 0; index < bitmapLength; index++) {
+      int existingSlots = (1 << Math.min(Byte.SIZE, slotCount - index * Byte.SIZE)) - 1;
+      presentSlots[index * MAX_STAGED_COUNT + row] =
+          (byte) (~array[nullsOffset + index] & existingSlots);
     }
-    return slotCount;
+  }
+
+  /** Completes the staged row. Staged rows never straddle a multiple of 64 rows of their page. */
+  final void endRow() throws IOException {
+    stagedCount++;
+    if ((builder.getPageRow() + stagedCount) % MAX_STAGED_COUNT == 0
+        || staged.getLength() >= MAX_STAGED_BYTES) {
+      flush();
+    }
+  }
+
+  /** Adds the staged {@code rows}, a bitmap, to the column buffers from {@code firstRow}. */
+  void splitRows(int firstRow, long rows, byte[] array) {
+    builder.getBuffer(FileLayout.BUCKET_INDEX).addLongs(firstRow, rows, buckets);
+    builder.getBuffer(FileLayout.OFFSET_INDEX).addLongs(firstRow, rows, offsets);
+    builder.getBuffer(FileLayout.TIMESTAMP_INDEX).addLongs(firstRow, rows, timestamps);
+    for (ColumnBuffer column : keyColumns) {
+      column.addCells(firstRow, rows, array, keyPositions);
+    }
+    addSlotCells(valueColumns, presentSlots, firstRow, array, cellPositions);
+  }
+
+  /**
+   * Adds each row's cells, which start at {@code positions}, and clears {@code slotBitmaps}.
+   *
+   * @param slotBitmaps the slots that have a cell: byte 0 of all 64 rows' bitmaps, then byte 1...
+   */
+  static void addSlotCells(
+      ColumnBuffer[] columns, byte[] slotBitmaps, int firstRow, byte[] array, int[] positions) {
+    for (int slot = 0; slot < columns.length; slot++) {
+      int offset = slot / Byte.SIZE * MAX_STAGED_COUNT;
+      long rows = 0;
+      for (int row = 0; row < MAX_STAGED_COUNT; row += Long.BYTES) {
+        long bits =
+            (Bytes.getLong(slotBitmaps, offset + row) >>> (slot % Byte.SIZE))
+                & LOWEST_BIT_OF_EACH_BYTE;
+        rows |= ((bits * BIT_GATHERING_MULTIPLIER) >>> 56) << row;
+      }
+      columns[slot].addCells(firstRow, rows, array, positions);
+    }
+    Arrays.fill(slotBitmaps, (byte) 0);
   }
 }

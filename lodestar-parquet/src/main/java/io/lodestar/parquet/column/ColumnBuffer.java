@@ -5,7 +5,14 @@ import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.DataType;
 import java.util.Arrays;
 
-/** The values of one column in the page that is being written. A row that gets no value is null. */
+/**
+ * The values of one column in the page that is being written. A row that gets no value is null.
+ *
+ * <p>Values are added for up to 64 rows at a time, so that the column's type is dispatched once per
+ * call and the loops have no unpredictable branch. {@code rows} is then a bitmap that selects array
+ * elements, and bit 0 stands for page row {@code firstRow}. All its rows must be in one aligned
+ * group of 64. Source arrays need {@link ColumnVector#PADDING} bytes after the last value.
+ */
 public final class ColumnBuffer {
   /** The greatest number of rows in a page. */
   public static final int MAX_ROW_COUNT = 4096;
@@ -27,34 +34,103 @@ public final class ColumnBuffer {
     width = type.getWidth();
   }
 
-  /** Adds the cell that starts at {@code offset}, and returns its end. */
-  public int addCell(int row, byte[] array, int offset) {
+  /** Adds the cell at {@code positions[i]} for each row, and advances that position past it. */
+  public void addCells(int firstRow, long rows, byte[] array, int[] positions) {
+    if (rows == 0) {
+      return;
+    }
+    int index = addRows(firstRow, rows);
+    long[] target = values;
     switch (width) {
-      case Long.BYTES -> addLong(row, Bytes.getLong(array, offset));
-      case Integer.BYTES -> addLong(row, Bytes.getInt(array, offset));
-      case Byte.BYTES -> addLong(row, array[offset]);
-      case DataType.VARIABLE_WIDTH -> {
-        int length = Bytes.getVarInt(array, offset);
-        int contentOffset = offset + Bytes.getVarIntLength(length);
-        addBytes(row, array, contentOffset, length);
-        return contentOffset + length;
+      case Long.BYTES -> {
+        for (long bits = rows; bits != 0; bits &= bits - 1) {
+          int row = Long.numberOfTrailingZeros(bits);
+          target[index++] = Bytes.getLong(array, positions[row]);
+          positions[row] += Long.BYTES;
+        }
       }
-      default -> addBytes(row, array, offset, width);
+      case Integer.BYTES -> {
+        for (long bits = rows; bits != 0; bits &= bits - 1) {
+          int row = Long.numberOfTrailingZeros(bits);
+          target[index++] = Bytes.getInt(array, positions[row]);
+          positions[row] += Integer.BYTES;
+        }
+      }
+      case Byte.BYTES -> {
+        for (long bits = rows; bits != 0; bits &= bits - 1) {
+          target[index++] = array[positions[Long.numberOfTrailingZeros(bits)]++];
+        }
+      }
+      default -> addByteCells(index, rows, array, positions);
     }
-    return offset + width;
   }
 
-  public void addLong(int row, long value) {
-    if (valueCount == values.length) {
-      values = Arrays.copyOf(values, valueCount * 4);
+  /** Adds {@code numbers[i]} for each row. */
+  public void addLongs(int firstRow, long rows, long[] numbers) {
+    int index = addRows(firstRow, rows);
+    long[] target = values;
+    for (long bits = rows; bits != 0; bits &= bits - 1) {
+      target[index++] = numbers[Long.numberOfTrailingZeros(bits)];
     }
-    values[valueCount++] = value;
-    presence[row >>> 6] |= 1L << row;
   }
 
-  public void addBytes(int row, byte[] array, int offset, int length) {
-    addLong(row, length);
-    contents.writeBytes(array, offset, length);
+  /** Adds the {@code lengths[i]} bytes at {@code offsets[i]} for each row. */
+  public void addBytes(int firstRow, long rows, byte[] array, int[] offsets, int[] lengths) {
+    int index = addRows(firstRow, rows);
+    for (long bits = rows; bits != 0; bits &= bits - 1) {
+      int row = Long.numberOfTrailingZeros(bits);
+      values[index++] = lengths[row];
+      appendContent(array, offsets[row], lengths[row]);
+    }
+  }
+
+  /** Marks {@code rows} as present, and returns the index of the first one's value. */
+  private int addRows(int firstRow, long rows) {
+    int index = valueCount;
+    valueCount += Long.bitCount(rows);
+    if (valueCount > values.length) {
+      values = Arrays.copyOf(values, values.length * 4);
+    }
+    presence[firstRow >>> 6] |= rows << firstRow;
+    return index;
+  }
+
+  private void addByteCells(int firstIndex, long rows, byte[] array, int[] positions) {
+    long[] lengths = values;
+    int index = firstIndex;
+    int end = contents.reserve(Long.bitCount(rows) * ColumnVector.PADDING);
+    byte[] target = contents.getArray();
+    for (long bits = rows; bits != 0; bits &= bits - 1) {
+      int row = Long.numberOfTrailingZeros(bits);
+      int position = positions[row];
+      int length = width;
+      if (width == DataType.VARIABLE_WIDTH) {
+        length = Bytes.getVarInt(array, position);
+        position += length < 0x80 ? 1 : Bytes.getVarIntLength(length);
+      }
+      // A copy of constant length has no branch to mispredict.
+      if (length <= ColumnVector.PADDING) {
+        System.arraycopy(array, position, target, end, ColumnVector.PADDING);
+      } else {
+        contents.reserve(length);
+        target = contents.getArray();
+        System.arraycopy(array, position, target, end, length);
+      }
+      end += length;
+      lengths[index++] = length;
+      positions[row] = position + length;
+    }
+    contents.truncate(end);
+  }
+
+  private void appendContent(byte[] array, int offset, int length) {
+    if (length <= Long.BYTES) {
+      int end = contents.getLength() + length;
+      contents.writeLong(Bytes.getLong(array, offset));
+      contents.truncate(end);
+    } else {
+      contents.writeBytes(array, offset, length);
+    }
   }
 
   void clear() {

@@ -4,13 +4,16 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.Schema;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Assigns ids to the distinct strings of a column chunk, as long as there are few of them. */
 final class DictionaryEncoder {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_BYTE_COUNT = 32 << 10;
-  private static final int TABLE_SIZE = 4 * MAX_ENTRY_COUNT;
+  private static final int TABLE_BITS = 12;
+  private static final int TABLE_SIZE = 1 << TABLE_BITS;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   /** The body of the dictionary page: each entry's 4-byte length and content. */
   private final ByteWriter entries = new ByteWriter();
@@ -19,6 +22,9 @@ final class DictionaryEncoder {
 
   /** An open-addressing hash table of id + 1. */
   private final short[] table = new short[TABLE_SIZE];
+
+  /** By id: the content and length of an entry of under 8 bytes in one word, else -1. */
+  private final LongArrayList shortEntries = new LongArrayList();
 
   ByteWriter getEntries() {
     return entries;
@@ -38,13 +44,20 @@ final class DictionaryEncoder {
   boolean encode(ColumnBuffer page, long[] ids, ByteWriter output) {
     int initialEntryCount = getEntryCount();
     int initialLength = entries.getLength();
+    // A short value is read as a whole word.
+    int contentLength = page.contents.reserve(Long.BYTES);
+    page.contents.truncate(contentLength);
     byte[] contents = page.contents.getArray();
     int count = page.valueCount;
     for (int index = 0, offset = 0; index < count; index++) {
       int length = (int) page.values[index];
-      int id = findOrAdd(contents, offset, length);
+      int id =
+          length < Long.BYTES
+              ? findOrAddShort(contents, offset, length)
+              : findOrAdd(contents, offset, length);
       if (id < 0) {
         entryOffsets.size(initialEntryCount);
+        shortEntries.size(initialEntryCount);
         entries.truncate(initialLength);
         return false;
       }
@@ -69,7 +82,21 @@ final class DictionaryEncoder {
   void clear() {
     entries.clear();
     entryOffsets.clear();
+    shortEntries.clear();
     Arrays.fill(table, (short) 0);
+  }
+
+  private int findOrAddShort(byte[] array, int offset, int length) {
+    long content = Bytes.getLong(array, offset) & ((1L << (length * Byte.SIZE)) - 1);
+    long word = content | ((long) length << 56);
+    int slot = (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
+    long[] words = shortEntries.elements();
+    for (; table[slot] != 0; slot = (slot + 1) & (TABLE_SIZE - 1)) {
+      if (words[table[slot] - 1] == word) {
+        return table[slot] - 1;
+      }
+    }
+    return addEntry(slot, word, array, offset, length);
   }
 
   private int findOrAdd(byte[] array, int offset, int length) {
@@ -83,10 +110,16 @@ final class DictionaryEncoder {
         return id;
       }
     }
+    return addEntry(slot, -1, array, offset, length);
+  }
+
+  /** Returns the new id, or -1 if the dictionary is full. */
+  private int addEntry(int slot, long word, byte[] array, int offset, int length) {
     if (getEntryCount() == MAX_ENTRY_COUNT || entries.getLength() + length > MAX_BYTE_COUNT) {
       return -1;
     }
     entryOffsets.add(entries.getLength());
+    shortEntries.add(word);
     entries.writeInt(length);
     entries.writeBytes(array, offset, length);
     table[slot] = (short) getEntryCount();

@@ -1,0 +1,112 @@
+package io.lodestar.parquet;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.parquet.column.ChunkWriter;
+import io.lodestar.parquet.column.ColumnBuffer;
+import io.lodestar.parquet.column.PageCompressor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
+
+/** Encodes the pages of one row group at a time. All columns share page boundaries. */
+final class RowGroupBuilder implements AutoCloseable {
+  static final int MAX_PAGE_INPUT_BYTES = 1 << 20;
+
+  private final PageCompressor compressor = new PageCompressor();
+  private final ChunkWriter[] chunks;
+  private int pageRowCount;
+  private int pageInputBytes;
+  private int rowCount;
+  private long inputBytes;
+  private int length;
+
+  RowGroupBuilder(FileLayout layout) {
+    chunks =
+        layout.getFields().stream()
+            .map(field -> new ChunkWriter(field.name(), field.type(), field.required(), compressor))
+            .toArray(ChunkWriter[]::new);
+  }
+
+  ColumnBuffer getBuffer(int field) {
+    return chunks[field].getBuffer();
+  }
+
+  /** Returns the index of the next row in its page. */
+  int getPageRow() {
+    return pageRowCount;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the rows before encoding. */
+  long getInputBytes() {
+    return inputBytes;
+  }
+
+  /** Returns the compressed length of the finished pages. */
+  int getLength() {
+    return length;
+  }
+
+  /** Completes the rows whose values were added to the buffers, and the page if it is full. */
+  void endRows(int addedRowCount, int addedInputBytes) throws IOException {
+    pageRowCount += addedRowCount;
+    pageInputBytes += addedInputBytes;
+    rowCount += addedRowCount;
+    inputBytes += addedInputBytes;
+    if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES) {
+      finishPage();
+    }
+  }
+
+  /**
+   * Appends the row group to {@code output}, whose start is at {@code outputPosition} in the file,
+   * and starts the next one. It adds the checksum of each chunk to {@code checksums}.
+   */
+  RowGroup finishGroup(long outputPosition, ByteWriter output, IntArrayList checksums)
+      throws IOException {
+    finishPage();
+    int groupStart = output.getLength();
+    List<ColumnChunk> columns = new ArrayList<>(chunks.length);
+    long uncompressedLength = 0;
+    for (ChunkWriter chunk : chunks) {
+      int start = output.getLength();
+      ColumnChunk column = chunk.finishChunk(outputPosition + start, output);
+      columns.add(column);
+      uncompressedLength += column.getMeta_data().getTotal_uncompressed_size();
+      checksums.add(
+          FileFooter.computeChecksum(output.getArray(), start, output.getLength() - start));
+    }
+    RowGroup group =
+        new RowGroup(columns, uncompressedLength, rowCount)
+            .setFile_offset(outputPosition + groupStart)
+            .setTotal_compressed_size(output.getLength() - groupStart);
+    rowCount = 0;
+    inputBytes = 0;
+    length = 0;
+    return group;
+  }
+
+  @Override
+  public void close() {
+    compressor.close();
+  }
+
+  private void finishPage() throws IOException {
+    if (pageRowCount == 0) {
+      return;
+    }
+    length = 0;
+    for (ChunkWriter chunk : chunks) {
+      chunk.finishPage(pageRowCount);
+      length += chunk.getLength();
+    }
+    pageRowCount = 0;
+    pageInputBytes = 0;
+  }
+}
