@@ -9,9 +9,12 @@ import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.BucketChunks;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.BucketRange;
+import io.lodestar.parquet.ChangelogCopier;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.ChangelogWriter;
+import io.lodestar.parquet.EncodedChanges;
 import io.lodestar.parquet.FileSummary;
+import io.lodestar.parquet.column.ColumnBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -36,8 +39,18 @@ public final class ChangelogFileWriter implements AutoCloseable {
       throws IOException {
     Schema schema = source.getHead().table().schema();
     try (var writer = new ChangelogFileWriter(target, schema, name)) {
+      var copier = new ChangelogCopier(source.createOpener(), writer.writer);
       BucketChunks.processChunks(
-          ranges, OffsetRange::countChanges, chunk -> writer.tryCopyChunk(source, chunk));
+          ranges,
+          range ->
+              hasLargeSlices(source, range) ? BucketChunks.MAX_ROW_COUNT + 1 : range.countChanges(),
+          chunk -> {
+            if (chunk.size() > 1) {
+              return writer.tryCopyChunk(source, chunk);
+            }
+            copier.copySlices(source.findSlices(chunk.getFirst()));
+            return true;
+          });
       return writer.finish();
     }
   }
@@ -45,6 +58,11 @@ public final class ChangelogFileWriter implements AutoCloseable {
   /** Appends changes. Buckets must ascend, and the batches of one bucket must be contiguous. */
   public void append(ChangeBatch batch) throws IOException {
     writer.append(batch);
+  }
+
+  /** Like {@link #append(ChangeBatch)}, for changes that were encoded with this file's schema. */
+  public void append(EncodedChanges changes) throws IOException {
+    writer.append(changes);
   }
 
   /** Makes the file durable and describes it. */
@@ -71,15 +89,20 @@ public final class ChangelogFileWriter implements AutoCloseable {
     output.close();
   }
 
+  /**
+   * Such a bucket probably has its own row groups, so it is read alone and its pages are copied.
+   */
+  private static boolean hasLargeSlices(RangeIndex source, OffsetRange range) {
+    return range.countChanges()
+        >= (long) ColumnBuffer.MAX_ROW_COUNT * source.findSlices(range).size();
+  }
+
   private boolean tryCopyChunk(RangeIndex source, List<OffsetRange> chunk) throws IOException {
     List<ChangeBatch> batches = new ArrayList<>();
     long byteCount = 0;
     try (ChangelogReader reader = source.openChanges(chunk)) {
       for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-        if (chunk.size() == 1) {
-          append(batch);
-          continue;
-        }
+
         batches.add(batch);
         byteCount += batch.byteCount();
         if (byteCount > BucketChunks.MAX_BUFFER_BYTES) {

@@ -202,12 +202,7 @@ public final class AsOfReader implements RowCursor {
         .filter(slice -> slice.endOffset() > startVersion)
         .map(
             slice ->
-                new FileSlice(
-                    slice.location(),
-                    slice.fileLength(),
-                    slice.bucket(),
-                    Math.max(slice.startOffset(), startVersion),
-                    slice.endOffset()))
+                slice.withOffsets(Math.max(slice.startOffset(), startVersion), slice.endOffset()))
         .toList();
   }
 }

@@ -46,9 +46,13 @@ public final class ChangelogReader implements ChangeSource {
    *     are null.
    */
   public ChangelogReader(FileOpener opener, @Nullable BitSet columns, List<FileSlice> slices) {
+    this(new FooterCache(opener), columns, slices);
+  }
+
+  ChangelogReader(FooterCache footers, @Nullable BitSet columns, List<FileSlice> slices) {
     SliceOrder.checkContiguous(slices);
     this.columns = columns;
-    scanner = new PageScanner(new FooterCache(opener), slices, this::selectFields);
+    scanner = new PageScanner(footers, slices, this::selectFields);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.io.OutputStream;
  * After an exception the file must be discarded. The caller closes the output stream.
  */
 public final class ChangelogWriter implements AutoCloseable {
+  private final Schema schema;
   private final RowGroupWriter file;
   private final ChangeSplitter splitter;
   private final ChangeReader change = new ChangeReader();
@@ -20,6 +21,7 @@ public final class ChangelogWriter implements AutoCloseable {
 
   /** {@code schema} must be at least as new as every change. */
   public ChangelogWriter(Schema schema, OutputStream output) {
+    this.schema = schema;
     FileLayout layout = new FileLayout(schema, /* isBase= */ false);
     file = new RowGroupWriter(layout, output);
     splitter = new ChangeSplitter(layout, file.getBuilder());
@@ -41,6 +43,17 @@ public final class ChangelogWriter implements AutoCloseable {
       splitter.addChange(batch, change);
       file.writeGroupIfFull();
     }
+  }
+
+  /** Like {@link #append(ChangeBatch)}, for changes that were encoded with this file's schema. */
+  public void append(EncodedChanges changes) throws IOException {
+    extendRange(changes.getBucket(), changes.getStartOffset(), changes.getEndOffset());
+    splitter.flush();
+    file.appendPages(changes);
+  }
+
+  public Schema getSchema() {
+    return schema;
   }
 
   /** Returns the approximate length of the file so far. */

@@ -47,6 +47,11 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     long getEndRow() {
       return firstRow + rowCount;
     }
+
+    /** Returns the compressed length. */
+    int getLength() {
+      return chunks.stream().mapToInt(ChunkInfo::length).sum();
+    }
   }
 
   /** {@code PAR1} as a little-endian int. */
@@ -142,8 +147,17 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     return (int) checksum.getValue();
   }
 
+  /** Returns the range that holds {@code slice}. */
+  BucketRange getRange(FileSlice slice) throws CorruptFileException {
+    BucketRange range = findRange(slice.bucket(), slice.startOffset());
+    if (range == null || range.endOffset() < slice.endOffset()) {
+      throw new CorruptFileException(slice.getFileName(), "it does not hold " + slice);
+    }
+    return range;
+  }
+
   /** Returns the range of {@code bucket} that holds {@code offset}, or null. */
-  @Nullable BucketRange findRange(int bucket, long offset) {
+  private @Nullable BucketRange findRange(int bucket, long offset) {
     int low = 0;
     int high = ranges.size();
     while (low < high) {

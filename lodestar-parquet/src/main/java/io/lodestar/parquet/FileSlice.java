@@ -13,6 +13,10 @@ public record FileSlice(
         endOffset);
   }
 
+  public FileSlice withOffsets(long newStartOffset, long newEndOffset) {
+    return new FileSlice(location, fileLength, bucket, newStartOffset, newEndOffset);
+  }
+
   /** Returns the location without the query of a presigned URL, which is a credential. */
   public String getFileName() {
     return removeQuery(location);

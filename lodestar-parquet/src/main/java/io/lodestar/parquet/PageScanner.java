@@ -187,11 +187,7 @@ final class PageScanner implements Closeable {
   }
 
   private BucketRange findRange(FileSlice slice) throws CorruptFileException {
-    BucketRange range = requireNonNull(footer).findRange(slice.bucket(), slice.startOffset());
-    if (range == null || range.endOffset() < slice.endOffset()) {
-      throw new CorruptFileException(slice.getFileName(), "it does not hold " + slice);
-    }
-    return range;
+    return requireNonNull(footer).getRange(slice);
   }
 
   /** The versions of a base are sparse, so its slices are widened to their whole range. */

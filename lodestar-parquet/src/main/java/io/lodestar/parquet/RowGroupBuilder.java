@@ -43,7 +43,7 @@ final class RowGroupBuilder implements AutoCloseable {
     return rowCount;
   }
 
-  /** Returns the size of the rows before encoding. */
+  /** Returns the size before encoding of the rows that were not appended as pages. */
   long getInputBytes() {
     return inputBytes;
   }
@@ -62,6 +62,18 @@ final class RowGroupBuilder implements AutoCloseable {
     if (pageRowCount == ColumnBuffer.MAX_ROW_COUNT || pageInputBytes >= MAX_PAGE_INPUT_BYTES) {
       finishPage();
     }
+  }
+
+  /** Ends the current page, and appends those of {@code changes}, which has the same layout. */
+  void appendPages(EncodedChanges changes) throws IOException {
+    finishPage();
+    length = 0;
+    for (int field = 0; field < chunks.length; field++) {
+      chunks[field].appendChunk(
+          changes.getChunk(field), changes.array, changes.chunkOffsets[field]);
+      length += chunks[field].getLength();
+    }
+    rowCount += changes.group.rowCount();
   }
 
   /**

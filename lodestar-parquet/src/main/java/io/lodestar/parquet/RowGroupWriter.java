@@ -36,6 +36,7 @@ final class RowGroupWriter implements AutoCloseable {
   private int bucket = -1;
   private long startOffset;
   private long firstRow;
+  private boolean hasAppendedPages;
   private long minTimestampMicros;
   private long maxTimestampMicros;
 
@@ -76,6 +77,7 @@ final class RowGroupWriter implements AutoCloseable {
     bucket = newBucket;
     startOffset = newStartOffset;
     firstRow = getRowCount();
+    hasAppendedPages = false;
     minTimestampMicros = Long.MAX_VALUE;
     maxTimestampMicros = Long.MIN_VALUE;
   }
@@ -95,6 +97,25 @@ final class RowGroupWriter implements AutoCloseable {
     }
   }
 
+  /** Appends {@code changes} to the open range, whose earlier rows have all reached the builder. */
+  void appendPages(EncodedChanges changes) throws IOException {
+    checkArgument(
+        layout.hasSameFields(changes.layout),
+        "the changes have %s columns; the file's schema has %s",
+        changes.getSchema().getColumnCount(),
+        layout.getSchema().getColumnCount());
+    boolean hasOtherBucket = writtenRowCount < firstRow;
+    if (hasOtherBucket
+        || builder.getLength() + changes.getLength() > MAX_GROUP_BYTES
+        || builder.getRowCount() + changes.group.rowCount() > MAX_GROUP_ROW_COUNT) {
+      writeGroup();
+    }
+    builder.appendPages(changes);
+    addTimestamp(changes.getMinTimestampMicros());
+    addTimestamp(changes.getMaxTimestampMicros());
+    hasAppendedPages = true;
+  }
+
   /** Ends the open range, whose rows have all reached the builder. */
   void endRange(long endOffset) throws IOException {
     checkState(bucket >= 0, "no range is open");
@@ -110,7 +131,7 @@ final class RowGroupWriter implements AutoCloseable {
             rowCount,
             0));
     bucket = -1;
-    if (builder.getInputBytes() >= MIN_GROUP_INPUT_BYTES) {
+    if (hasAppendedPages || builder.getInputBytes() >= MIN_GROUP_INPUT_BYTES) {
       writeGroup();
     }
   }

@@ -7,6 +7,7 @@ import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.RandomTable.Change;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +20,11 @@ import java.sql.Statement;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,10 +39,26 @@ class DuckDbCompatibilityTest {
   @ValueSource(ints = {1, 130, 12_000})
   void readsTheSameValues(int changeCount) throws IOException, SQLException {
     RandomTable table = new RandomTable(changeCount, 2, 3000);
-    Path file =
-        Files.write(
-            directory.resolve("changes.parquet"),
-            table.getFile(table.appendFile(changeCount, 0, 1).get(0).location()));
+    checkFile(table, table.getFile(table.appendFile(changeCount, 0, 1).get(0).location()));
+  }
+
+  @Test
+  void readsCopiedPages() throws IOException, SQLException {
+    RandomTable table = new RandomTable(7, 2, 3000);
+    List<FileSlice> slices = new ArrayList<>();
+    for (int changeCount : new int[] {3000, 50, 12_000, 4000}) {
+      slices.addAll(table.appendFile(changeCount, 0, 1));
+    }
+    slices.sort(Comparator.comparingInt(FileSlice::bucket));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ChangelogWriter writer = new ChangelogWriter(SCHEMA, output);
+    new ChangelogCopier(table.getOpener(), writer).copySlices(slices);
+    writer.finish();
+    checkFile(table, output.toByteArray());
+  }
+
+  private void checkFile(RandomTable table, byte[] content) throws IOException, SQLException {
+    Path file = Files.write(directory.resolve("changes.parquet"), content);
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       ResultSet rows = statement.executeQuery("SELECT * FROM read_parquet('" + file + "')");

@@ -96,10 +96,7 @@ final class RandomTable {
     return slices.stream()
         .map(
             slice ->
-                new FileSlice(
-                    slice.location(),
-                    slice.fileLength(),
-                    slice.bucket(),
+                slice.withOffsets(
                     Math.max(startOffset, slice.startOffset()),
                     Math.min(endOffset, slice.endOffset())))
         .toList();

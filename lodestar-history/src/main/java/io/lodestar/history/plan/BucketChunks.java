@@ -16,7 +16,8 @@ public final class BucketChunks {
   /** What a {@link Processor} may buffer. */
   public static final long MAX_BUFFER_BYTES = 64L << 20;
 
-  private static final long MAX_ROW_COUNT = 250_000;
+  /** A bucket with more rows is a chunk of its own. */
+  public static final long MAX_ROW_COUNT = 250_000;
 
   /** Processes one chunk. */
   public interface Processor<T> {

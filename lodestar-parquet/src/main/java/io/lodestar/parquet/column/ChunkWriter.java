@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.DataType;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of one column, and keeps them until their row group is complete. */
@@ -31,6 +33,7 @@ public final class ChunkWriter {
   private static final int MIN_SAMPLE_BYTES = 1024;
 
   private final String name;
+  private final DataType dataType;
   private final Type type;
   private final boolean required;
   private final PageCompressor compressor;
@@ -38,6 +41,8 @@ public final class ChunkWriter {
   private final @Nullable DictionaryEncoder dictionary;
   private final ByteWriter dataPages = new ByteWriter();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
+  private @Nullable ChunkReader sourceReader;
+  private CompressionCodec codec = CompressionCodec.ZSTD;
   private int dictionaryBackoff;
   private int compressionBackoff;
   private long rowCount;
@@ -48,6 +53,7 @@ public final class ChunkWriter {
 
   public ChunkWriter(String name, DataType dataType, boolean required, PageCompressor compressor) {
     this.name = name;
+    this.dataType = dataType;
     this.required = required;
     this.compressor = compressor;
     type = PhysicalTypes.getPhysicalType(dataType);
@@ -84,10 +90,56 @@ public final class ChunkWriter {
         new PageHeader()
             .setData_page_header(
                 new DataPageHeader(pageRowCount, encoding, Encoding.RLE, Encoding.RLE));
-    uncompressedLength += compressor.writePage(header, body, getCodec(), dataPages);
+    uncompressedLength += compressor.writePage(header, body, codec, dataPages);
     rowCount += pageRowCount;
     nullCount += pageRowCount - page.valueCount;
     page.clear();
+  }
+
+  /**
+   * Appends the pages of a chunk of the same column, which is at {@code offset} of {@code array}.
+   * The buffer must be empty. A page is copied as it is, unless it refers to the source's
+   * dictionary or has another codec than this chunk.
+   */
+  public void appendChunk(ChunkInfo source, byte[] array, int offset) throws IOException {
+    CompressionCodec sourceCodec =
+        source.isCompressed() ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
+    if (rowCount == 0) {
+      codec = sourceCodec;
+    }
+    if (sourceReader == null) {
+      sourceReader = new ChunkReader(dataType, required, compressor.getDecompressor());
+    }
+    sourceReader.wrap(source, array, offset);
+    long initialRowCount = rowCount;
+    long totalNullCount = nullCount + source.nullCount();
+    int end = offset + source.length();
+    ByteArrayInputStream input = new ByteArrayInputStream(array, offset, source.length());
+    while (input.available() > 0) {
+      int headerOffset = end - input.available();
+      PageHeader header = Util.readPageHeader(input);
+      int headerLength = end - input.available() - headerOffset;
+      input.skipNBytes(header.getCompressed_page_size());
+      if (!header.isSetData_page_header()) {
+        continue;
+      }
+      int pageRowCount = header.getData_page_header().getNum_values();
+      Encoding encoding = header.getData_page_header().getEncoding();
+      if (encoding == Encoding.RLE_DICTIONARY || codec != sourceCodec) {
+        page.copyPage(sourceReader.readDensePage((int) (rowCount - initialRowCount)), pageRowCount);
+        finishPage(pageRowCount);
+      } else {
+        dataPages.writeBytes(array, headerOffset, headerLength + header.getCompressed_page_size());
+        encodings.add(encoding);
+        uncompressedLength += headerLength + header.getUncompressed_page_size();
+        rowCount += pageRowCount;
+        // Other readers may expect a chunk's dictionary-encoded pages to come first.
+        dictionaryBackoff = Math.max(dictionaryBackoff, 1);
+      }
+    }
+    nullCount = totalNullCount;
+    minValue = Math.min(minValue, source.minValue());
+    maxValue = Math.max(maxValue, source.maxValue());
   }
 
   /** Appends the chunk, which will be at {@code position} in the file, and starts the next one. */
@@ -100,8 +152,7 @@ public final class ChunkWriter {
             new PageHeader()
                 .setDictionary_page_header(
                     new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
-        uncompressedLength +=
-            compressor.writePage(header, dictionary.getEntries(), getCodec(), output);
+        uncompressedLength += compressor.writePage(header, dictionary.getEntries(), codec, output);
         encodings.add(Encoding.PLAIN);
         metadata.setDictionary_page_offset(position);
       }
@@ -122,18 +173,20 @@ public final class ChunkWriter {
         .setType(type)
         .setEncodings(List.copyOf(encodings))
         .setPath_in_schema(List.of(name))
-        .setCodec(getCodec())
+        .setCodec(codec)
         .setNum_values(rowCount)
         .setTotal_uncompressed_size(uncompressedLength)
         .setTotal_compressed_size(output.getLength() - start)
         .setStatistics(statistics);
     if (compressionBackoff > 0) {
       compressionBackoff--;
-    } else if (uncompressedLength >= MIN_SAMPLE_BYTES
+    } else if (codec == CompressionCodec.ZSTD
+        && uncompressedLength >= MIN_SAMPLE_BYTES
         && metadata.getTotal_compressed_size() > uncompressedLength * 9 / 10) {
       // Bit-packed random numbers and random bytes do not compress.
       compressionBackoff = BACKOFF_CHUNK_COUNT;
     }
+    codec = compressionBackoff == 0 ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
     dataPages.clear();
     encodings.clear();
     rowCount = 0;
@@ -142,10 +195,6 @@ public final class ChunkWriter {
     minValue = Long.MAX_VALUE;
     maxValue = Long.MIN_VALUE;
     return new ColumnChunk(0).setMeta_data(metadata);
-  }
-
-  private CompressionCodec getCodec() {
-    return compressionBackoff == 0 ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
   }
 
   private Encoding encodeValues(ByteWriter body) {

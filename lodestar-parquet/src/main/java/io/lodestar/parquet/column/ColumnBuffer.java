@@ -84,6 +84,24 @@ public final class ColumnBuffer {
     }
   }
 
+  /** Replaces the content with a dense page that has {@code rowCount} rows. */
+  void copyPage(ColumnVector page, int rowCount) {
+    clear();
+    System.arraycopy(page.presence, 0, presence, 0, presence.length);
+    valueCount = page.countValuesBefore(rowCount);
+    if (values.length < valueCount) {
+      values = new long[MAX_ROW_COUNT];
+    }
+    if (width != DataType.VARIABLE_WIDTH && width <= Long.BYTES) {
+      System.arraycopy(page.values, 0, values, 0, valueCount);
+      return;
+    }
+    for (int index = 0; index < valueCount; index++) {
+      values[index] = page.getContentLength(index);
+      appendContent(page.contents, page.getContentOffset(index), page.getContentLength(index));
+    }
+  }
+
   /** Marks {@code rows} as present, and returns the index of the first one's value. */
   private int addRows(int firstRow, long rows) {
     int index = valueCount;

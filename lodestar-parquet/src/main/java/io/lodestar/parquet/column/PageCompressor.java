@@ -2,6 +2,7 @@ package io.lodestar.parquet.column;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.core.bytes.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,8 +11,9 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
-/** The Zstandard context and the scratch space that all columns of one file share. */
+/** The Zstandard contexts and the scratch space that all columns of one file share. */
 public final class PageCompressor implements AutoCloseable {
   private static final int LEVEL = 1;
 
@@ -28,6 +30,14 @@ public final class PageCompressor implements AutoCloseable {
   private final ByteWriter compressed = new ByteWriter();
   private final ByteArrayOutputStream headerBytes = new ByteArrayOutputStream();
   private final CRC32 checksum = new CRC32();
+  private @Nullable ZstdDecompressCtx decompressor;
+
+  ZstdDecompressCtx getDecompressor() {
+    if (decompressor == null) {
+      decompressor = new ZstdDecompressCtx();
+    }
+    return decompressor;
+  }
 
   /** Completes {@code header}, appends it and the body, and returns their uncompressed length. */
   int writePage(PageHeader header, ByteWriter pageBody, CompressionCodec codec, ByteWriter output)
@@ -51,6 +61,9 @@ public final class PageCompressor implements AutoCloseable {
   @Override
   public void close() {
     context.close();
+    if (decompressor != null) {
+      decompressor.close();
+    }
   }
 
   private ByteWriter compress(ByteWriter input) {

@@ -1,0 +1,91 @@
+package io.lodestar.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.change.ChangeBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Appends slices of changelog files to a writer. The pages of a row group that lies within a slice
+ * are copied without decoding; other rows are encoded again. All checksums are verified.
+ */
+public final class ChangelogCopier {
+  /** The pages of a smaller row group are worth merging, because they compress badly. */
+  private static final int MIN_COPIED_BYTES = 64 << 10;
+
+  private final FooterCache footers;
+  private final ChangelogWriter writer;
+  private final ChunkFetcher fetcher = new ChunkFetcher();
+
+  public ChangelogCopier(FileOpener opener, ChangelogWriter writer) {
+    footers = new FooterCache(opener);
+    this.writer = writer;
+  }
+
+  /** Appends {@code slices}, which are in the order that the writer requires. */
+  public void copySlices(List<FileSlice> slices) throws IOException {
+    List<FileSlice> uncopied = new ArrayList<>();
+    for (FileSlice slice : slices) {
+      try (RangeSource source = footers.openFile(slice)) {
+        copyGroups(slice, source, uncopied);
+      }
+    }
+    encodeSlices(uncopied);
+  }
+
+  /** {@code uncopied} collects adjacent parts that need encoding, so that they share a reader. */
+  private void copyGroups(FileSlice slice, RangeSource source, List<FileSlice> uncopied)
+      throws IOException {
+    FileFooter footer = footers.getFooter(slice, source);
+    BucketRange range = footer.getRange(slice);
+    boolean hasSameSchema = footer.layout().getSchema().equals(writer.getSchema());
+    long offset = slice.startOffset();
+    for (int index = footer.findGroup(range.firstRow() + offset - range.startOffset());
+        hasSameSchema && index < footer.groups().size();
+        index++) {
+      FileFooter.Group group = footer.groups().get(index);
+      long groupStartOffset = range.startOffset() + group.firstRow() - range.firstRow();
+      if (groupStartOffset + group.rowCount() > slice.endOffset()) {
+        break;
+      }
+      if (groupStartOffset >= offset && group.getLength() >= MIN_COPIED_BYTES) {
+        uncopied.add(slice.withOffsets(offset, groupStartOffset));
+        encodeSlices(uncopied);
+        writer.append(fetchGroup(source, slice, footer, index));
+        offset = groupStartOffset + group.rowCount();
+      }
+    }
+    uncopied.add(slice.withOffsets(offset, slice.endOffset()));
+  }
+
+  private EncodedChanges fetchGroup(
+      RangeSource source, FileSlice slice, FileFooter footer, int index) throws IOException {
+    BitSet fields = new BitSet();
+    fields.set(0, footer.layout().getFields().size());
+    BitSet groups = new BitSet();
+    groups.set(index);
+    fetcher.fetch(source, slice.getFileName(), footer, fields, groups);
+    return new EncodedChanges(
+        footer.layout(),
+        footer.groups().get(index),
+        fetcher.getArray(),
+        requireNonNull(fetcher.getChunkOffsets(index)));
+  }
+
+  /** Encodes {@code slices} again, and clears the list. */
+  private void encodeSlices(List<FileSlice> slices) throws IOException {
+    slices.removeIf(slice -> slice.startOffset() == slice.endOffset());
+    if (slices.isEmpty()) {
+      return;
+    }
+    try (ChangelogReader reader = new ChangelogReader(footers, null, slices)) {
+      for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        writer.append(batch);
+      }
+    }
+    slices.clear();
+  }
+}
