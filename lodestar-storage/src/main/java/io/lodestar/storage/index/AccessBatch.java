@@ -75,7 +75,7 @@ final class AccessBatch {
   }
 
   private void applyPuts() {
-    cache.touchRecords(putHashes, putCount);
+    cache.touchKeys(putHashes, putCount);
     byte[] array = rows.getArray();
     for (int i = 0, offset = 0; i < putCount; i++, offset += RowLayout.getLength(array, offset)) {
       cache.putDirtyRow(putOwners[i], array, offset);

@@ -9,11 +9,14 @@ import java.util.Arrays;
 record RecordMemory(byte[][] chunks, int offsetBitCount) {
   private static final int CACHE_LINE_LENGTH = 64;
 
+  /** The offset of the last byte of a record header and a typical key. */
+  private static final int KEY_END_OFFSET = 47;
+
   /**
    * How far {@link #touchRecord} reads, which covers a typical row. No record starts this close to
    * a chunk's end.
    */
-  static final int TOUCHED_LENGTH = 3 * CACHE_LINE_LENGTH;
+  static final int TOUCHED_LENGTH = 4 * CACHE_LINE_LENGTH - 1;
 
   byte[] getArray(int address) {
     return chunks[getChunkId(address)];
@@ -41,7 +44,24 @@ record RecordMemory(byte[][] chunks, int offsetBitCount) {
     return array[offset]
         + array[offset + CACHE_LINE_LENGTH]
         + array[offset + 2 * CACHE_LINE_LENGTH]
+        + array[offset + 3 * CACHE_LINE_LENGTH]
         + array[offset + TOUCHED_LENGTH];
+  }
+
+  /** Like {@link #touchRecord}, but only as far as a put reads the record that it replaces. */
+  int touchKey(int address) {
+    byte[] array = getArray(address);
+    int offset = getOffset(address);
+    return array[offset] + array[offset + KEY_END_OFFSET];
+  }
+
+  /** Like {@link #touchRecord}, for a range whose {@code endOffset} is exclusive. */
+  static int touchRange(byte[] array, int startOffset, int endOffset) {
+    int sum = 0;
+    for (int offset = startOffset; offset < endOffset; offset += CACHE_LINE_LENGTH) {
+      sum += array[offset];
+    }
+    return sum;
   }
 
   RecordMemory withChunk(int chunkId, byte[] array) {

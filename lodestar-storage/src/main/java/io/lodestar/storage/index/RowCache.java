@@ -27,7 +27,8 @@ final class RowCache {
    */
   private static final int MAX_SCAN_RATIO = 32;
 
-  private static final int EVICTION_BATCH_SIZE = 32;
+  private static final int EVICTION_BATCH_SIZE = 64;
+  private static final int EVICTION_BATCH_LENGTH = 16 << 10;
 
   private final AddressTable table = new AddressTable();
   private final RecordLog log;
@@ -113,6 +114,28 @@ final class RowCache {
 
   /** Loads the slots and then the records of {@code hashes} into the CPU cache. Overwrites them. */
   void touchRecords(int[] hashes, int count) {
+    int addressCount = resolveAddresses(hashes, count);
+    RecordMemory memory = log.getMemory();
+    int sum = 0;
+    for (int i = 0; i < addressCount; i++) {
+      sum += memory.touchRecord(hashes[i]);
+    }
+    touchSum = sum;
+  }
+
+  /** Like {@link #touchRecords}, but omits the values. */
+  void touchKeys(int[] hashes, int count) {
+    int addressCount = resolveAddresses(hashes, count);
+    RecordMemory memory = log.getMemory();
+    int sum = 0;
+    for (int i = 0; i < addressCount; i++) {
+      sum += memory.touchKey(hashes[i]);
+    }
+    touchSum = sum;
+  }
+
+  /** Replaces hashes with the addresses of their first records, and returns the number of those. */
+  private int resolveAddresses(int[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += table.touchSlot(hashes[i]);
@@ -126,11 +149,8 @@ final class RowCache {
         hashes[addressCount++] = table.getAddress(hashes[i], slot);
       }
     }
-    RecordMemory memory = log.getMemory();
-    for (int i = 0; i < addressCount; i++) {
-      sum += memory.touchRecord(hashes[i]);
-    }
     touchSum = sum;
+    return addressCount;
   }
 
   /**
@@ -224,9 +244,10 @@ final class RowCache {
     byte[] array = chunk.array;
     int startOffset = scanOffset;
     int count = 0;
-    for (int i = 0;
-        i < 4 * EVICTION_BATCH_SIZE && count < EVICTION_BATCH_SIZE && scanOffset < chunk.length;
-        i++) {
+    int endOffset = Math.min(startOffset + EVICTION_BATCH_LENGTH, chunk.length);
+    // Each record's header locates the next one, so the scan alone would miss one line at a time.
+    touchSum = RecordMemory.touchRange(array, startOffset, endOffset);
+    while (count < EVICTION_BATCH_SIZE && scanOffset < endOffset) {
       if (RecordLayout.getStatus(array, scanOffset) != RecordLayout.DEAD) {
         evictionOffsets[count] = scanOffset;
         evictionHashes[count++] = RecordLayout.getHash(array, scanOffset);
