@@ -23,8 +23,8 @@ final class DirtyRowIterator extends RowIterator {
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private int touchSum;
 
-  DirtyRowIterator(RecordMemory memory, long[] sortKeys, long[] locations, int count) {
-    this.count = count;
+  DirtyRowIterator(RecordMemory memory, long[] sortKeys, long[] locations) {
+    count = sortKeys.length;
     this.memory = memory;
     this.sortKeys = sortKeys;
     this.locations = locations;

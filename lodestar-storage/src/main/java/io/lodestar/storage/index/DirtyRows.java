@@ -1,6 +1,5 @@
 package io.lodestar.storage.index;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -11,26 +10,74 @@ import java.util.Arrays;
  */
 final class DirtyRows {
   private static final int SEGMENT_ENTRY_COUNT = 128;
+  private static final int MAX_BIN_BIT_COUNT = 18;
+  private static final int MAX_INSERTION_SORT_SIZE = 48;
 
   /** An immutable prefix of the list, for any thread. */
   record Snapshot(RecordMemory memory, long[][] segments, int count, long length) {
     /** Sorts the records in an inclusive range of sort keys. */
     DirtyRowIterator sortRows(long minSortKey, long maxSortKey) {
-      int capacity = minSortKey == Long.MIN_VALUE ? count : 0;
-      LongArrayList sortKeys = new LongArrayList(capacity);
-      LongArrayList locations = new LongArrayList(capacity);
-      for (int start = 0; start < count; start += SEGMENT_ENTRY_COUNT) {
-        long[] segment = segments[start / SEGMENT_ENTRY_COUNT];
-        for (int i = 0; i < Math.min(SEGMENT_ENTRY_COUNT, count - start); i++) {
-          if (segment[2 * i] >= minSortKey && segment[2 * i] <= maxSortKey) {
-            sortKeys.add(segment[2 * i]);
-            locations.add((long) (start + i) << 32 | segment[2 * i + 1]);
-          }
+      // Sort keys are hashes, so their top bits spread the records over bins of about one each.
+      int binBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+      boolean isWholeRange = minSortKey == Long.MIN_VALUE && maxSortKey == Long.MAX_VALUE;
+      int shift = Long.SIZE - (isWholeRange ? Math.clamp(binBitCount, 1, MAX_BIN_BIT_COUNT) : 1);
+      int[] binEnds = new int[1 << (Long.SIZE - shift)];
+      for (int i = 0; i < count; i++) {
+        long sortKey = getSortKey(i);
+        if (sortKey >= minSortKey && sortKey <= maxSortKey) {
+          binEnds[getBin(sortKey, shift)]++;
         }
       }
-      LongArrays.radixSort(sortKeys.elements(), locations.elements(), 0, sortKeys.size());
-      return new DirtyRowIterator(
-          memory, sortKeys.elements(), locations.elements(), sortKeys.size());
+      int selectedCount = 0;
+      for (int bin = 0; bin < binEnds.length; bin++) {
+        int binSize = binEnds[bin];
+        binEnds[bin] = selectedCount;
+        selectedCount += binSize;
+      }
+      long[] sortKeys = new long[selectedCount];
+      long[] locations = new long[selectedCount];
+      for (int i = 0; i < count; i++) {
+        long sortKey = getSortKey(i);
+        if (sortKey >= minSortKey && sortKey <= maxSortKey) {
+          int target = binEnds[getBin(sortKey, shift)]++;
+          sortKeys[target] = sortKey;
+          locations[target] = (long) i << 32 | getAddress(i);
+        }
+      }
+      for (int bin = 0, start = 0; bin < binEnds.length; start = binEnds[bin++]) {
+        if (binEnds[bin] - start > MAX_INSERTION_SORT_SIZE) {
+          LongArrays.radixSort(sortKeys, locations, start, binEnds[bin]);
+        }
+      }
+      sortByInsertion(sortKeys, locations);
+      return new DirtyRowIterator(memory, sortKeys, locations);
+    }
+
+    private long getSortKey(int index) {
+      return segments[index / SEGMENT_ENTRY_COUNT][2 * (index % SEGMENT_ENTRY_COUNT)];
+    }
+
+    private long getAddress(int index) {
+      return segments[index / SEGMENT_ENTRY_COUNT][2 * (index % SEGMENT_ENTRY_COUNT) + 1];
+    }
+
+    private static int getBin(long sortKey, int shift) {
+      return (int) ((sortKey ^ Long.MIN_VALUE) >>> shift);
+    }
+
+    /** Stable, and linear because no record leaves its bin. */
+    private static void sortByInsertion(long[] sortKeys, long[] locations) {
+      for (int i = 1; i < sortKeys.length; i++) {
+        long sortKey = sortKeys[i];
+        long location = locations[i];
+        int target = i;
+        for (; target > 0 && sortKeys[target - 1] > sortKey; target--) {
+          sortKeys[target] = sortKeys[target - 1];
+          locations[target] = locations[target - 1];
+        }
+        sortKeys[target] = sortKey;
+        locations[target] = location;
+      }
     }
   }
 
