@@ -1,31 +1,48 @@
 package io.lodestar.storage.index;
 
 /**
- * A multimap from 32-bit hashes to record addresses, with linear probing. The hash's top byte
- * selects one of 256 segments that grow independently, so that no single resize stalls the event
+ * A multimap from 32-bit hashes to record addresses, with linear probing. The hash's top bits
+ * select one of many segments that grow independently, so that no single resize stalls the event
  * loop.
  */
 final class AddressTable {
   static final int NOT_FOUND = -1;
 
-  private static final int SEGMENT_COUNT = 256;
+  /** The cache capacity per segment. Rehashing that many typical rows takes about 0.1 ms. */
+  private static final long SEGMENT_CAPACITY_BYTES = 2 << 20;
+
+  private static final int MIN_SEGMENT_COUNT = 16;
   private static final int INITIAL_SLOT_COUNT = 8;
+  private static final int TOUCHED_SLOT_COUNT = 5;
   private static final long EMPTY = 0;
 
   /** A slot holds the hash above the address. No address is zero. */
-  private final long[][] segments = new long[SEGMENT_COUNT][INITIAL_SLOT_COUNT];
+  private final long[][] segments;
 
-  private final int[] entryCounts = new int[SEGMENT_COUNT];
-  private long slotCount = SEGMENT_COUNT * INITIAL_SLOT_COUNT;
+  private final int[] entryCounts;
+  private final int segmentShift;
+  private long slotCount;
+
+  AddressTable(long cacheCapacityBytes) {
+    int segmentCount =
+        (int)
+            Long.highestOneBit(
+                Math.max(MIN_SEGMENT_COUNT, cacheCapacityBytes / SEGMENT_CAPACITY_BYTES));
+    segments = new long[segmentCount][INITIAL_SLOT_COUNT];
+    entryCounts = new int[segmentCount];
+    segmentShift = Integer.SIZE - Integer.numberOfTrailingZeros(segmentCount);
+    slotCount = (long) segmentCount * INITIAL_SLOT_COUNT;
+  }
 
   long getMemoryBytes() {
     return slotCount * Long.BYTES;
   }
 
-  /** Loads the first slot of {@code hash} into the CPU cache, and returns its content. */
+  /** Loads the slots that a typical probe reads into the CPU cache, and returns a sum of them. */
   long touchSlot(int hash) {
     long[] segment = getSegment(hash);
-    return segment[hash & (segment.length - 1)];
+    int mask = segment.length - 1;
+    return segment[hash & mask] + segment[(hash + TOUCHED_SLOT_COUNT - 1) & mask];
   }
 
   /** Returns the first slot with {@code hash}, or {@link #NOT_FOUND}. */
@@ -55,7 +72,7 @@ final class AddressTable {
   }
 
   void addEntry(int hash, int address) {
-    int segmentIndex = hash >>> 24;
+    int segmentIndex = hash >>> segmentShift;
     long[] segment = segments[segmentIndex];
     if (++entryCounts[segmentIndex] > segment.length - segment.length / 4) {
       slotCount += segment.length;
@@ -83,11 +100,11 @@ final class AddressTable {
       }
     }
     segment[gap] = EMPTY;
-    entryCounts[hash >>> 24]--;
+    entryCounts[hash >>> segmentShift]--;
   }
 
   private long[] getSegment(int hash) {
-    return segments[hash >>> 24];
+    return segments[hash >>> segmentShift];
   }
 
   private int findSlot(int hash, int start) {

@@ -46,12 +46,16 @@ final class RecordLog {
   /** Zeroing a larger chunk would stall the loop, so the next one is allocated in advance. */
   private static final int MIN_PREALLOCATED_LENGTH = 1 << 20;
 
-  private static final int MAX_SPARE_COUNT = 3;
+  private static final int MAX_PREALLOCATED_COUNT = 3;
 
   private static final byte[] NO_ARRAY = new byte[0];
 
   private final Executor executor;
   private final int chunkLength;
+
+  /** Covers the swings of eviction, so that a cache of constant size allocates nothing. */
+  private final long maxRecycledCount;
+
   private final BitSet usedChunkIds = new BitSet();
   private final ArrayDeque<Chunk> dirtyChunks = new ArrayDeque<>();
   private final ArrayDeque<Chunk> evictableChunks = new ArrayDeque<>();
@@ -86,6 +90,7 @@ final class RecordLog {
         Integer.highestOneBit(
             Math.clamp(capacityBytes / MIN_CHUNK_COUNT, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE));
     chunkLength = chunkSize - ARRAY_HEADER_ALLOWANCE;
+    maxRecycledCount = Math.max(MAX_PREALLOCATED_COUNT, capacityBytes / 16 / chunkSize);
     int offsetBitCount = Integer.numberOfTrailingZeros(chunkSize) - RecordLayout.ALIGNMENT_SHIFT;
     // Chunk 0 stays empty, so that no address is zero.
     memory = new RecordMemory(new byte[][] {NO_ARRAY}, offsetBitCount);
@@ -189,7 +194,7 @@ final class RecordLog {
     freedGeneration = Math.max(freedGeneration, chunk.generation - 1);
 
     if (chunk.array.length == chunkLength
-        && recycledArrays.size() < MAX_SPARE_COUNT
+        && recycledArrays.size() < maxRecycledCount
         && (pinnedGenerations.isEmpty()
             || chunk.generation < pinnedGenerations.elementSet().first())) {
       recycledArrays.add(chunk.array);
@@ -228,7 +233,7 @@ final class RecordLog {
     int targetCount =
         chunkLength < MIN_PREALLOCATED_LENGTH
             ? 0
-            : (int) Math.min(MAX_SPARE_COUNT, 1 + usedBytes / chunkLength / 4);
+            : (int) Math.min(MAX_PREALLOCATED_COUNT, 1 + usedBytes / chunkLength / 4);
     for (; preallocatedCount < targetCount; preallocatedCount++) {
       executor.execute(() -> preallocatedArrays.add(new byte[chunkLength]));
     }

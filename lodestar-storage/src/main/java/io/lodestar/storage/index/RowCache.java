@@ -30,7 +30,7 @@ final class RowCache {
   private static final int EVICTION_BATCH_SIZE = 64;
   private static final int EVICTION_BATCH_LENGTH = 16 << 10;
 
-  private final AddressTable table = new AddressTable();
+  private final AddressTable table;
   private final RecordLog log;
   private final long capacityBytes;
   private final long writeBufferBytes;
@@ -60,6 +60,7 @@ final class RowCache {
     this.onDirtyBytesAdded = onDirtyBytesAdded;
     capacityBytes = options.getCacheBytes();
     writeBufferBytes = options.getWriteBufferBytes();
+    table = new AddressTable(capacityBytes);
     log = new RecordLog(capacityBytes, executor);
     headroomBytes =
         Math.max((long) MIN_HEADROOM_CHUNK_COUNT * log.getChunkLength(), capacityBytes / 16);
