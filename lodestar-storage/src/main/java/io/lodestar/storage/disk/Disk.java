@@ -40,6 +40,11 @@ public interface Disk {
     return this;
   }
 
+  /** Returns whether {@link #withDirectIo} takes effect in {@code directory}. May write to it. */
+  default boolean supportsDirectIo(Path directory) {
+    return false;
+  }
+
   /** Returns how many reads one call of {@link #readAll} may have, all of which then overlap. */
   default int getMaxReadCount() {
     return 1;

@@ -1,6 +1,7 @@
 package io.lodestar.storage.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -23,7 +24,6 @@ public final class LocalDisk implements Disk {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final boolean usesDirectIo;
-  private final boolean batchesReads;
 
   public LocalDisk() {
     this(false);
@@ -31,12 +31,23 @@ public final class LocalDisk implements Disk {
 
   private LocalDisk(boolean usesDirectIo) {
     this.usesDirectIo = usesDirectIo;
-    batchesReads = usesDirectIo && BatchReader.isAvailable();
   }
 
   @Override
   public Disk withDirectIo() {
     return new LocalDisk(true);
+  }
+
+  @Override
+  public boolean supportsDirectIo(Path directory) {
+    Set<OpenOption> options = Set.of(CREATE, TRUNCATE_EXISTING, WRITE, DELETE_ON_CLOSE);
+    // Opening is not enough: the JDK rejects transfers below the file system's block size.
+    try (DiskFile file = new DirectFile(directory.resolve("direct-io.tmp"), options)) {
+      file.write(0, new byte[1], 0, 1);
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
   }
 
   @Override
@@ -95,12 +106,12 @@ public final class LocalDisk implements Disk {
 
   @Override
   public int getMaxReadCount() {
-    return batchesReads ? BatchReader.MAX_READ_COUNT : 1;
+    return usesDirectIo && BatchReader.isAvailable() ? BatchReader.MAX_READ_COUNT : 1;
   }
 
   @Override
   public void readAll(List<FileRead> reads) {
-    if (batchesReads && reads.size() > 1) {
+    if (usesDirectIo && reads.size() > 1) {
       BatchReader.readAll(reads);
     } else {
       Disk.super.readAll(reads);

@@ -136,7 +136,7 @@ final class MergeScheduler {
   private final class Job implements Runnable {
     private final int sizeClass;
     private final List<Merge> merges;
-    private final RunWriter writer = new RunWriter(directory);
+    private final RunWriter writer = new RunWriter(directory, /* bypassesCache= */ false);
     private int finishedCount;
 
     Job(int sizeClass, List<Merge> merges) {

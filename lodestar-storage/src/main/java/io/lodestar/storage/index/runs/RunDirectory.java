@@ -25,8 +25,12 @@ final class RunDirectory {
   private long nextFileId = 1;
   private boolean isClosed;
 
+  /** Writes the files that no lookup is expected to read. */
+  private Disk uncachedDisk;
+
   RunDirectory(Disk disk, Path path) {
     this.disk = disk;
+    uncachedDisk = disk;
     this.path = path;
   }
 
@@ -66,16 +70,26 @@ final class RunDirectory {
         openFile(Long.parseLong(matcher.group(1))).release();
       }
     }
+    if (disk.supportsDirectIo(path)) {
+      uncachedDisk = disk.withDirectIo();
+    }
   }
 
-  synchronized RunFile createFile() throws IOException {
-    if (isClosed) {
-      throw new IOException("index " + path + " is closed");
-    }
+  synchronized RunFile createFile(boolean bypassesCache) throws IOException {
+    checkOpen();
     long fileId = nextFileId++;
-    RunFile file = new RunFile(this, fileId, disk.createFile(getPath(fileId)), 0);
+    DiskFile diskFile = (bypassesCache ? uncachedDisk : disk).createFile(getPath(fileId));
+    RunFile file = new RunFile(this, fileId, diskFile, 0);
     openFiles.put(fileId, file);
     return file;
+  }
+
+  /** Lets reads use the page cache of a complete file that was written past it. */
+  synchronized void reopenFile(RunFile file) throws IOException {
+    checkOpen();
+    DiskFile writtenFile = file.getDiskFile();
+    file.setDiskFile(disk.openFile(getPath(file.getId())));
+    writtenFile.close();
   }
 
   void deleteFile(RunFile file) {
@@ -102,6 +116,12 @@ final class RunDirectory {
       } catch (IOException e) {
         LOG.warn("Cannot close {}", file, e);
       }
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("index " + path + " is closed");
     }
   }
 }

@@ -92,7 +92,8 @@ public final class RunEngine implements IndexEngine {
 
   @Override
   public void commit(List<Update> updates, List<Partition> droppedPartitions) throws IOException {
-    try (RunWriter writer = new RunWriter(directory)) {
+    boolean bypassesCache = updates.stream().noneMatch(update -> update.coverage().isPartial());
+    try (RunWriter writer = new RunWriter(directory, bypassesCache)) {
       for (Update update : updates) {
         writeRun(writer, update);
       }

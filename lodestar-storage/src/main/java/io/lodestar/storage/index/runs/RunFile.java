@@ -17,12 +17,13 @@ final class RunFile {
 
   private final RunDirectory directory;
   private final long id;
-  private final DiskFile file;
+
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** The total length of the runs that still exist. */
   private final AtomicLong liveLength = new AtomicLong();
 
+  private volatile DiskFile file;
   private volatile long length;
 
   /** The caller holds the first reference. */
@@ -47,6 +48,10 @@ final class RunFile {
 
   DiskFile getDiskFile() {
     return file;
+  }
+
+  void setDiskFile(DiskFile newFile) {
+    file = newFile;
   }
 
   void addRun(RunDescriptor run) {

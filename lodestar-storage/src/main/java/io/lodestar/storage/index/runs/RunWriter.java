@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunWriter implements AutoCloseable {
   private static final long MAX_SHARED_FILE_LENGTH = 4 << 20;
+
+  /**
+   * The runs of one flush of fully cached buckets are superseded together, so more share a file.
+   */
+  private static final long MAX_UNCACHED_FILE_LENGTH = 64 << 20;
+
   private static final int WRITE_LENGTH = 256 << 10;
 
   /** Bounds the dirty pages, whose writeback would delay the WAL's fsync. */
-  private static final long SYNC_LENGTH = 16 << 20;
+  private static final long SYNC_LENGTH = 4 << 20;
 
   private static final int BLOCK_LENGTH = 4 << 10;
 
@@ -30,6 +36,7 @@ final class RunWriter implements AutoCloseable {
   private static final long LARGE_RUN_LENGTH = 2L << 30;
 
   private final RunDirectory directory;
+  private final boolean bypassesCache;
   private final ByteWriter buffer = new ByteWriter(4096);
   private final CRC32C checksum = new CRC32C();
   private final LongArrayList lastSortKeys = new LongArrayList();
@@ -46,7 +53,11 @@ final class RunWriter implements AutoCloseable {
   private int blockOffset;
   private long lastSortKey;
 
-  RunWriter(RunDirectory directory) {
+  /**
+   * {@code bypassesCache} saves the page cache's CPU and memory if no lookup will read the runs.
+   */
+  RunWriter(RunDirectory directory, boolean bypassesCache) {
+    this.bypassesCache = bypassesCache;
     this.directory = directory;
   }
 
@@ -56,11 +67,12 @@ final class RunWriter implements AutoCloseable {
 
   /** Starts a run, with a filter of {@code filterWordCount} words unless that is zero. */
   void beginRun(long expectedLength, int filterWordCount) throws IOException {
-    if (file != null && getPosition() + expectedLength > MAX_SHARED_FILE_LENGTH) {
+    long maxFileLength = bypassesCache ? MAX_UNCACHED_FILE_LENGTH : MAX_SHARED_FILE_LENGTH;
+    if (file != null && getPosition() + expectedLength > maxFileLength) {
       finishFile();
     }
     if (file == null) {
-      file = directory.createFile();
+      file = directory.createFile(bypassesCache);
       syncedLength = 0;
     }
     runPosition = getPosition();
@@ -178,7 +190,7 @@ final class RunWriter implements AutoCloseable {
     runFile.append(buffer.getArray(), buffer.getLength());
     writtenLength += buffer.getLength();
     buffer.clear();
-    if (runFile.getLength() - syncedLength >= SYNC_LENGTH) {
+    if (!bypassesCache && runFile.getLength() - syncedLength >= SYNC_LENGTH) {
       runFile.getDiskFile().sync();
       syncedLength = runFile.getLength();
     }
@@ -188,6 +200,9 @@ final class RunWriter implements AutoCloseable {
     RunFile runFile = requireNonNull(file);
     writeBuffer();
     runFile.getDiskFile().sync();
+    if (bypassesCache) {
+      directory.reopenFile(runFile);
+    }
     file = null;
     runFile.release();
   }
