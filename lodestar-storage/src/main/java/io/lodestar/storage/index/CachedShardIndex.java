@@ -20,9 +20,6 @@ final class CachedShardIndex implements ShardIndex {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Hot keys never fill the write buffer, so this many times its size in puts also flushes it. */
-  private static final int MAX_COALESCING_FACTOR = 3;
-
   /** What one commit makes durable. {@code buckets} and {@code updates} are parallel. */
   private record Flush(
       List<CachedBucketIndex> buckets,
@@ -39,6 +36,7 @@ final class CachedShardIndex implements ShardIndex {
   private final RowCache cache;
   private final AccessBatch batch;
   private final long writeBufferBytes;
+  private final long maxUnflushedPutBytes;
 
   /** Null if the stored rows are too many to be worth loading. */
   private final @Nullable CacheWarmer warmer;
@@ -69,6 +67,7 @@ final class CachedShardIndex implements ShardIndex {
     this.scanExecutor = scanExecutor;
     this.flushExecutor = flushExecutor;
     writeBufferBytes = options.getWriteBufferBytes();
+    maxUnflushedPutBytes = options.getMaxUnflushedPutBytes();
     cache = new RowCache(options, scanExecutor, this::flushIfBufferIsFull);
     batch = new AccessBatch(cache);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
@@ -221,8 +220,7 @@ final class CachedShardIndex implements ShardIndex {
 
   private void flushIfBufferIsFull() {
     if (cache.getActiveDirtyBytes() >= writeBufferBytes
-        || batch.getTotalPutBytes() - putBytesAtLastFlush
-            >= MAX_COALESCING_FACTOR * writeBufferBytes) {
+        || batch.getTotalPutBytes() - putBytesAtLastFlush >= maxUnflushedPutBytes) {
       requestFlush();
     }
   }

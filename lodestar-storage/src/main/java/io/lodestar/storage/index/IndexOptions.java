@@ -11,8 +11,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo) {
   public static final long MIN_MEMORY_BYTES = 256 << 10;
 
+  private static final long MAX_WRITE_BUFFER_BYTES = 1 << 30;
+
   /** Bounds the WAL that a restart replays. */
-  private static final long MAX_WRITE_BUFFER_BYTES = 512 << 20;
+  private static final long MAX_UNFLUSHED_PUT_BYTES = 1536 << 20;
 
   /** The row cache addresses 64 GiB, part of which is slack for writes beyond the budget. */
   private static final long MAX_CACHE_BYTES = 48L << 30;
@@ -54,5 +56,10 @@ public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo
   /** Returns the dirty bytes that start a flush. As many again may accumulate during it. */
   long getWriteBufferBytes() {
     return Math.min(getCacheBytes() / 3, MAX_WRITE_BUFFER_BYTES);
+  }
+
+  /** Returns the length of the puts that starts a flush even if they overwrite each other. */
+  long getMaxUnflushedPutBytes() {
+    return Math.min(getCacheBytes(), MAX_UNFLUSHED_PUT_BYTES);
   }
 }
