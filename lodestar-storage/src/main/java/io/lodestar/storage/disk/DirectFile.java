@@ -67,7 +67,7 @@ final class DirectFile implements DiskFile {
     checkArgument(position == size, "position=%s is not the end of %s", position, path);
     ByteBuffer buffer = BUFFER.get();
     for (int done = 0; done < length; ) {
-      byte[] oldTail = requireNonNull(tail, "an existing file cannot be extended");
+      byte[] oldTail = requireNonNull(tail, "an existing or truncated file cannot be extended");
       int count = Math.min(length - done, BUFFER_LENGTH - oldTail.length);
       int end = oldTail.length + count;
       buffer
@@ -98,8 +98,12 @@ final class DirectFile implements DiskFile {
   }
 
   @Override
-  public void truncate(long newSize) {
-    throw new UnsupportedOperationException("the direct file " + path + " is append-only");
+  public void truncate(long newSize) throws IOException {
+    if (newSize < size) {
+      channel.truncate(newSize);
+      size = newSize;
+      tail = null;
+    }
   }
 
   @Override

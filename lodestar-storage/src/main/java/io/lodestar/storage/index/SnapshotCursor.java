@@ -112,7 +112,7 @@ final class SnapshotCursor implements IndexCursor {
   }
 
   private void releaseRows() {
-    // Releasing the last reference to a run deletes its file, which blocks.
+    // Closing an iterator may block.
     shard.executeScan(rows::close);
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -19,6 +20,13 @@ final class RunDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.run");
 
+  /**
+   * A file is freed in steps of this length. With online discard, freeing a gigabyte at once
+   * stalled the device for tens of milliseconds.
+   */
+  private static final long DELETION_STEP_LENGTH = 4 << 20;
+
+  private final Executor deletionExecutor;
   private final Disk disk;
   private final Path path;
   private final Map<Long, RunFile> openFiles = new ConcurrentSkipListMap<>();
@@ -28,7 +36,8 @@ final class RunDirectory {
   /** Writes the files that no lookup is expected to read. */
   private Disk uncachedDisk;
 
-  RunDirectory(Disk disk, Path path) {
+  RunDirectory(Disk disk, Path path, Executor deletionExecutor) {
+    this.deletionExecutor = deletionExecutor;
     this.disk = disk;
     uncachedDisk = disk;
     this.path = path;
@@ -92,20 +101,9 @@ final class RunDirectory {
     writtenFile.close();
   }
 
+  /** Deletes a file in the background, because a lookup may have held its last reference. */
   void deleteFile(RunFile file) {
-    try {
-      synchronized (this) {
-        if (isClosed) {
-          return;
-        }
-        openFiles.remove(file.getId());
-        disk.deleteFile(getPath(file.getId()));
-      }
-      // Closing the last descriptor frees the extents, which is too slow to do under the lock.
-      file.getDiskFile().close();
-    } catch (IOException e) {
-      LOG.warn("Cannot delete {}; the next start deletes it", file, e);
-    }
+    deletionExecutor.execute(() -> freeFile(file));
   }
 
   synchronized void close() {
@@ -116,6 +114,26 @@ final class RunDirectory {
       } catch (IOException e) {
         LOG.warn("Cannot close {}", file, e);
       }
+    }
+  }
+
+  private void freeFile(RunFile file) {
+    try (DiskFile content = file.getDiskFile()) {
+      synchronized (this) {
+        if (isClosed) {
+          return;
+        }
+        openFiles.remove(file.getId());
+        disk.deleteFile(getPath(file.getId()));
+      }
+      for (long length = file.getLength() - DELETION_STEP_LENGTH;
+          length > 0;
+          length -= DELETION_STEP_LENGTH) {
+        content.truncate(length);
+        content.sync();
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}; the next start deletes it", file, e);
     }
   }
 

@@ -42,7 +42,8 @@ public final class RunEngine implements IndexEngine {
     this.disk = disk;
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
-    directory = new RunDirectory(runDisk, path);
+    directory =
+        new RunDirectory(runDisk, path, environment.newBackgroundExecutor("index-delete", 1));
     catalog = new RunCatalog(environment, disk, path);
     filters = new FilterCache(filterBudgetBytes);
     merges =
