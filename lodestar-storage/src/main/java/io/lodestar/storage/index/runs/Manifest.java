@@ -18,7 +18,7 @@ final class Manifest {
   private static final int MAGIC = 0x5844494c;
 
   /** Also the version of the run files. */
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private Manifest() {}
 
@@ -47,16 +47,20 @@ final class Manifest {
     }
     ByteReader input = new ByteReader(content, Integer.BYTES, length - Integer.BYTES);
     int version = input.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
+          path
+              + " has format version "
+              + version
+              + ", but this release reads 1 to "
+              + FORMAT_VERSION);
     }
     Map<Long, List<RunDescriptor>> runsByGroupId = new LinkedHashMap<>();
     for (int bucketCount = input.readCount(); bucketCount > 0; bucketCount--) {
       List<RunDescriptor> runs = new ArrayList<>();
       runsByGroupId.put(input.readLong(), runs);
       for (int runCount = input.readCount(); runCount > 0; runCount--) {
-        runs.add(RunDescriptor.readFrom(input));
+        runs.add(RunDescriptor.readFrom(input, version));
       }
     }
     return runsByGroupId;

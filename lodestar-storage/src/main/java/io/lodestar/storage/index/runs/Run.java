@@ -120,7 +120,14 @@ final class Run {
   }
 
   long getBlockStart(int block) {
-    return block == 0 ? descriptor.position() : blockEnds[block - 1];
+    return block == 0
+        ? descriptor.position()
+        : RunDescriptor.alignBlockStart(blockEnds[block - 1], descriptor.maxPaddingLength());
+  }
+
+  /** Returns the position after the checksum of {@code block}. */
+  long getBlockEnd(int block) {
+    return blockEnds[block];
   }
 
   /** Returns the length of the rows of {@code block}, without the checksum. */

@@ -7,8 +7,9 @@ import io.lodestar.core.bytes.ByteWriter;
  * The location of a run, as the manifest stores it. A run consists of row blocks, the block index,
  * the filter and the bucket's state, each followed by a checksum.
  *
- * @param dataLength the length of the row blocks with their checksums
+ * @param dataLength the length of the row blocks with their checksums and padding
  * @param filterWordCount zero if the run has no filter
+ * @param maxPaddingLength a block starts at the next page if at most this many bytes are skipped
  */
 record RunDescriptor(
     long fileId,
@@ -17,7 +18,16 @@ record RunDescriptor(
     long rowCount,
     int blockCount,
     int filterWordCount,
-    int stateLength) {
+    int stateLength,
+    int maxPaddingLength) {
+
+  static final int PAGE_LENGTH = 4096;
+
+  /** Returns where a block starts whose predecessor ends at {@code previousEnd}. */
+  static long alignBlockStart(long previousEnd, int maxPaddingLength) {
+    long paddingLength = -previousEnd & (PAGE_LENGTH - 1);
+    return paddingLength <= maxPaddingLength ? previousEnd + paddingLength : previousEnd;
+  }
 
   long getSortKeysPosition() {
     return position + dataLength;
@@ -47,9 +57,10 @@ record RunDescriptor(
     output.writeVarInt(blockCount);
     output.writeVarInt(filterWordCount);
     output.writeVarInt(stateLength);
+    output.writeVarInt(maxPaddingLength);
   }
 
-  static RunDescriptor readFrom(ByteReader input) {
+  static RunDescriptor readFrom(ByteReader input, int formatVersion) {
     return new RunDescriptor(
         input.readVarLong(),
         input.readVarLong(),
@@ -57,7 +68,8 @@ record RunDescriptor(
         input.readVarLong(),
         input.readVarInt(),
         input.readVarInt(),
-        input.readVarInt());
+        input.readVarInt(),
+        formatVersion == 1 ? 0 : input.readVarInt());
   }
 
   private static long getSectionLength(int wordCount) {

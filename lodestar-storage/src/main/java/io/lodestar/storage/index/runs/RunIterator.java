@@ -67,10 +67,10 @@ final class RunIterator extends RowIterator {
     bufferPosition = run.getBlockStart(nextBlock);
     bufferedEndBlock = nextBlock + 1;
     while (bufferedEndBlock < endBlock
-        && run.getBlockStart(bufferedEndBlock + 1) - bufferPosition <= MAX_READ_LENGTH) {
+        && run.getBlockEnd(bufferedEndBlock) - bufferPosition <= MAX_READ_LENGTH) {
       bufferedEndBlock++;
     }
-    int length = (int) (run.getBlockStart(bufferedEndBlock) - bufferPosition);
+    int length = (int) (run.getBlockEnd(bufferedEndBlock - 1) - bufferPosition);
     if (buffer.length < length) {
       buffer = new byte[bufferedEndBlock < endBlock ? Math.max(length, MAX_READ_LENGTH) : length];
     }

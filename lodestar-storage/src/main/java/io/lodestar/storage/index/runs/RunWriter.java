@@ -28,7 +28,12 @@ final class RunWriter implements AutoCloseable {
   /** Bounds the dirty pages, whose writeback would delay the WAL's fsync. */
   private static final long SYNC_LENGTH = 4 << 20;
 
-  private static final int BLOCK_LENGTH = 4 << 10;
+  private static final int BLOCK_LENGTH = RunDescriptor.PAGE_LENGTH;
+
+  /** Aligned blocks halve the pages that a lookup reads. Long rows would waste too much space. */
+  private static final int MAX_PADDING_LENGTH = 512;
+
+  private static final byte[] PADDING = new byte[MAX_PADDING_LENGTH];
 
   /** Larger blocks keep the block index of a large run at 0.2 bytes per 200-byte row. */
   private static final int LARGE_RUN_BLOCK_LENGTH = 16 << 10;
@@ -51,6 +56,10 @@ final class RunWriter implements AutoCloseable {
   private long rowCount;
   private long[] filter = new long[0];
   private int blockOffset;
+
+  /** The offset in the buffer that the rows of the current block should not exceed. */
+  private int blockLimit;
+
   private long lastSortKey;
 
   /**
@@ -79,7 +88,6 @@ final class RunWriter implements AutoCloseable {
     targetBlockLength = expectedLength < LARGE_RUN_LENGTH ? BLOCK_LENGTH : LARGE_RUN_BLOCK_LENGTH;
     rowCount = 0;
     filter = new long[filterWordCount];
-    blockOffset = buffer.getLength();
     lastSortKeys.clear();
     blockEnds.clear();
   }
@@ -88,8 +96,16 @@ final class RunWriter implements AutoCloseable {
   void addRow(RowIterator source) throws IOException {
     long sortKey = source.getSortKey();
     int length = source.getLength();
-    if (buffer.getLength() - blockOffset + length > targetBlockLength && sortKey != lastSortKey) {
+    if (rowCount == 0) {
+      beginBlock(length);
+    } else if (buffer.getLength() + length > blockLimit && sortKey != lastSortKey) {
       endBlock();
+      long position = getPosition();
+      buffer.writeBytes(
+          PADDING,
+          0,
+          (int) (RunDescriptor.alignBlockStart(position, MAX_PADDING_LENGTH) - position));
+      beginBlock(length);
     }
     buffer.writeBytes(source.getArray(), source.getOffset(), length);
     lastSortKey = sortKey;
@@ -100,7 +116,9 @@ final class RunWriter implements AutoCloseable {
   }
 
   void endRun(byte[] state, long generation) throws IOException {
-    endBlock();
+    if (rowCount > 0) {
+      endBlock();
+    }
     long dataLength = getPosition() - runPosition;
     writeWords(lastSortKeys.elements(), lastSortKeys.size());
     writeWords(blockEnds.elements(), blockEnds.size());
@@ -117,7 +135,8 @@ final class RunWriter implements AutoCloseable {
             rowCount,
             blockEnds.size(),
             filter.length,
-            state.length);
+            state.length,
+            MAX_PADDING_LENGTH);
     Run run =
         new Run(
             runFile, descriptor, generation, lastSortKeys.toLongArray(), blockEnds.toLongArray());
@@ -150,13 +169,19 @@ final class RunWriter implements AutoCloseable {
     return requireNonNull(file).getLength() + buffer.getLength();
   }
 
+  /** Starts a block that ends at a page boundary. */
+  private void beginBlock(int firstRowLength) {
+    blockOffset = buffer.getLength();
+    long minEnd = getPosition() + firstRowLength + RunFile.CHECKSUM_LENGTH;
+    long end =
+        RunDescriptor.alignBlockStart(minEnd, BLOCK_LENGTH) + targetBlockLength - BLOCK_LENGTH;
+    blockLimit = blockOffset + (int) (end - getPosition()) - RunFile.CHECKSUM_LENGTH;
+  }
+
   private void endBlock() throws IOException {
-    if (buffer.getLength() > blockOffset) {
-      endSection(blockOffset);
-      lastSortKeys.add(lastSortKey);
-      blockEnds.add(getPosition());
-      blockOffset = buffer.getLength();
-    }
+    endSection(blockOffset);
+    lastSortKeys.add(lastSortKey);
+    blockEnds.add(getPosition());
   }
 
   private void endSection(int offset) throws IOException {
