@@ -23,6 +23,10 @@ final class FilterCache {
     this.budgetBytes = budgetBytes;
   }
 
+  long getBudgetBytes() {
+    return budgetBytes;
+  }
+
   /** Returns the filter size for a new run, or zero if such a filter could never be kept. */
   int getFilterWordCount(long rowCount) {
     long wordCount = BloomFilter.getWordCount(rowCount);

@@ -136,7 +136,8 @@ final class MergeScheduler {
   private final class Job implements Runnable {
     private final int sizeClass;
     private final List<Merge> merges;
-    private final RunWriter writer = new RunWriter(directory, /* bypassesCache= */ false);
+    private final RunWriter writer =
+        new RunWriter(directory, filters.getBudgetBytes(), /* bypassesCache= */ false);
     private int finishedCount;
 
     Job(int sizeClass, List<Merge> merges) {

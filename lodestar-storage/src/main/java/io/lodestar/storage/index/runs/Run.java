@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable, sorted sequence of one bucket's rows, with its block index in memory. */
 final class Run {
+  static final long MEMORY_BYTES_PER_BLOCK = 2 * Long.BYTES;
+
   private final RunFile file;
   private final RunDescriptor descriptor;
 
@@ -89,7 +91,7 @@ final class Run {
   }
 
   long getMemoryBytes() {
-    return 2L * Long.BYTES * blockEnds.length + (filter == null ? 0 : getFilterBytes());
+    return MEMORY_BYTES_PER_BLOCK * blockEnds.length + (filter == null ? 0 : getFilterBytes());
   }
 
   void setFilter(long @Nullable [] words) {

@@ -94,7 +94,7 @@ public final class RunEngine implements IndexEngine {
   @Override
   public void commit(List<Update> updates, List<Partition> droppedPartitions) throws IOException {
     boolean bypassesCache = updates.stream().noneMatch(update -> update.coverage().isPartial());
-    try (RunWriter writer = new RunWriter(directory, bypassesCache)) {
+    try (RunWriter writer = new RunWriter(directory, filters.getBudgetBytes(), bypassesCache)) {
       for (Update update : updates) {
         writeRun(writer, update);
       }

@@ -35,13 +35,13 @@ final class RunWriter implements AutoCloseable {
 
   private static final byte[] PADDING = new byte[MAX_PADDING_LENGTH];
 
-  /** Larger blocks keep the block index of a large run at 0.2 bytes per 200-byte row. */
-  private static final int LARGE_RUN_BLOCK_LENGTH = 16 << 10;
-
-  private static final long LARGE_RUN_LENGTH = 2L << 30;
+  /** Keeps the block index at 0.2 bytes per 200-byte row. Longer reads would cost too many IOPS. */
+  private static final int MAX_BLOCK_LENGTH = 16 << 10;
 
   private final RunDirectory directory;
   private final boolean bypassesCache;
+  private final long blockIndexBudgetBytes;
+  private final long initialDiskBytes;
   private final ByteWriter buffer = new ByteWriter(4096);
   private final CRC32C checksum = new CRC32C();
   private final LongArrayList lastSortKeys = new LongArrayList();
@@ -65,7 +65,9 @@ final class RunWriter implements AutoCloseable {
   /**
    * {@code bypassesCache} saves the page cache's CPU and memory if no lookup will read the runs.
    */
-  RunWriter(RunDirectory directory, boolean bypassesCache) {
+  RunWriter(RunDirectory directory, long blockIndexBudgetBytes, boolean bypassesCache) {
+    this.blockIndexBudgetBytes = blockIndexBudgetBytes;
+    initialDiskBytes = directory.getTotalLength();
     this.bypassesCache = bypassesCache;
     this.directory = directory;
   }
@@ -85,7 +87,7 @@ final class RunWriter implements AutoCloseable {
       syncedLength = 0;
     }
     runPosition = getPosition();
-    targetBlockLength = expectedLength < LARGE_RUN_LENGTH ? BLOCK_LENGTH : LARGE_RUN_BLOCK_LENGTH;
+    targetBlockLength = chooseBlockLength(Math.max(initialDiskBytes, expectedLength));
     rowCount = 0;
     filter = new long[filterWordCount];
     lastSortKeys.clear();
@@ -163,6 +165,13 @@ final class RunWriter implements AutoCloseable {
       file.release();
       file = null;
     }
+  }
+
+  /** Returns the shortest block length at which the indexes of {@code diskBytes} fit the budget. */
+  private int chooseBlockLength(long diskBytes) {
+    long pageCount =
+        Math.ceilDiv(diskBytes / BLOCK_LENGTH * Run.MEMORY_BYTES_PER_BLOCK, blockIndexBudgetBytes);
+    return Math.clamp(pageCount * BLOCK_LENGTH, BLOCK_LENGTH, MAX_BLOCK_LENGTH);
   }
 
   private long getPosition() {
