@@ -261,7 +261,7 @@ public final class Settings {
           ofSize("256KiB"),
           "55% of the heap",
           config -> config.getMachine().heapBytes() / 100 * 55,
-          "The node's heap budget for the index's write buffers, row caches and filters.");
+          "The node's heap budget for the index's write buffers, row caches and filters. Each shard gets at least 256KiB.");
 
   public static final Setting<Boolean> INDEX_DIRECT_IO =
       define(

@@ -50,7 +50,10 @@ final class StorageOpener {
     this.resources = resources;
     config = node.config();
     executor = resources.environment().newBlockingExecutor("startup", node.self().shardCount());
-    long indexBytes = config.get(Settings.INDEX_MEMORY) / node.self().shardCount();
+    long indexBytes =
+        Math.max(
+            IndexOptions.MIN_MEMORY_BYTES,
+            config.get(Settings.INDEX_MEMORY) / node.self().shardCount());
     indexFactory =
         new IndexFactory(
             resources.environment(),
