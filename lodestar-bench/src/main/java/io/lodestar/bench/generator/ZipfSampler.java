@@ -3,7 +3,7 @@ package io.lodestar.bench.generator;
 import java.util.SplittableRandom;
 
 /** Draws exact Zipf ranks in constant time and memory, by rejection-inversion. Thread-safe. */
-final class ZipfSampler {
+public final class ZipfSampler {
   private final long rankCount;
   private final double exponent;
   private final double integralStart;
@@ -12,7 +12,7 @@ final class ZipfSampler {
   /** A candidate at most this far below its rank is accepted without evaluating the density. */
   private final double acceptedDistance;
 
-  ZipfSampler(long rankCount, double exponent) {
+  public ZipfSampler(long rankCount, double exponent) {
     this.rankCount = rankCount;
     // The integral has a removable singularity at 1.
     this.exponent = Math.abs(exponent - 1) < 1e-6 ? 1 + 1e-6 : exponent;
@@ -22,7 +22,7 @@ final class ZipfSampler {
   }
 
   /** Returns a rank from 0, the most frequent, to {@code rankCount - 1}. */
-  long drawRank(SplittableRandom random) {
+  public long drawRank(SplittableRandom random) {
     while (true) {
       double area = integralStart + random.nextDouble() * (integralEnd - integralStart);
       double candidate = invertIntegral(area);

@@ -17,6 +17,10 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
   private static final double CHANGE_BYTES_PER_ROW_BYTE = 1.4;
 
   private static final double INDEX_BYTES_PER_ROW_BYTE = 1.5;
+
+  /** An index that fits in memory is not merged, and so holds more replaced rows. */
+  private static final double CACHED_INDEX_BYTES_PER_ROW_BYTE = 2.3;
+
   private static final double HISTORY_BYTES_PER_ROW_BYTE = 0.5;
 
   static DiskEstimate estimateDiskUse(Workload workload) {
@@ -27,6 +31,10 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
     double seconds = (double) workload.warmup().plus(workload.duration()).toSeconds();
     double untieredShare =
         Math.min(1, config.get(Settings.TIERING_INTERVAL).toMillis() / 1e3 / seconds);
+    double indexFactor =
+        config.get(Settings.INDEX_DIRECT_IO)
+            ? INDEX_BYTES_PER_ROW_BYTE
+            : CACHED_INDEX_BYTES_PER_ROW_BYTE;
     double index = 0;
     double log = 0;
     double untieredLog = 0;
@@ -36,7 +44,7 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
       double writeCount = workload.estimateWriteCount() * workload.getShare(table);
       double rowCount = table.keys() + writeCount * table.getInsertShare();
       double logBytesPerChange = table.replicas() * rowBytes * CHANGE_BYTES_PER_ROW_BYTE;
-      index += table.replicas() * rowCount * rowBytes * INDEX_BYTES_PER_ROW_BYTE;
+      index += table.replicas() * rowCount * rowBytes * indexFactor;
       log += (table.keys() + writeCount) * logBytesPerChange;
       untieredLog += writeCount * untieredShare * logBytesPerChange;
       history += (table.keys() + writeCount) * rowBytes * HISTORY_BYTES_PER_ROW_BYTE;
