@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
 public final class HttpEndpoint implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final String BEARER_PREFIX = "Bearer ";
+
+  /** The one path that is served before {@link #markStarted}. */
+  public static final String HEALTH_PATH = "/health";
+
   private static final int BACKLOG = 1024;
   private static final int MAX_CONNECTION_COUNT = 4096;
   private static final int REQUEST_TIMEOUT_SECONDS = 60;
@@ -53,6 +57,8 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Of two prefixes that match a path, the longer comes first. */
   private final Map<String, Route> routes = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+
+  private volatile boolean started;
 
   static {
     // The JDK's server reads its limits from system properties, once.
@@ -91,6 +97,14 @@ public final class HttpEndpoint implements AutoCloseable {
     addRoute(prefix, new Route(handler, true));
   }
 
+  /**
+   * Declares that every handler has been added. Until then requests get status 503, because a
+   * client would take 404 for a missing table.
+   */
+  public void markStarted() {
+    started = true;
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -125,6 +139,9 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private void dispatchRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
+    if (!started && !path.equals(HEALTH_PATH)) {
+      throw new HttpException(503, "the node is starting");
+    }
     for (var entry : routes.entrySet()) {
       String prefix = entry.getKey();
       if (path.equals(prefix) || path.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
@@ -134,7 +151,7 @@ public final class HttpEndpoint implements AutoCloseable {
         return;
       }
     }
-    throw new HttpException(404, "no such path: " + path);
+    throw new HttpException(started ? 404 : 503, "no such path: " + path);
   }
 
   /**

@@ -49,10 +49,10 @@ public final class Monitor {
 
   private record Sources(NodeContext node, Controller controller, List<ShardSampler> samplers) {}
 
-  /** Serves the health checks at once, since a node may take long to start. */
+  /** Serves the liveness check at once, since a node may take long to start. */
   public Monitor(HttpEndpoint http) {
     this.http = http;
-    http.addAnonymousHandler("/health", this::sendHealth);
+    http.addAnonymousHandler(HttpEndpoint.HEALTH_PATH, this::sendHealth);
     http.addAnonymousHandler("/ready", this::sendReadiness);
   }
 
@@ -108,9 +108,9 @@ public final class Monitor {
   }
 
   private void sendReadiness(HttpCall call) throws IOException {
-    Sources current = sources;
-    if (current == null || stopping) {
-      call.sendText(503, stopping ? "stopping\n" : "starting\n");
+    Sources current = requireNonNull(sources);
+    if (stopping) {
+      call.sendText(503, "stopping\n");
       return;
     }
     List<Integer> counts =

@@ -81,6 +81,7 @@ final class NodeProcess implements NodeListener {
       monitor.attachNode(
           node.findContext().orElseThrow(), node.findController().orElseThrow(), node.getShards());
       node.addHttpHandlers(http);
+      http.markStarted();
     }
   }
 

@@ -28,6 +28,7 @@ class HttpEndpointTest {
   @BeforeEach
   void startEndpoint() throws IOException {
     endpoint = new HttpEndpoint(new Address("127.0.0.1", 0), TransportConfig.DEFAULT);
+    endpoint.markStarted();
   }
 
   @AfterEach
@@ -48,6 +49,19 @@ class HttpEndpointTest {
     assertThat(sendRequest(newRequest("/v1/tables/a%2Fb/c+d?x=1&key=e+%26")).body())
         .isEqualTo("[a/b, c+d]e &");
     assertThat(sendRequest(newRequest("/v1/tablespoon")).body()).isEqualTo("root");
+  }
+
+  @Test
+  void reportsEveryPathButHealthAsUnavailableUntilStarted() throws Exception {
+    endpoint.close();
+    endpoint = new HttpEndpoint(new Address("127.0.0.1", 0), TransportConfig.DEFAULT);
+    endpoint.addAnonymousHandler("/health", call -> call.sendText(200, "ok"));
+    endpoint.addAnonymousHandler("/", call -> call.sendText(404, "no such file"));
+
+    assertThat(sendRequest(newRequest("/health")).statusCode()).isEqualTo(200);
+    assertThat(sendRequest(newRequest("/v1/tables/stock")).statusCode()).isEqualTo(503);
+    endpoint.markStarted();
+    assertThat(sendRequest(newRequest("/v1/tables/stock")).statusCode()).isEqualTo(404);
   }
 
   @Test
