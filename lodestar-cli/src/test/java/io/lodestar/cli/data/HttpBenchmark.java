@@ -61,6 +61,7 @@ class HttpBenchmark {
     ClusterSpec spec = ClusterSpec.ofNodes(3).withJvmOptions(List.of("-Xms4g", "-Xmx4g"));
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
         Lodestar client = Lodestar.connectToCluster(cluster.getServers());
+        Lodestar writer = Lodestar.connectToCluster(cluster.getServers());
         ExecutorService threads = Executors.newCachedThreadPool()) {
       Table table =
           client.createTable(
@@ -78,7 +79,8 @@ class HttpBenchmark {
           var random = new SplittableRandom(run * 100L + thread);
           readers.add(threads.submit(() -> runLookups(table, address, random)));
         }
-        runWrites(table, new SplittableRandom(run));
+        // On the readers' event loop, the writes would delay only the Java client's lookups.
+        runWrites(writer.openTable("timing"), new SplittableRandom(run));
         for (Future<?> reader : readers) {
           reader.get();
         }

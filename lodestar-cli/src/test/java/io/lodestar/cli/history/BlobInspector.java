@@ -20,11 +20,17 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Looks at a table's objects directly, without any node and without a cache. */
-record BlobInspector(BlobStore blobs, TableInfo table) {
+public record BlobInspector(BlobStore blobs, TableInfo table) {
   static BlobInspector of(ProcessCluster cluster, ModelTable model) {
     return new BlobInspector(
         BlobStore.openDirectory(cluster.getDirectory().resolve("blob")),
         model.getTable().getInfo());
+  }
+
+  /** Returns whether all changes are compacted and below a base. */
+  public static boolean isMaintained(Head head) {
+    return head.segments().stream().allMatch(Segment::compacted)
+        && Arrays.equals(head.tiered().offsets(), TableKind.SNAPSHOT.getEndOffsets(head));
   }
 
   TableStore openStore() {
@@ -38,11 +44,7 @@ record BlobInspector(BlobStore blobs, TableInfo table) {
 
   /** Waits until all changes are compacted and below a base, and no data file is garbage. */
   void awaitMaintenance() {
-    awaitHead(
-        "all changes are compacted and have a base",
-        head ->
-            head.segments().stream().allMatch(Segment::compacted)
-                && Arrays.equals(head.tiered().offsets(), TableKind.SNAPSHOT.getEndOffsets(head)));
+    awaitHead("all changes are compacted and have a base", BlobInspector::isMaintained);
     awaitMarker(
         "exactly the referenced files exist",
         marker -> {

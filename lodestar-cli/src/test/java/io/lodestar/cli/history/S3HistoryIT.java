@@ -10,17 +10,12 @@ import io.lodestar.testkit.process.ProcessCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.gaul.s3proxy.S3Proxy;
-import org.gaul.s3proxy.auth.AuthenticationType;
-import org.gaul.s3proxy.nio2blob.TransientNio2BlobStore;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,38 +23,16 @@ import org.junit.jupiter.api.io.TempDir;
 class S3HistoryIT {
   @TempDir Path directory;
 
-  private S3Proxy proxy;
-
-  @BeforeEach
-  void startProxy() throws Exception {
-    var store = new TransientNio2BlobStore();
-    store.createContainer("history");
-    proxy =
-        S3Proxy.builder()
-            .blobStore(store)
-            .endpoint(URI.create("http://127.0.0.1:0"))
-            .awsAuthentication(AuthenticationType.AWS_V2_OR_V4, "access", "secret")
-            .build();
-    proxy.start();
-  }
-
-  @AfterEach
-  void stopProxy() throws Exception {
-    proxy.stop();
-  }
+  @AutoClose private final TestS3Server server = new TestS3Server();
 
   @Test
   void coldReadsSurviveFailedAndUnansweredRequests() throws IOException {
-    var s3 = new S3Options("http://127.0.0.1:" + proxy.getPort(), "us-east-1", "access", "secret");
+    S3Options s3 = server.getOptions();
     ClusterSpec spec =
         ProcessCluster.createTestSpec(3)
             .withSettings(ModelTable.FAST_HISTORY)
             .withSetting("history.plan-lifetime", "3s")
-            .withSetting("blob.location", "s3://history/cluster")
-            .withSetting("blob.s3.endpoint", s3.endpoint())
-            .withSetting("blob.s3.region", s3.region())
-            .withSetting("blob.s3.access-key", s3.accessKey())
-            .withSetting("blob.s3.secret-key", s3.secretKey())
+            .withSettings(server.getSettings("s3://history/cluster"))
             .withJvmOptions(List.of("-Daws.disableEc2Metadata=true"));
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec);
         ModelTable model = ModelTable.create(cluster, "stock", Map.of());
