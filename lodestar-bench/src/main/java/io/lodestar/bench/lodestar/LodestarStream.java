@@ -11,7 +11,7 @@ import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.stream.BlockCursor;
 import io.lodestar.core.stream.ChangeCursor;
-import io.lodestar.core.stream.ColumnCursor;
+import io.lodestar.core.stream.ColumnValues;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -21,6 +21,8 @@ final class LodestarStream implements ChangeStream {
   private final RowConverter converter;
   private final int[] columns;
   private final Change change;
+  private final ColumnValues values = new ColumnValues();
+  private long[] hashes = new long[0];
 
   LodestarStream(
       io.lodestar.client.stream.ChangeStream stream, RowConverter converter, int[] columns) {
@@ -68,55 +70,46 @@ final class LodestarStream implements ChangeStream {
       batch.setType(index, convertType(block.getTypeAt(index)));
     }
     for (int column : columns) {
+      block.readColumn(column, values);
+      if (hashes.length < values.getValueCount()) {
+        hashes = new long[2 * values.getValueCount()];
+      }
       int width = block.getSchema().getWidth(column);
       if (width == DataType.VARIABLE_WIDTH || width > Long.BYTES) {
-        decodeBytes(block.openColumn(column), column, batch);
+        hashBytes(column);
       } else {
-        decodeNumbers(block.openColumn(column), column, width, batch);
-      }
-    }
-  }
-
-  private static void decodeBytes(ColumnCursor values, int column, DigestBatch batch) {
-    byte[] array = values.getArray();
-    long nullHash = Digests.hashNull(column);
-    for (int index = 0; values.next(); index++) {
-      long hash =
-          values.isNull()
-              ? nullHash
-              : Digests.hashBytes(column, array, values.getOffset(), values.getLength());
-      long beforeHash = hash;
-      if (values.isChanged()) {
-        beforeHash =
-            values.isOldNull()
-                ? nullHash
-                : Digests.hashBytes(column, array, values.getOldOffset(), values.getOldLength());
-      }
-      batch.addValue(index, hash, beforeHash);
-    }
-  }
-
-  private static void decodeNumbers(ColumnCursor values, int column, int width, DigestBatch batch) {
-    byte[] array = values.getArray();
-    long nullHash = Digests.hashNull(column);
-    boolean isWriteId = column == batch.getWriteIdColumn();
-    for (int index = 0; values.next(); index++) {
-      long hash = nullHash;
-      if (!values.isNull()) {
-        long value = readNumber(array, values.getOffset(), width);
-        hash = Digests.hashLong(column, value);
-        if (isWriteId) {
-          batch.setWriteId(index, value);
+        readNumbers(width);
+        if (column == batch.getWriteIdColumn()) {
+          batch.setWriteIds(hashes);
         }
+        Digests.hashNumbers(column, hashes, values.getValueCount());
       }
-      long beforeHash = hash;
-      if (values.isChanged()) {
-        beforeHash =
-            values.isOldNull()
-                ? nullHash
-                : Digests.hashLong(column, readNumber(array, values.getOldOffset(), width));
+      batch.addValues(hashes);
+      for (int index = values.getChangeCount(); index < values.getValueCount(); index++) {
+        int changeIndex = values.getChangeIndex(index);
+        batch.replaceOldValue(changeIndex, hashes[changeIndex], hashes[index]);
       }
-      batch.addValue(index, hash, beforeHash);
+    }
+  }
+
+  private void hashBytes(int column) {
+    byte[] array = values.getArray();
+    long nullHash = Digests.hashNull(column);
+    for (int index = 0; index < values.getValueCount(); index++) {
+      hashes[index] =
+          values.isNull(index)
+              ? nullHash
+              : Digests.hashBytes(column, array, values.getOffset(index), values.getLength(index));
+    }
+  }
+
+  private void readNumbers(int width) {
+    byte[] array = values.getArray();
+    for (int index = 0; index < values.getValueCount(); index++) {
+      hashes[index] =
+          values.isNull(index)
+              ? Digests.NULL_NUMBER
+              : readNumber(array, values.getOffset(index), width);
     }
   }
 

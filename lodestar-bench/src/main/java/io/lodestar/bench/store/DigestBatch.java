@@ -43,18 +43,25 @@ public final class DigestBatch {
     deleted[index] = type == Change.Type.DELETE;
   }
 
-  /** Adds a column's {@link Digests hashes}, which are equal unless the change updated it. */
-  public void addValue(int index, long hash, long beforeHash) {
-    digests[index] += Digests.combineImages(hash, beforeHash);
+  /** Adds a column's {@link Digests hash} for each change, as if no change had updated it. */
+  public void addValues(long[] hashes) {
+    for (int index = 0; index < changeCount; index++) {
+      digests[index] += Digests.combineImages(hashes[index], hashes[index]);
+    }
   }
 
-  /** Returns the column whose values go to {@link #setWriteId} as well. */
+  /** Corrects {@link #addValues} for a change that updated the column. */
+  public void replaceOldValue(int index, long hash, long beforeHash) {
+    digests[index] += Digests.combineImages(hash, beforeHash) - Digests.combineImages(hash, hash);
+  }
+
+  /** Returns the column whose values go to {@link #setWriteIds} as well. */
   public int getWriteIdColumn() {
     return writeIdColumn;
   }
 
-  public void setWriteId(int index, long writeId) {
-    writeIds[index] = writeId;
+  public void setWriteIds(long[] values) {
+    System.arraycopy(values, 0, writeIds, 0, changeCount);
   }
 
   public List<Run> getRuns() {

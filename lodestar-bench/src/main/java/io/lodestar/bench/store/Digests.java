@@ -2,6 +2,7 @@ package io.lodestar.bench.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.lodestar.core.bytes.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -9,29 +10,65 @@ import it.unimi.dsi.fastutil.HashCommon;
  * of any projection follows from the hashes of a full row.
  */
 public final class Digests {
+  /** Stands for null among the numbers of {@link #hashNumbers}. */
+  public static final long NULL_NUMBER = 0x6a09e667f3bcc909L;
+
   private static final Hasher64 BYTES_HASHER = Hashing.wyhashFinal4();
   private static final long SALT = 0x9e3779b97f4a7c15L;
-  private static final long NULL_VALUE = 0x6a09e667f3bcc909L;
 
   private Digests() {}
 
   public static long hashNull(int column) {
-    return hashLong(column, NULL_VALUE);
+    return hashLong(column, NULL_NUMBER);
   }
 
   public static long hashLong(int column, long value) {
     return HashCommon.murmurHash3(value + (column + 1) * SALT);
   }
 
+  /**
+   * Replaces the first {@code count} numbers by their hashes, in a loop that the JIT vectorizes.
+   */
+  public static void hashNumbers(int column, long[] numbers, int count) {
+    for (int index = 0; index < count; index++) {
+      numbers[index] = hashLong(column, numbers[index]);
+    }
+  }
+
+  /**
+   * From 8 to 64 bytes, overlapping words cover the value. The library's branches on the length are
+   * mispredicted for such strings, which costs more than the hashing.
+   */
   public static long hashBytes(int column, byte[] array, int offset, int length) {
-    return hashLong(column, BYTES_HASHER.hashBytesToLong(array, offset, length));
+    long hash;
+    if (length >= 16 && length <= 64) {
+      int last = offset + length - 16;
+      int second = Math.min(offset + 16, last);
+      int third = Math.min(offset + 32, last);
+      hash =
+          mixWords(array, offset, offset + 8, 1)
+              + mixWords(array, second, second + 8, 3)
+              + mixWords(array, third, third + 8, 5)
+              + mixWords(array, last, last + 8, 7);
+    } else if (length >= 8 && length < 16) {
+      hash = mixWords(array, offset, offset + length - 8, 1);
+    } else {
+      hash = BYTES_HASHER.hashBytesToLong(array, offset, length);
+    }
+    return hashLong(column, hash + length);
+  }
+
+  private static long mixWords(byte[] array, int firstOffset, int secondOffset, int seed) {
+    long first = Bytes.getLong(array, firstOffset) ^ (seed * SALT);
+    long second = Bytes.getLong(array, secondOffset) ^ (seed * NULL_NUMBER);
+    return Math.multiplyHigh(first, second) ^ (first * second);
   }
 
   public static long hashColumn(Row row, int column) {
     if (row.hasBytes(column)) {
       return hashBytes(column, row.getArray(column), row.getOffset(column), row.getLength(column));
     }
-    return hashLong(column, row.isNull(column) ? NULL_VALUE : row.getLong(column));
+    return hashLong(column, row.isNull(column) ? NULL_NUMBER : row.getLong(column));
   }
 
   public static long digestColumns(Row row, int[] columns) {

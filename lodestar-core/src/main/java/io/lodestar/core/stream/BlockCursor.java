@@ -115,12 +115,13 @@ public final class BlockCursor implements ChangeCursor {
     return ChangeType.fromCode(array[Objects.checkIndex(index, changeCount)]);
   }
 
-  /** Reads one projected column of the whole block. Call it before the first {@link #next}. */
-  public ColumnCursor openColumn(int column) {
+  /** Locates one projected column of the whole block. Call it before the first {@link #next}. */
+  public void readColumn(int column, ColumnValues values) {
     checkState(changeIndex < 0, "the block is already being read by row");
     for (int i = 0; i < columnCount; i++) {
       if (positions[i].column == column) {
-        return new ColumnCursor(array, schema.getWidth(column), changeCount, positions[i]);
+        values.locateValues(array, schema.getWidth(column), changeCount, positions[i]);
+        return;
       }
     }
     throw new IllegalArgumentException("column " + column + " is not in the block");

@@ -29,6 +29,7 @@ final class SectionCodec {
   /** Wider values save too little to repay their unpacking. */
   private static final int MAX_PACKED_BITS = 56;
 
+  private static final long SIGN_BITS = 0x8080808080808080L;
   private static final int MIN_PACKED_BYTES = 24;
   private static final int MIN_LZ4_BYTES = 128;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
@@ -153,27 +154,46 @@ final class SectionCodec {
     int sourceOffset = input.skip(wordCount * Long.BYTES);
     int start = output.reserve(length);
     byte[] target = output.getArray();
-    if (bitCount == 0 && width == 1) {
-      Arrays.fill(target, start, start + length, (byte) minimum);
-      return;
+    int count = length / width;
+    // A value is read with one unaligned load, for which the frame's last bytes need padding.
+    if (sourceOffset + (wordCount + 1) * Long.BYTES > source.length) {
+      source =
+          Arrays.copyOfRange(source, sourceOffset, sourceOffset + (wordCount + 1) * Long.BYTES);
+      sourceOffset = 0;
     }
     long mask = (1L << bitCount) - 1;
-    long word = 0;
-    int availableBits = 0;
-    for (int offset = start; offset < start + length; offset += width) {
-      long delta = word;
-      if (availableBits >= bitCount) {
-        word >>>= bitCount;
-        availableBits -= bitCount;
-      } else {
-        word = Bytes.getLong(source, sourceOffset);
-        sourceOffset += Long.BYTES;
-        delta |= word << availableBits;
-        word >>>= bitCount - availableBits;
-        availableBits += Long.SIZE - bitCount;
-      }
-      putValue(target, offset, width, minimum + (delta & mask));
+    int index =
+        width == 1 ? unpackBytes(source, sourceOffset, bitCount, minimum, target, start, count) : 0;
+    for (int bit = index * bitCount; index < count; index++, bit += bitCount) {
+      long delta = Bytes.getLong(source, sourceOffset + (bit >>> 3)) >>> (bit & 7);
+      putValue(target, start + index * width, width, minimum + (delta & mask));
     }
+  }
+
+  /** Unpacks one-byte values eight at a time, and returns how many of {@code count} those were. */
+  private static int unpackBytes(
+      byte[] source,
+      int sourceOffset,
+      int bitCount,
+      long minimum,
+      byte[] target,
+      int start,
+      int count) {
+    long quadMask = (1L << (4 * bitCount)) - 1;
+    long pairMask = ((1L << (2 * bitCount)) - 1) * 0x0000000100000001L;
+    long valueMask = ((1L << bitCount) - 1) * 0x0001000100010001L;
+    long minimums = (minimum & 0xff) * 0x0101010101010101L;
+    int groupCount = count / Long.BYTES;
+    for (int group = 0; group < groupCount; group++) {
+      long word = Bytes.getLong(source, sourceOffset + group * bitCount);
+      word = (word & quadMask) | ((word >>> (4 * bitCount)) & quadMask) << 32;
+      word = (word & pairMask) | ((word >>> (2 * bitCount)) & pairMask) << 16;
+      word = (word & valueMask) | ((word >>> bitCount) & valueMask) << 8;
+      // An addition per byte, with no carry between them.
+      long sums = ((word & ~SIGN_BITS) + (minimums & ~SIGN_BITS)) ^ ((word ^ minimums) & SIGN_BITS);
+      Bytes.putLong(target, start + group * Long.BYTES, sums);
+    }
+    return groupCount * Long.BYTES;
   }
 
   private static long getValue(byte[] array, int offset, int width) {

@@ -60,28 +60,22 @@ class ChangeBlockTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void columnCursorsReturnTheValuesOfTheRowCursor(long seed) {
+  void columnValuesEqualThoseOfTheRowCursor(long seed) {
+    var values = new ColumnValues();
     var random = new SplittableRandom(seed);
     Schema schema = RandomRows.drawSchema(random);
     List<ChangeBatch> batches = drawBatches(List.of(schema), random);
     for (ChangeBlock block : new BlockEncoder(schema).encodeBlocks(batches, selectAll(schema))) {
       for (int column = 0; column < schema.getColumnCount(); column++) {
         BlockCursor rows = new BlockCursor(schema).wrap(toFrame(block, selectAll(schema)));
-        ColumnCursor values = rows.openColumn(column);
+        rows.readColumn(column, values);
+        int oldIndex = values.getChangeCount();
         for (int index = 0; rows.next(); index++) {
-          assertThat(values.next()).isTrue();
           assertThat(rows.getTypeAt(index)).isEqualTo(rows.getType());
-          byte[] value =
-              values.isNull()
-                  ? null
-                  : copyRange(values.getArray(), values.getOffset(), values.getLength());
-          byte[] oldValue = value;
-          if (values.isChanged()) {
-            oldValue =
-                values.isOldNull()
-                    ? null
-                    : copyRange(values.getArray(), values.getOldOffset(), values.getOldLength());
-          }
+          byte[] value = copyValue(values, index);
+          boolean isChanged =
+              oldIndex < values.getValueCount() && values.getChangeIndex(oldIndex) == index;
+          byte[] oldValue = isChanged ? copyValue(values, oldIndex++) : value;
           if (rows.getType() != ChangeType.DELETE) {
             assertThat(value).isEqualTo(copyValue(rows.getAfter(), column));
           }
@@ -89,9 +83,15 @@ class ChangeBlockTest {
             assertThat(oldValue).isEqualTo(copyValue(rows.getBefore(), column));
           }
         }
-        assertThat(values.next()).isFalse();
+        assertThat(oldIndex).isEqualTo(values.getValueCount());
       }
     }
+  }
+
+  private static byte[] copyValue(ColumnValues values, int index) {
+    return values.isNull(index)
+        ? null
+        : copyRange(values.getArray(), values.getOffset(index), values.getLength(index));
   }
 
   private static byte[] copyValue(RowReader row, int column) {
@@ -142,12 +142,50 @@ class ChangeBlockTest {
         frame[random.nextInt(frame.length)] = (byte) (random.nextBoolean() ? -1 : random.nextInt());
       }
       try {
-        ChangeBatches.copyOf(cursor.wrap(frame));
+        readAllColumns(cursor.wrap(frame));
+        ChangeBatches.copyOf(cursor);
       } catch (MalformedDataException expected) {
         rejectionCount++;
       }
     }
     assertThat(rejectionCount).isPositive();
+  }
+
+  private static void readAllColumns(BlockCursor cursor) {
+    var values = new ColumnValues();
+    for (int column = 0; column < cursor.getSchema().getColumnCount(); column++) {
+      try {
+        cursor.readColumn(column, values);
+      } catch (IllegalArgumentException columnIsMissing) {
+        continue;
+      }
+      IntStream.range(0, values.getValueCount())
+          .forEach(
+              index ->
+                  assertThat(
+                          values.isNull(index)
+                              || values.getOffset(index) + values.getLength(index)
+                                  <= values.getArray().length)
+                      .isTrue());
+    }
+  }
+
+  @Test
+  void packsBytesOfEveryBitCountAndMinimum() {
+    var random = new SplittableRandom(1);
+    for (int bitCount = 0; bitCount < Byte.SIZE; bitCount++) {
+      for (int minimum = Byte.MIN_VALUE; minimum + (1 << bitCount) <= 128; minimum++) {
+        var values = new ByteWriter();
+        random
+            .ints(random.nextInt(24, 99), minimum, minimum + (1 << bitCount))
+            .forEach(values::writeByte);
+        var encoded = new ByteWriter();
+        SectionCodec.encodeSection(values, 1, encoded);
+        var decoded = new ByteWriter();
+        SectionCodec.decodeSection(new ByteReader(encoded.toByteArray()), 99, decoded);
+        assertThat(decoded.toByteArray()).isEqualTo(values.toByteArray());
+      }
+    }
   }
 
   @Test
