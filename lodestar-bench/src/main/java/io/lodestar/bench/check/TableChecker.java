@@ -11,9 +11,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -40,7 +42,12 @@ public final class TableChecker {
   final int windowBits;
 
   private final Violations violations;
-  private final Windows acknowledged;
+
+  /** Each thread sums its own acknowledgments, so that no cache line moves between cores. */
+  private final ThreadLocal<Windows> acknowledged =
+      ThreadLocal.withInitial(this::createAcknowledgedWindows);
+
+  private final Queue<Windows> allAcknowledged = new ConcurrentLinkedQueue<>();
   private final Map<String, Windows> projections = new ConcurrentHashMap<>();
   private final LongArrayList unknownWrites = new LongArrayList();
   private final BlockingQueue<UnversionedResult> pendingResults =
@@ -63,7 +70,7 @@ public final class TableChecker {
         new RecentVersions(spec.buckets(), (long) (slotCount * workload.getShare(spec)));
     windowBits =
         Math.clamp(64 - Long.numberOfLeadingZeros(changeCount / TARGET_WINDOW_COUNT), 4, 20);
-    acknowledged = new Windows(spec.buckets());
+
     streamed = new Windows(spec.buckets());
   }
 
@@ -89,7 +96,9 @@ public final class TableChecker {
 
   public void checkAppliedWrite(
       long keyId, long knownOffset, long writeDigest, int bucket, long offset) {
-    acknowledged.addValue(bucket, getWindow(offset), WriteLedger.createTerm(writeDigest, offset));
+    acknowledged
+        .get()
+        .addValue(bucket, getWindow(offset), WriteLedger.createTerm(writeDigest, offset));
     if (offset <= knownOffset) {
       addViolation(
           Promise.P6,
@@ -204,9 +213,11 @@ public final class TableChecker {
   public CheckState exportState() {
     Map<String, long[][]> digests = new TreeMap<>();
     projections.forEach((name, windows) -> digests.put(name, windows.copyValues()));
+    var total = new Windows(table.getSpec().buckets());
+    allAcknowledged.forEach(total::addAll);
     synchronized (unknownWrites) {
       return new CheckState(
-          acknowledged.copyValues(), streamed.copyValues(), unknownWrites.toLongArray(), digests);
+          total.copyValues(), streamed.copyValues(), unknownWrites.toLongArray(), digests);
     }
   }
 
@@ -236,6 +247,12 @@ public final class TableChecker {
           "%s and an earlier reader saw different changes in %s, in %s"
               .formatted(readerName, projection, describeWindow(bucket, window)));
     }
+  }
+
+  private Windows createAcknowledgedWindows() {
+    var windows = new Windows(table.getSpec().buckets());
+    allAcknowledged.add(windows);
+    return windows;
   }
 
   int getWindow(long offset) {

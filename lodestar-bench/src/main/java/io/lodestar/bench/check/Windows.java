@@ -23,6 +23,15 @@ final class Windows {
     }
   }
 
+  void addAll(Windows other) {
+    long[][] values = other.copyValues();
+    for (int bucket = 0; bucket < values.length; bucket++) {
+      for (int window = 0; window < values[bucket].length; window++) {
+        addValue(bucket, window, values[bucket][window]);
+      }
+    }
+  }
+
   /** Stores {@code value} if the window has none, and returns whether the window now holds it. */
   boolean storeOrCompareValue(int bucket, int window, long value) {
     LongArrayList values = buckets[bucket];

@@ -36,7 +36,12 @@ final class LoadClient {
   private record Target(
       RunContext.Table table, StoreTable store, RowGenerator rows, WeightedChoice operations) {}
 
+  private static final int GROUP_SIZE = 50;
+
   private final RunContext context;
+  private final int[] targetIndexes = new int[GROUP_SIZE];
+  private final int[] operationIndexes = new int[GROUP_SIZE];
+  private final long[] keyIds = new long[GROUP_SIZE];
   private final SplittableRandom random;
   private final Target[] targets;
   private final WeightedChoice tableChoice;
@@ -81,29 +86,47 @@ final class LoadClient {
 
   /** Sends up to {@code rowCount} requests, and returns false once the preload has no more keys. */
   boolean sendBatch(RequestKind kind, int rowCount, long scheduledNanos) {
-    long scheduledMicros = scheduledNanos / 1000;
     boolean hasMore = true;
-    for (int i = 0; i < rowCount && hasMore; i++) {
-      if (kind == RequestKind.PRELOAD) {
+    if (kind == RequestKind.PRELOAD) {
+      for (int i = 0; i < rowCount && hasMore; i++) {
         hasMore = sendPreloadWrite(scheduledNanos);
-        continue;
       }
-      Target target = targets[tableChoice.drawIndex(random)];
-      KeyChooser keys = target.table().keys();
-      if (kind == RequestKind.LOOKUP) {
-        sendLookup(target, keys.chooseKeyId(random, scheduledMicros), scheduledNanos);
-      } else {
-        int operationIndex = target.operations().drawIndex(random);
-        boolean inserts =
-            target.table().model().getWriteKind(operationIndex).type() == Operation.Type.INSERT;
-        long keyId = inserts ? keys.takeNewKeyId() : keys.chooseKeyId(random, scheduledMicros);
-        sendWrite(target, keyId, operationIndex, scheduledNanos);
+    } else {
+      for (int sentCount = 0; sentCount < rowCount; sentCount += GROUP_SIZE) {
+        sendGroup(kind, Math.min(GROUP_SIZE, rowCount - sentCount), scheduledNanos);
       }
     }
     for (Target target : targets) {
       target.store().flushRequests();
     }
     return hasMore;
+  }
+
+  private void sendGroup(RequestKind kind, int rowCount, long scheduledNanos) {
+    for (int i = 0; i < rowCount; i++) {
+      targetIndexes[i] = tableChoice.drawIndex(random);
+      Target target = targets[targetIndexes[i]];
+      boolean inserts = false;
+      if (kind == RequestKind.WRITE) {
+        operationIndexes[i] = target.operations().drawIndex(random);
+        inserts =
+            target.table().model().getWriteKind(operationIndexes[i]).type()
+                == Operation.Type.INSERT;
+      }
+      KeyChooser keys = target.table().keys();
+      keyIds[i] = inserts ? keys.takeNewKeyId() : keys.chooseKeyId(random, scheduledNanos / 1000);
+    }
+    // A short loop overlaps the cache misses on the keys' states. They are read again below.
+    for (int i = 0; i < rowCount; i++) {
+      long unused = targets[targetIndexes[i]].table().checker().getKnownOffset(keyIds[i]);
+    }
+    for (int i = 0; i < rowCount; i++) {
+      if (kind == RequestKind.LOOKUP) {
+        sendLookup(targets[targetIndexes[i]], keyIds[i], scheduledNanos);
+      } else {
+        sendWrite(targets[targetIndexes[i]], keyIds[i], operationIndexes[i], scheduledNanos);
+      }
+    }
   }
 
   private boolean sendPreloadWrite(long scheduledNanos) {
