@@ -49,7 +49,11 @@ final class ClusterDirectory {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     } finally {
       cleanUp(!correct);
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      try {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      } catch (IllegalStateException shutdownInProgress) {
+        // A signal ended the run, and the hook has been started.
+      }
     }
   }
 
