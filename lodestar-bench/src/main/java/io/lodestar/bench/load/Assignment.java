@@ -5,6 +5,7 @@ package io.lodestar.bench.load;
  *
  * @param workloadText the complete workload, as JSON
  * @param originNanos the zero of the {@link RunClock}, as a {@code nanoTime} of that process
+ * @param hasExclusiveCores whether no server runs on the cores of that process
  */
 public record Assignment(
     String workloadText,
@@ -13,4 +14,5 @@ public record Assignment(
     long seed,
     int processIndex,
     int processCount,
-    long originNanos) {}
+    long originNanos,
+    boolean hasExclusiveCores) {}

@@ -1,25 +1,39 @@
 package io.lodestar.bench.load;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.lodestar.bench.load.LoadClient.RequestKind;
+import io.lodestar.bench.store.ClientThread;
+import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Load;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 
 /** The clients of one process, and the phases in which they send. Each phase blocks. */
 final class ClientGroup {
   private static final int BULK_BATCH_SIZE = 1000;
   private static final int BULK_ROWS_IN_FLIGHT = 120_000;
+  private static final int BULK_BYTES_IN_FLIGHT = 64 << 20;
 
   private final RunContext context;
-  private final List<LoadClient> clients;
+  private final List<ClientThread> threads;
+  private final List<LoadClient> clients = new ArrayList<>();
 
-  ClientGroup(RunContext context, List<LoadClient> clients) {
+  ClientGroup(
+      RunContext context, ClientThreads clientThreads, int clientCount, SplittableRandom random) {
     this.context = context;
-    this.clients = clients;
+    threads = clientThreads.getThreads();
+    threads.forEach(thread -> thread.execute(context.threads()::monitorCurrentThread));
+    for (int i = 0; i < clientCount; i++) {
+      clients.add(new LoadClient(context, clientThreads.connectClient(), random.split()));
+    }
   }
 
   void preloadTables() throws InterruptedException {
@@ -51,8 +65,13 @@ final class ClientGroup {
   }
 
   private void sendInBulk(RequestKind kind, long rowsPerClient) throws InterruptedException {
-    int maxInFlight =
-        Math.clamp(BULK_ROWS_IN_FLIGHT / Math.max(1, clients.size()), 1, 10 * BULK_BATCH_SIZE);
+    double rowBytes =
+        context.workload().tables().stream()
+            .mapToDouble(TableSpec::getAverageRowByteCount)
+            .max()
+            .orElseThrow();
+    int rowCount = (int) Math.min(BULK_ROWS_IN_FLIGHT, BULK_BYTES_IN_FLIGHT / rowBytes);
+    int maxInFlight = Math.clamp(rowCount / Math.max(1, clients.size()), 1, 10 * BULK_BATCH_SIZE);
     Load load = new Load(0, 0, true, Math.clamp(maxInFlight / 4, 1, BULK_BATCH_SIZE), maxInFlight);
     runSenders(
         context.clock().getNanos(),
@@ -63,23 +82,23 @@ final class ClientGroup {
   private void runSenders(
       long startNanos, long endNanos, BiConsumer<RequestSender, LoadClient> addSources)
       throws InterruptedException {
-    int configuredCount = context.workload().clients().threads();
-    int threadCount =
-        Math.min(
-            clients.size(),
-            configuredCount > 0
-                ? configuredCount
-                : Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
-    List<Thread> threads = new ArrayList<>();
-    for (int i = 0; i < threadCount; i++) {
-      RequestSender sender = new RequestSender(context, startNanos, endNanos);
-      for (int client = i; client < clients.size(); client += threadCount) {
-        addSources.accept(sender, clients.get(client));
+    List<Future<?>> senders = new ArrayList<>();
+    try {
+      for (int i = 0; i < threads.size(); i++) {
+        RequestSender sender = new RequestSender(context, threads.get(i), startNanos, endNanos);
+        for (int client = i; client < clients.size(); client += threads.size()) {
+          addSources.accept(sender, clients.get(client));
+        }
+        senders.add(sender.start());
       }
-      threads.add(context.threads().startMonitoredThread("sender-" + i, sender::sendAll));
-    }
-    for (Thread thread : threads) {
-      thread.join();
+      for (Future<?> sender : senders) {
+        sender.get();
+      }
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
+    } finally {
+      senders.forEach(sender -> sender.cancel(false));
     }
     checkState(
         Progress.waitUntilZero(this::countRequestsInFlight, context.workload().checks().timeout()),

@@ -15,17 +15,26 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** This process's part of one run. Each phase method blocks until the phase has ended. */
 final class ProcessRun implements AutoCloseable {
+  /** The senders' share of the cores, with and without readers in the workload. */
+  private static final double SENDER_CORE_SHARE = 0.35;
+
+  private static final double SENDER_CORE_SHARE_ALONE = 0.75;
+
+  // A receiver thread only reads the sockets of several readers, which decode on their own threads.
+  private static final int CORES_PER_RECEIVER = 5;
+  private static final int MIN_RECEIVER_COUNT = 3;
+
   private final Assignment assignment;
-  private final StoreAdapter adapter;
+
   private final Workload workload;
   private final ProcessPlan plan;
   private final RunContext context;
   private final Violations violations = new Violations();
-  private final List<StoreClient> connections = new CopyOnWriteArrayList<>();
+  private final ClientThreads senderThreads;
+  private final ClientThreads readerThreads;
   private final ClientGroup clients;
   private final ReaderSet readers;
   private final BackgroundChecks checks;
@@ -36,7 +45,7 @@ final class ProcessRun implements AutoCloseable {
 
   ProcessRun(Assignment assignment, StoreAdapter adapter, WorkerThreads threads) {
     this.assignment = assignment;
-    this.adapter = adapter;
+
     workload = WorkloadFile.parseText(assignment.workloadText()).toWorkload();
     boolean checksEnabled = workload.checks().enabled() && adapter.hasVersions();
     plan =
@@ -75,26 +84,36 @@ final class ProcessRun implements AutoCloseable {
             threads);
     var random =
         new SplittableRandom(HashCommon.mix(assignment.seed() + assignment.processIndex()));
-    List<LoadClient> loadClients = new ArrayList<>();
-    for (int i = 0; i < plan.clientCount(); i++) {
-      loadClients.add(new LoadClient(context, connectClient(), random.split()));
+    senderThreads =
+        startClientThreads("sender", countSenderThreads(threads.getCoreCount()), adapter);
+    readerThreads =
+        startClientThreads(
+            "receiver",
+            Math.min(
+                plan.readers().size() + 1,
+                Math.max(MIN_RECEIVER_COUNT, threads.getCoreCount() / CORES_PER_RECEIVER)),
+            adapter);
+    if (assignment.hasExclusiveCores() && workload.clients().pinned()) {
+      senderThreads.reserveCores();
     }
-    clients = new ClientGroup(context, loadClients);
-    readers = new ReaderSet(context, this::connectClient);
-    StoreClient checkClient = connectClient();
+    clients = new ClientGroup(context, senderThreads, plan.clientCount(), random);
+    readers = new ReaderSet(context, readerThreads::connectClient);
+    StoreClient checkClient = readerThreads.connectClient();
     List<StoreTable> stores =
         tables.stream().map(table -> checkClient.openTable(table.model().getDefinition())).toList();
     checks = new BackgroundChecks(context, stores, readers);
   }
 
-  private StoreClient connectClient() {
-    StoreClient client =
-        adapter.connectClient(
-            assignment.servers(),
-            workload.clients().maxRowsPerRequest(),
-            workload.clients().options());
-    connections.add(client);
-    return client;
+  private int countSenderThreads(int coreCount) {
+    int configuredCount = workload.clients().threads();
+    double share = workload.readers().isEmpty() ? SENDER_CORE_SHARE_ALONE : SENDER_CORE_SHARE;
+    return Math.min(
+        plan.clientCount(),
+        configuredCount > 0 ? configuredCount : (int) Math.ceil(coreCount * share));
+  }
+
+  private ClientThreads startClientThreads(String name, int threadCount, StoreAdapter adapter) {
+    return new ClientThreads(name, threadCount, adapter, assignment.servers(), workload.clients());
   }
 
   void preloadTables() throws InterruptedException {
@@ -166,6 +185,7 @@ final class ProcessRun implements AutoCloseable {
 
   @Override
   public void close() {
-    connections.parallelStream().forEach(StoreClient::close);
+    senderThreads.close();
+    readerThreads.close();
   }
 }

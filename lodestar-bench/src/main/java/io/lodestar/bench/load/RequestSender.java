@@ -1,16 +1,19 @@
 package io.lodestar.bench.load;
 
 import io.lodestar.bench.load.LoadClient.RequestKind;
+import io.lodestar.bench.store.ClientThread;
 import io.lodestar.bench.workload.Workload.Load;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the batches of several clients from one thread.
+ * Sends the batches of several clients from their {@link ClientThread}.
  *
  * <p>An open loop schedules batches as a Poisson process, and never moves that schedule: a batch
  * that waits for room among the requests in flight counts the wait as latency. Lateness without
@@ -18,6 +21,9 @@ import org.HdrHistogram.Recorder;
  */
 final class RequestSender {
   private static final long RETRY_DELAY_NANOS = 200_000;
+
+  /** After this long, the thread's sockets get a turn although more batches are due. */
+  private static final long MAX_TURN_NANOS = 200_000;
 
   private static final class Source {
     final LoadClient client;
@@ -38,14 +44,18 @@ final class RequestSender {
   }
 
   private final RunContext context;
+  private final ClientThread thread;
+  private final Runnable sendTask = this::sendDueBatches;
+  private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private final long startNanos;
   private final long endNanos;
   private final Recorder dispatchLag;
   private final Queue<Source> sources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.dueNanos));
 
-  RequestSender(RunContext context, long startNanos, long endNanos) {
+  RequestSender(RunContext context, ClientThread thread, long startNanos, long endNanos) {
     this.context = context;
+    this.thread = thread;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
     dispatchLag = context.metrics().createRecorder(Metrics.DISPATCH_LAG);
@@ -59,23 +69,50 @@ final class RequestSender {
     sources.add(source);
   }
 
-  void sendAll() throws InterruptedException {
-    for (Source source = sources.poll(); source != null; source = sources.poll()) {
-      long nowNanos = waitUntil(Math.min(source.dueNanos, endNanos));
-      if (source.scheduledNanos >= endNanos || (source.load.closedLoop() && nowNanos >= endNanos)) {
-        continue;
+  /** Starts to send. The result completes after the last batch; cancelling it stops the sender. */
+  Future<?> start() {
+    thread.execute(sendTask);
+    return completion;
+  }
+
+  private void sendDueBatches() {
+    try {
+      long wakeNanos = context.clock().getNanos();
+      long nowNanos = wakeNanos;
+      while (getDueNanos() <= wakeNanos && nowNanos - wakeNanos < MAX_TURN_NANOS) {
+        serveSource(sources.remove(), nowNanos);
+        nowNanos = context.clock().getNanos();
       }
-      int inFlightCount = source.client.getInFlightCount(source.kind);
-      if (inFlightCount + source.load.batchSize() <= source.load.maxInFlight()) {
-        if (sendBatch(source, nowNanos)) {
-          sources.add(source);
-        }
-      } else if (nowNanos < endNanos) {
-        source.dueNanos = nowNanos + RETRY_DELAY_NANOS;
-        sources.add(source);
+      if (sources.isEmpty() || completion.isDone()) {
+        completion.complete(null);
+      } else if (getDueNanos() <= nowNanos) {
+        thread.execute(sendTask);
       } else {
-        countUnsentRequests(source);
+        thread.schedule(getDueNanos() - nowNanos, sendTask);
       }
+    } catch (RuntimeException | Error e) {
+      completion.completeExceptionally(e);
+    }
+  }
+
+  private long getDueNanos() {
+    return sources.isEmpty() ? Long.MAX_VALUE : Math.min(sources.element().dueNanos, endNanos);
+  }
+
+  private void serveSource(Source source, long nowNanos) {
+    if (source.scheduledNanos >= endNanos || (source.load.closedLoop() && nowNanos >= endNanos)) {
+      return;
+    }
+    int inFlightCount = source.client.getInFlightCount(source.kind);
+    if (inFlightCount + source.load.batchSize() <= source.load.maxInFlight()) {
+      if (sendBatch(source, nowNanos)) {
+        sources.add(source);
+      }
+    } else if (nowNanos < endNanos) {
+      source.dueNanos = nowNanos + RETRY_DELAY_NANOS;
+      sources.add(source);
+    } else {
+      countUnsentRequests(source);
     }
   }
 
@@ -109,16 +146,5 @@ final class RequestSender {
       unsentCount.add(source.load.batchSize());
       nanos = drawNextArrival(source, nanos);
     }
-  }
-
-  private long waitUntil(long nanos) throws InterruptedException {
-    while (!Thread.interrupted()) {
-      long nowNanos = context.clock().getNanos();
-      if (nowNanos >= nanos) {
-        return nowNanos;
-      }
-      LockSupport.parkNanos(nanos - nowNanos);
-    }
-    throw new InterruptedException();
   }
 }

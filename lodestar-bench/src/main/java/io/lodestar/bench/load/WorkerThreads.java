@@ -23,6 +23,10 @@ final class WorkerThreads {
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
   private final Map<Thread, Long> monitoredCpuNanos = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+
+  /** Read before any thread is pinned, which changes what it would get. */
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+
   private long measuredAtNanos = System.nanoTime();
   private long processCpuNanos;
 
@@ -54,9 +58,14 @@ final class WorkerThreads {
     return startThread(
         name,
         () -> {
-          monitoredCpuNanos.put(Thread.currentThread(), 0L);
+          monitorCurrentThread();
           task.run();
         });
+  }
+
+  void monitorCurrentThread() {
+    monitoredCpuNanos.put(
+        Thread.currentThread(), ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   private void recordFailure(String threadName, Throwable error) {
@@ -66,6 +75,10 @@ final class WorkerThreads {
             ? error.getMessage()
             : Throwables.getStackTraceAsString(error);
     failure.compareAndSet(null, threadName + ": " + reason);
+  }
+
+  int getCoreCount() {
+    return coreCount;
   }
 
   @Nullable String getFailure() {
@@ -86,8 +99,7 @@ final class WorkerThreads {
     processCpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     return new CpuUse(
-        (processCpuNanos - previousCpuNanos)
-            / (elapsedNanos * Runtime.getRuntime().availableProcessors()),
+        (processCpuNanos - previousCpuNanos) / (elapsedNanos * coreCount),
         busiestNanos / elapsedNanos);
   }
 

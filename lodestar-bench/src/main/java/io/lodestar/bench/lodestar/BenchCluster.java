@@ -32,15 +32,17 @@ public final class BenchCluster implements Servers, AutoCloseable {
   private static final long MIN_FREE_BYTES = 512L << 20;
 
   private final ProcessCluster cluster;
+  private final CoreAllocation cores;
   private final int coreCount;
   private final FileStore disk;
   private final long initialFreeBytes;
   private final Set<Integer> expectedDownNodes = ConcurrentHashMap.newKeySet();
 
   private BenchCluster(
-      ProcessCluster cluster, int coreCount, FileStore disk, long initialFreeBytes) {
+      ProcessCluster cluster, CoreAllocation cores, FileStore disk, long initialFreeBytes) {
     this.cluster = cluster;
-    this.coreCount = coreCount;
+    this.cores = cores;
+    coreCount = cores.getServerCoreCount();
     this.disk = disk;
     this.initialFreeBytes = initialFreeBytes;
   }
@@ -83,7 +85,7 @@ public final class BenchCluster implements Servers, AutoCloseable {
         hasFault(workload, Fault.Action.PARTITION)
             ? ProcessCluster.startWithProxies(directory, spec)
             : ProcessCluster.start(directory, spec);
-    return new BenchCluster(cluster, cores.getServerCoreCount(), disk, freeBytes);
+    return new BenchCluster(cluster, cores, disk, freeBytes);
   }
 
   private static boolean hasFault(Workload workload, Fault.Action action) {
@@ -103,6 +105,11 @@ public final class BenchCluster implements Servers, AutoCloseable {
   @Override
   public Map<Integer, Long> getProcessIds() {
     return cluster.getProcessIds();
+  }
+
+  @Override
+  public boolean isPinned() {
+    return cores.isPinned();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lodestar.bench.lodestar;
 
+import io.lodestar.bench.store.ClientThread;
 import io.lodestar.bench.store.StoreAdapter;
 import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.store.StoreTable;
@@ -7,6 +8,8 @@ import io.lodestar.bench.store.TableDefinition;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
+import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.units.Units;
@@ -15,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Drives Lodestar through its public client. Each client has its own event loop. */
+/** Drives Lodestar through its public client. The clients of a thread share its event loop. */
 public final class LodestarAdapter implements StoreAdapter {
   public static final String NAME = "lodestar";
 
@@ -32,7 +35,25 @@ public final class LodestarAdapter implements StoreAdapter {
   @Override
   public StoreClient connectClient(
       String servers, int maxRowsPerRequest, Map<String, String> options) {
-    ClientConfig config = ClientConfig.of(servers).withMaxRowsPerRequest(maxRowsPerRequest);
+    return new Client(Lodestar.connectToCluster(createConfig(servers, maxRowsPerRequest, options)));
+  }
+
+  @Override
+  public ClientThread startClientThread(
+      String name, String servers, int maxRowsPerRequest, Map<String, String> options) {
+    ClientConfig config = createConfig(servers, maxRowsPerRequest, options);
+    var environment = NettyEnvironment.forClient(config.toTransportConfig());
+    environment.pinFirstCluster();
+    return new LoopThread(config, environment, environment.newEventLoop(name));
+  }
+
+  private static ClientConfig createConfig(
+      String servers, int maxRowsPerRequest, Map<String, String> options) {
+    // An event loop cannot wait for buffer space. The workload's max_in_flight bounds the memory.
+    ClientConfig config =
+        ClientConfig.of(servers)
+            .withMaxRowsPerRequest(maxRowsPerRequest)
+            .withBufferBytes(Integer.MAX_VALUE);
     for (Map.Entry<String, String> option : options.entrySet()) {
       String value = option.getValue();
       config =
@@ -49,7 +70,30 @@ public final class LodestarAdapter implements StoreAdapter {
                         + "'; expected credentials, max_flush_rate, request_timeout or write_coalescing_interval");
           };
     }
-    return new Client(Lodestar.connectToCluster(config));
+    return config;
+  }
+
+  private record LoopThread(ClientConfig config, NettyEnvironment environment, EventLoop loop)
+      implements ClientThread {
+    @Override
+    public StoreClient connectClient() {
+      return new Client(Lodestar.connectToCluster(config, environment, loop));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public void close() {
+      environment.close();
+    }
   }
 
   private record Client(Lodestar client) implements StoreClient {

@@ -114,7 +114,8 @@ public final class Coordinator {
                 seed,
                 index,
                 workers.getWorkerCount(),
-                originNanos));
+                originNanos,
+                index == 0 && servers.isPinned()));
     FaultSchedule faults = new FaultSchedule(servers, clock, progress);
     String failure = null;
     List<Worker.Results> results = List.of();

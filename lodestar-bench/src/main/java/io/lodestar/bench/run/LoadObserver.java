@@ -91,7 +91,7 @@ final class LoadObserver {
                         / (1 << 30));
     return ("%4d s | %,9.0f writes/s p99 %6.1f ms | %,8.0f lookups/s p99 %5.1f ms"
             + " | delivery p99 %6.1f ms | lag %3.0f s | failed %d | violations %d"
-            + " | generator %2.0f%%%s")
+            + " | generator %2.0f%%%s | dispatch p99 %.1f ms")
         .formatted(
             point.second(),
             period.toRate((double) period.getWriteCount()),
@@ -103,6 +103,7 @@ final class LoadObserver {
             period.getFailureCount(),
             samples.stream().mapToLong(Sample::violationCount).sum(),
             100 * period.getGeneratorCpuRatio(),
-            serverUse);
+            serverUse,
+            period.getPercentileMillis(Metrics.DISPATCH_LAG, 99));
   }
 }

@@ -21,6 +21,11 @@ public interface Servers {
     return false;
   }
 
+  /** Returns whether the servers and this process have been given separate cores. */
+  default boolean isPinned() {
+    return false;
+  }
+
   /** Returns the disk space that the servers have taken since their start, or 0 if unknown. */
   default long getUsedDiskBytes() {
     return 0;

@@ -34,6 +34,12 @@ public interface StoreAdapter {
    */
   StoreClient connectClient(String servers, int maxRowsPerRequest, Map<String, String> options);
 
+  /** Starts a thread for clients with the arguments of {@link #connectClient}. */
+  default ClientThread startClientThread(
+      String name, String servers, int maxRowsPerRequest, Map<String, String> options) {
+    return new ExecutorClientThread(name, () -> connectClient(servers, maxRowsPerRequest, options));
+  }
+
   /** Returns the adapter called {@code name}, from the class path or from {@code jars}. */
   static StoreAdapter loadAdapter(String name, List<Path> jars) throws IOException {
     List<URL> urls = new ArrayList<>();
