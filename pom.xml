@@ -17,6 +17,7 @@
     <module>lodestar-server</module>
     <module>lodestar-testkit</module>
     <module>lodestar-bench</module>
+    <module>lodestar-check</module>
     <module>lodestar-cli</module>
     <module>lodestar-flink</module>
   </modules>
@@ -107,6 +108,11 @@
       <dependency>
         <groupId>io.lodestar</groupId>
         <artifactId>lodestar-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lodestar</groupId>
+        <artifactId>lodestar-check</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -35,7 +35,7 @@ class ModuleBoundaryTest {
     for (String name :
         List.of(
             "core", "parquet", "client", "raft", "storage", "history", "server", "testkit", "bench",
-            "cli")) {
+            "check", "cli")) {
       modules = modules.layer(name).definedBy("io.lodestar." + name + "..");
     }
     modules
@@ -54,11 +54,24 @@ class ModuleBoundaryTest {
         .whereLayer("server")
         .mayOnlyAccessLayers("core", "parquet", "client", "raft", "storage", "history")
         .whereLayer("testkit")
-        .mayOnlyBeAccessedByLayers("bench", "cli")
+        .mayOnlyBeAccessedByLayers("bench", "check", "cli")
+        .whereLayer("check")
+        .mayOnlyAccessLayers("core", "client", "testkit")
         .whereLayer("bench")
         .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void promiseCheckSharesNoCheckingLogic() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.lodestar.check..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.lodestar.testkit.simulation..", "io.lodestar.bench..")
         .check(CLASSES);
   }
 

@@ -1,0 +1,103 @@
+package io.lodestar.check;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.fault.FaultInjector;
+import io.lodestar.check.fault.LocalRun;
+import io.lodestar.check.load.Recorder;
+import io.lodestar.check.verify.RecordingChecker;
+import io.lodestar.check.verify.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The entry point of {@code bin/check-promises}. The exit code is 1 after a violation. */
+@Command(
+    name = "check-promises",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true)
+public final class CheckCommand {
+  private CheckCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new CheckCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Command(
+      name = "local",
+      description = "Starts a cluster, records during random faults, and verifies.")
+  int checkLocalCluster(
+      @Parameters(
+              paramLabel = "DIRECTORY",
+              description = "A new directory for the cluster and the recording.")
+          Path directory,
+      @Option(names = "--seconds", defaultValue = "180") int seconds,
+      @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate,
+      @Option(names = "--nodes", defaultValue = "3") int nodeCount,
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(
+              names = "--faults",
+              split = ",",
+              description = "Of ${COMPLETION-CANDIDATES}; by default all.")
+          @Nullable List<FaultInjector.Kind> kinds,
+      @Option(names = "--set", description = "A server setting.")
+          @Nullable Map<String, String> settings)
+      throws IOException {
+    checkArgument(nodeCount >= 3, "--nodes=%s is below 3", nodeCount);
+    Path file = Files.createDirectory(directory).resolve("recording.jsonl.gz");
+    new LocalRun(
+            nodeCount,
+            settings == null ? Map.of() : settings,
+            rate,
+            kinds == null ? List.of(FaultInjector.Kind.values()) : kinds,
+            Duration.ofSeconds(seconds),
+            seed)
+        .recordRun(directory.toAbsolutePath().resolve("cluster"), file);
+    return verifyRecording(file);
+  }
+
+  @Command(
+      name = "record",
+      description = "Records on a running cluster, into which you inject the faults.")
+  void recordCluster(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--server", required = true) String servers,
+      @Option(
+              names = "--http",
+              required = true,
+              split = ",",
+              description = "The nodes' HTTP addresses.")
+          List<String> httpAddresses,
+      @Option(names = "--seconds", defaultValue = "180") int seconds,
+      @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate)
+      throws IOException {
+    try (var log = new EventLog(file);
+        var recorder = new Recorder(log, servers, httpAddresses)) {
+      recorder.startLoad(rate);
+      System.err.println("The load runs for " + seconds + " s.");
+      sleepUninterruptibly(Duration.ofSeconds(seconds));
+      recorder.finishRecording();
+    }
+  }
+
+  @Command(name = "verify", description = "Checks a recording against the promises.")
+  int verifyRecording(@Parameters(paramLabel = "FILE") Path file) throws IOException {
+    Report report = RecordingChecker.checkEvents(EventLog.readEvents(file));
+    report.print(System.out);
+    return report.getViolations().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,49 @@
+package io.lodestar.check.endpoint;
+
+import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Item;
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.VersionedItem;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One client of one public interface. A failed read throws {@link UnavailableException}. */
+public interface Endpoint extends AutoCloseable {
+  /** An open stream. */
+  interface ChangeSource extends AutoCloseable {
+    /** Returns null if no change arrived within a short timeout, or none is left. */
+    @Nullable Change pollChange();
+
+    boolean isFinished();
+
+    @Override
+    void close();
+  }
+
+  /** The rows of a scan, and its exclusive end offsets if the interface reports them. */
+  record ScanResult(List<Item> rows, @Nullable Map<Integer, Long> endOffsets) {}
+
+  String getName();
+
+  /** Returns whether writes without an idempotency key apply in the order submitted. */
+  boolean isOrdered();
+
+  CompletableFuture<Outcome> submitWrite(
+      long writeId, List<Operation> operations, @Nullable String idempotencyKey);
+
+  CompletableFuture<Optional<VersionedItem>> submitLookup(Key key);
+
+  ScanResult scanRows(ScanQuery query);
+
+  ChangeSource openStream(StreamQuery query);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,161 @@
+package io.lodestar.check.endpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.VersionedItem;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP API. Each request goes to a random node. */
+public final class HttpEndpoint implements Endpoint {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Above the 10 s within which a stream repeats its position. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+  private final List<String> addresses;
+  private final String tableName;
+
+  public HttpEndpoint(List<String> addresses, String tableName) {
+    this.addresses = addresses;
+    this.tableName = tableName;
+  }
+
+  @Override
+  public String getName() {
+    return "http";
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submitWrite(
+      long writeId, List<Operation> operations, @Nullable String idempotencyKey) {
+    HttpRequest.Builder request = newRequest("write");
+    if (idempotencyKey != null) {
+      request.header("Idempotency-Key", idempotencyKey);
+    }
+    return postJson(request, TextFormats.formatWrite(writeId, operations))
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                return failure.getCause() instanceof ConnectException
+                    ? Outcome.REJECTED
+                    : Outcome.UNKNOWN;
+              }
+              return switch (response.statusCode()) {
+                case 200 -> TextFormats.parseOutcome(TextFormats.parseJson(response.body()));
+                case 503 -> Outcome.REJECTED;
+                case 504 -> Outcome.UNKNOWN;
+                default -> throw createFailure(response.statusCode(), response.body());
+              };
+            });
+  }
+
+  @Override
+  public CompletableFuture<Optional<VersionedItem>> submitLookup(Key key) {
+    return postJson(newRequest("lookup"), TextFormats.formatKey(key).toString())
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                throw new UnavailableException(String.valueOf(failure.getCause()));
+              }
+              if (response.statusCode() != 200) {
+                throw createFailure(response.statusCode(), response.body());
+              }
+              return TextFormats.parseLookup(TextFormats.parseJson(response.body()));
+            });
+  }
+
+  @Override
+  public ScanResult scanRows(ScanQuery query) {
+    return new ScanResult(
+        requestLines("scan", TextFormats.formatScanQuery(query)).readAll().stream()
+            .map(TextFormats::parseItem)
+            .toList(),
+        null);
+  }
+
+  @Override
+  public ChangeSource openStream(StreamQuery query) {
+    Map<String, String> parameters = TextFormats.formatStreamQuery(query);
+    parameters.put("follow", String.valueOf(query.follows()));
+    return requestLines("changes", parameters).toChangeSource(TextFormats::parseChange);
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private HttpRequest.Builder newRequest(String path) {
+    String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+    return HttpRequest.newBuilder(
+        URI.create("http://" + address + "/v1/tables/" + tableName + "/" + path));
+  }
+
+  private CompletableFuture<HttpResponse<String>> postJson(
+      HttpRequest.Builder request, String body) {
+    request.timeout(REQUEST_TIMEOUT).POST(HttpRequest.BodyPublishers.ofString(body));
+    return client
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        .orTimeout(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private JsonLines requestLines(String path, Map<String, String> parameters) {
+    String query =
+        parameters.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), UTF_8))
+            .collect(Collectors.joining("&"));
+    try {
+      HttpResponse<InputStream> response =
+          client.send(
+              newRequest(path + "?" + query).timeout(IDLE_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.ofInputStream());
+      if (response.statusCode() != 200) {
+        throw createFailure(
+            response.statusCode(), new String(response.body().readAllBytes(), UTF_8));
+      }
+      return new JsonLines(response.body(), IDLE_TIMEOUT, () -> {}, () -> {});
+    } catch (IOException e) {
+      throw new UnavailableException(e.toString());
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static RuntimeException createFailure(int statusCode, String body) {
+    String message = "status " + statusCode + ": " + body.strip();
+    return statusCode == 503 || statusCode == 504
+        ? new UnavailableException(message)
+        : new IllegalStateException(message);
+  }
+}

@@ -1,0 +1,239 @@
+package io.lodestar.check.endpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Item;
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.VersionedItem;
+import io.lodestar.client.Assignment;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Guard;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.history.TableScan;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** The Java client. */
+public final class JavaEndpoint implements Endpoint {
+  private final String name;
+  private final Lodestar client;
+  private final Table table;
+
+  public JavaEndpoint(String name, String servers, String tableName, Duration requestTimeout) {
+    this.name = name;
+    client = Lodestar.connectToCluster(ClientConfig.of(servers).withRequestTimeout(requestTimeout));
+    table = openTable(client, tableName);
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  /** Returns {@code failure}, as an {@link UnavailableException} if a fault explains it. */
+  public static Throwable translateFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+    return hasCode(cause, ErrorCode.UNAVAILABLE) || hasCode(cause, ErrorCode.OUTCOME_UNKNOWN)
+        ? new UnavailableException(String.valueOf(cause.getMessage()))
+        : cause;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submitWrite(
+      long writeId, List<Operation> operations, @Nullable String idempotencyKey) {
+    Write write =
+        Write.batch(operations.stream().map(operation -> toWrite(writeId, operation)).toList());
+    return (idempotencyKey == null
+            ? table.writeAsync(write)
+            : table.writeAsync(write, idempotencyKey))
+        .handle(JavaEndpoint::toOutcome);
+  }
+
+  @Override
+  public CompletableFuture<Optional<VersionedItem>> submitLookup(Key key) {
+    return table
+        .lookupRowAsync(toRow(key))
+        .thenApply(found -> found.map(row -> new VersionedItem(toItem(row.row()), row.version())));
+  }
+
+  @Override
+  public ScanResult scanRows(ScanQuery query) {
+    if (query.owner() != null) {
+      return new ScanResult(
+          table
+              .scanBucketKey(Row.of("owner", query.owner()))
+              .map(row -> toItem(row.row()))
+              .toList(),
+          null);
+    }
+    TableScan scan = table.newScan();
+    if (query.timeMicros() != null) {
+      scan = scan.asOfTime(TextFormats.toInstant(query.timeMicros()));
+    }
+    if (query.endOffsets() != null) {
+      scan = scan.asOfEndOffsets(query.endOffsets());
+    }
+    if (query.minStock() != null) {
+      scan = scan.filter("stock >= " + query.minStock());
+    }
+    ScanPlan plan = scan.plan();
+    List<Item> rows = new ArrayList<>();
+    plan.forEachRow(row -> rows.add(toItem(row)));
+    return new ScanResult(rows, plan.getEndOffsets());
+  }
+
+  @Override
+  public ChangeSource openStream(StreamQuery query) {
+    StreamStart start =
+        switch (query.start()) {
+          case EARLIEST -> StreamStart.EARLIEST;
+          case LATEST -> StreamStart.LATEST;
+          case OFFSETS -> new StreamStart.AtOffsets(query.offsets());
+          case TIME -> new StreamStart.AtTime(TextFormats.toInstant(query.timeMicros()));
+          case NAMED_READER ->
+              throw new IllegalArgumentException("only the command line commits by itself");
+        };
+    ChangeStream stream =
+        table.openStream(
+            StreamOptions.DEFAULT
+                .withStart(start)
+                .withEnd(query.follows() ? StreamEnd.NEVER : StreamEnd.CURRENT)
+                .withColumns(query.omitsNote() ? TextFormats.PROJECTED_COLUMNS : null)
+                .withPreferHistory(query.prefersHistory()));
+    return new ChangeSource() {
+      @Override
+      public @Nullable Change pollChange() {
+        var change = stream.nextChange(Duration.ofMillis(100));
+        return change == null
+            ? null
+            : new Change(
+                change.bucket(),
+                change.offset(),
+                TextFormats.toMicros(change.timestamp()),
+                change.before() == null ? null : toItem(change.before()),
+                change.after() == null ? null : toItem(change.after()));
+      }
+
+      @Override
+      public boolean isFinished() {
+        return stream.isFinished();
+      }
+
+      @Override
+      public void close() {
+        stream.close();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Repeats the request, because the request timeout may be shorter than a cold start. */
+  private static Table openTable(Lodestar client, String tableName) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return client.openTable(tableName);
+      } catch (LodestarException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || attempt == 30) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static boolean hasCode(Throwable failure, ErrorCode code) {
+    return failure instanceof LodestarException error && error.getCode() == code;
+  }
+
+  private static Outcome toOutcome(@Nullable WriteResult result, @Nullable Throwable failure) {
+    if (failure == null) {
+      return switch (requireNonNull(result)) {
+        case WriteResult.Applied applied -> new Outcome(Outcome.Status.APPLIED, applied.offset());
+        case WriteResult.GuardFailed _ -> new Outcome(Outcome.Status.CONDITION_FAILED, -1);
+        case WriteResult.NotFound _ -> new Outcome(Outcome.Status.NOT_FOUND, -1);
+      };
+    }
+    if (hasCode(failure, ErrorCode.UNAVAILABLE)) {
+      return Outcome.REJECTED;
+    }
+    if (hasCode(failure, ErrorCode.OUTCOME_UNKNOWN)) {
+      return Outcome.UNKNOWN;
+    }
+    throw new CompletionException(failure);
+  }
+
+  private static Write toWrite(long writeId, Operation operation) {
+    Row key = toRow(operation.key());
+    Assignment setWriteId = Assignment.setValue("write_id", writeId);
+    Write write =
+        switch (operation.kind()) {
+          case UPSERT ->
+              Write.upsert(
+                  key.withValue("write_id", writeId).withValue("stock", operation.amount()));
+          case ADD_STOCK ->
+              Write.update(key, setWriteId, Assignment.addValue("stock", operation.amount()));
+          case SET_NOTE ->
+              Write.update(
+                  key, setWriteId, Assignment.setValue("note", Operation.createNote(writeId)));
+          case DELETE -> Write.delete(key);
+        };
+    return switch (operation.condition()) {
+      case NONE -> write;
+      case EXISTS -> write.withGuard(Guard.rowExists());
+      case ABSENT -> write.withGuard(Guard.rowIsAbsent());
+      case VERSION_EQUALS -> write.withGuard(Guard.versionEquals(operation.operand()));
+      case STOCK_AT_LEAST -> write.withGuard(Guard.parse("stock >= " + operation.operand()));
+    };
+  }
+
+  private static Row toRow(Key key) {
+    return Row.of("owner", key.owner()).withValue("item", key.item());
+  }
+
+  private static Item toItem(Row row) {
+    Map<String, @Nullable Object> values = row.toMap();
+    var key =
+        new Key(
+            (Long) requireNonNull(values.get("owner")), (Long) requireNonNull(values.get("item")));
+    return new Item(
+        key,
+        (Long) requireNonNull(values.get("write_id")),
+        (Long) values.get("stock"),
+        (String) values.get("note"));
+  }
+}

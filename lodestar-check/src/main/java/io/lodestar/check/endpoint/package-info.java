@@ -1,0 +1,2 @@
+/** The Java client, the HTTP API and the command line behind one interface. */
+package io.lodestar.check.endpoint;

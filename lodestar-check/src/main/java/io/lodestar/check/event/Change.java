@@ -1,0 +1,24 @@
+package io.lodestar.check.event;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** One change of a stream. */
+public record Change(
+    int bucket, long offset, long timestampMicros, @Nullable Item before, @Nullable Item after) {
+  /** Returns the key of either image. */
+  public Key findKey() {
+    return requireNonNull(after != null ? after : before).key();
+  }
+
+  /** Returns the change as a projected stream delivers it. */
+  public Change withoutNote() {
+    return new Change(
+        bucket,
+        offset,
+        timestampMicros,
+        before == null ? null : before.withoutNote(),
+        after == null ? null : after.withoutNote());
+  }
+}

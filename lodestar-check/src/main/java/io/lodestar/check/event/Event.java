@@ -1,0 +1,72 @@
+package io.lodestar.check.event;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a recording. All times are from the monotonic clock of the one recording process. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Event {
+  /** The first event. */
+  record Header(int formatVersion, String tableName, int bucketCount) implements Event {}
+
+  /**
+   * One submission of a write. Attempts with the same {@code writeId} share an idempotency key.
+   *
+   * @param ordered whether the interface promises to apply this client's writes in order
+   */
+  record WriteAttempt(
+      String client,
+      long startNanos,
+      long endNanos,
+      long writeId,
+      List<Operation> operations,
+      boolean ordered,
+      Outcome outcome)
+      implements Event {}
+
+  /** An answered lookup. */
+  record Lookup(
+      String client, long startNanos, long endNanos, Key key, @Nullable VersionedItem result)
+      implements Event {}
+
+  /** A complete scan, with the exclusive end offsets that the interface reported, if it does. */
+  record Scan(
+      String client,
+      long startNanos,
+      long endNanos,
+      ScanQuery query,
+      @Nullable Map<Integer, Long> endOffsets,
+      List<Item> rows)
+      implements Event {}
+
+  /** Precedes the deliveries of {@code streamId}. */
+  record StreamOpened(
+      String client, long startNanos, long endNanos, long streamId, StreamQuery query)
+      implements Event {}
+
+  /** A change that a reader received. */
+  record Delivery(long streamId, long endNanos, Change change) implements Event {}
+
+  /** A stream reported its end. */
+  record StreamFinished(long streamId) implements Event {}
+
+  /** A commit of a named reader. One thread makes all commits and reads of that reader. */
+  record ReaderCommit(Map<Integer, Long> offsets, boolean acknowledged) implements Event {}
+
+  /** The committed offsets that were read back. */
+  record ReaderOffsets(Map<Integer, Long> offsets) implements Event {}
+
+  /** A bucket's tiered offset. */
+  record TieredOffset(long startNanos, int bucket, long offset) implements Event {}
+
+  /** A failed request or node. Only unavailability is {@code expected}. */
+  record Failure(String client, long endNanos, boolean expected, String message) implements Event {}
+
+  /** The start of an injected fault, for the person who investigates a violation. */
+  record Fault(long startNanos, String description) implements Event {}
+
+  /** The last event: {@code streamId} read the whole changelog after all other requests ended. */
+  record Trailer(long streamId) implements Event {}
+}

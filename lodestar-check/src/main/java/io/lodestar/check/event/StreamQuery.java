@@ -1,0 +1,39 @@
+package io.lodestar.check.event;
+
+import java.util.Map;
+
+/**
+ * The parameters of a stream.
+ *
+ * @param offsets for {@code OFFSETS}; only these buckets are read
+ * @param timeMicros for {@code TIME}
+ * @param follows false to end at the current end
+ * @param omitsNote whether the columns are projected
+ */
+public record StreamQuery(
+    Start start,
+    Map<Integer, Long> offsets,
+    long timeMicros,
+    boolean follows,
+    boolean omitsNote,
+    boolean prefersHistory) {
+  /** The name under which a stream with the start {@code NAMED_READER} commits. */
+  public static final String READER_NAME = "follower";
+
+  /** How the first offset of each bucket is chosen. */
+  public enum Start {
+    EARLIEST,
+    LATEST,
+    OFFSETS,
+    TIME,
+    NAMED_READER
+  }
+
+  public static StreamQuery of(Start start, boolean follows) {
+    return new StreamQuery(start, Map.of(), 0, follows, false, false);
+  }
+
+  public static StreamQuery ofOffsets(Map<Integer, Long> offsets, boolean follows) {
+    return new StreamQuery(Start.OFFSETS, Map.copyOf(offsets), 0, follows, false, false);
+  }
+}

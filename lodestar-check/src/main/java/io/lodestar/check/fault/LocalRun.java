@@ -1,0 +1,69 @@
+package io.lodestar.check.fault;
+
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.load.Recorder;
+import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A recording on a local cluster of its own, during faults.
+ *
+ * @param settings server settings, which override those that make tiering and maintenance frequent
+ * @param seed chooses the faults; the load and the timing differ in each run
+ */
+public record LocalRun(
+    int nodeCount,
+    Map<String, String> settings,
+    int writesPerSecond,
+    List<FaultInjector.Kind> faultKinds,
+    Duration duration,
+    long seed) {
+  private static final Map<String, String> DEFAULT_SETTINGS =
+      Map.of(
+          "wal.segment-size",
+          "256KiB",
+          "wal.retained-size",
+          "0",
+          "index.memory",
+          "512KiB",
+          "stream.cache-size",
+          "1MiB",
+          "history.compaction-interval",
+          "5s",
+          "history.base-interval",
+          "10s",
+          "history.plan-lifetime",
+          "5s",
+          "controller.snapshot-entries",
+          "50",
+          "balance.leader-delay",
+          "2s",
+          "repair.delay",
+          "4s");
+
+  /** Starts the cluster in {@code directory}, and records to {@code file}. */
+  public void recordRun(Path directory, Path file) throws IOException {
+    ClusterSpec spec =
+        ProcessCluster.createTestSpec(nodeCount)
+            .withSettings(DEFAULT_SETTINGS)
+            .withSettings(settings);
+    try (var log = new EventLog(file);
+        var cluster = ProcessCluster.startWithProxies(directory, spec);
+        var recorder =
+            new Recorder(
+                log,
+                cluster.getServers(),
+                cluster.getNodes().stream()
+                    .map(node -> node.getHttpAddress().toString())
+                    .toList())) {
+      recorder.startLoad(writesPerSecond);
+      new FaultInjector(cluster, log, seed).injectFaults(faultKinds, duration);
+      recorder.finishRecording();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Random faults on a local cluster. */
+package io.lodestar.check.fault;

@@ -1,0 +1,43 @@
+package io.lodestar.check.load;
+
+import io.lodestar.check.endpoint.Endpoint;
+import io.lodestar.check.endpoint.UnavailableException;
+import io.lodestar.check.event.StreamQuery;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A reader of all changes that resumes at its own offsets after a failure. */
+final class Follower {
+  private final RecordingClient client;
+  private final Endpoint endpoint;
+  private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
+
+  Follower(RecordingClient client, Endpoint endpoint, int bucketCount) {
+    this.client = client;
+    this.endpoint = endpoint;
+    IntStream.range(0, bucketCount).forEach(bucket -> positions.put(bucket, 0L));
+  }
+
+  /** Reads one stream until it fails, or {@code isRunning} is false. */
+  void followChanges(BooleanSupplier isRunning) {
+    client.readStream(
+        endpoint.getName(),
+        StreamQuery.ofOffsets(positions, true),
+        endpoint::openStream,
+        change -> {
+          if (change != null) {
+            positions.put(change.bucket(), change.offset() + 1);
+          }
+          return isRunning.getAsBoolean();
+        });
+  }
+
+  void checkPositions(Map<Integer, Long> endOffsets) {
+    if (endOffsets.entrySet().stream()
+        .anyMatch(end -> positions.getOrDefault(end.getKey(), 0L) < end.getValue())) {
+      throw new UnavailableException("the follower is at " + positions + ", below " + endOffsets);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.lodestar.check.load;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.lodestar.check.endpoint.CommandEndpoint;
+import io.lodestar.check.endpoint.Endpoint;
+import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.endpoint.TextFormats;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Scans and short streams at random positions. Each method makes one request. */
+final class RandomReads {
+  private final RecordingClient client;
+  private final RequestGenerator generator;
+  private final long startMicros = getWallClockMicros();
+
+  RandomReads(RecordingClient client, RequestGenerator generator) {
+    this.client = client;
+    this.generator = generator;
+  }
+
+  void scanOwner(JavaEndpoint endpoint) {
+    client.scanRows(
+        endpoint.getName(),
+        new ScanQuery(null, null, null, generator.drawKey().owner()),
+        endpoint::scanRows);
+  }
+
+  void scanTable(Endpoint endpoint) {
+    Map<Integer, Long> offsets = drawOffsets();
+    boolean usesOffsets = !offsets.isEmpty() && ThreadLocalRandom.current().nextInt(3) == 0;
+    client.scanRows(
+        endpoint.getName(),
+        usesOffsets ? new ScanQuery(null, offsets, drawMinStock(), null) : drawScanWithoutOffsets(),
+        endpoint::scanRows);
+  }
+
+  /** Reads a few thousand changes, and sometimes stalls so that its position leaves the hot log. */
+  void replayChanges(Endpoint endpoint) {
+    Random random = ThreadLocalRandom.current();
+    Map<Integer, Long> offsets = drawOffsets();
+    var start =
+        offsets.isEmpty() || random.nextInt(3) == 0
+            ? StreamQuery.Start.TIME
+            : StreamQuery.Start.OFFSETS;
+    var query =
+        new StreamQuery(
+            start, offsets, drawTimeMicros(), false, random.nextBoolean(), random.nextInt(4) == 0);
+    var pollCount = new AtomicInteger();
+    client.readStream(
+        endpoint.getName(),
+        query,
+        endpoint::openStream,
+        _ -> {
+          if (random.nextInt(4000) == 0) {
+            sleepUninterruptibly(Duration.ofSeconds(2));
+          }
+          return pollCount.incrementAndGet() < 3000;
+        });
+  }
+
+  /** Follows from the end, and looks up the key of each change as soon as it arrives. */
+  void lookUpLatestChanges(
+      JavaEndpoint streamEndpoint, Endpoint lookupEndpoint, BooleanSupplier isRunning) {
+    var pollCount = new AtomicInteger();
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    try {
+      client.readStream(
+          streamEndpoint.getName(),
+          StreamQuery.of(StreamQuery.Start.LATEST, true),
+          streamEndpoint::openStream,
+          change -> {
+            if (change != null) {
+              lookups.add(client.submitLookup(lookupEndpoint, change.findKey()));
+            }
+            return isRunning.getAsBoolean() && pollCount.incrementAndGet() < 200;
+          });
+    } finally {
+      lookups.forEach(CompletableFuture::join);
+    }
+  }
+
+  /** Returns the reads that start a process. */
+  List<Runnable> listCommandReads(CommandEndpoint endpoint) {
+    return List.of(
+        () -> client.scanRows("sql", drawScanWithoutOffsets(), endpoint::queryRows),
+        () -> scanTable(endpoint),
+        () ->
+            client.readStream(
+                "sql",
+                new StreamQuery(
+                    StreamQuery.Start.TIME,
+                    Map.of(),
+                    getWallClockMicros() - 4_000_000,
+                    false,
+                    false,
+                    false),
+                endpoint::queryChanges,
+                _ -> true),
+        () -> client.scanRows("cli", ScanQuery.CURRENT, _ -> endpoint.replaySnapshot()),
+        () -> replayChanges(endpoint));
+  }
+
+  private ScanQuery drawScanWithoutOffsets() {
+    return new ScanQuery(
+        ThreadLocalRandom.current().nextBoolean() ? drawTimeMicros() : null,
+        null,
+        drawMinStock(),
+        null);
+  }
+
+  private static @Nullable Long drawMinStock() {
+    return ThreadLocalRandom.current().nextBoolean() ? 5L : null;
+  }
+
+  private long drawTimeMicros() {
+    long nowMicros = getWallClockMicros();
+    return nowMicros - drawDistance(nowMicros - startMicros);
+  }
+
+  /** Returns positive offsets of some buckets, or of none. */
+  private Map<Integer, Long> drawOffsets() {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    client
+        .getDeliveredEndOffsets()
+        .forEach(
+            (bucket, endOffset) -> {
+              if (ThreadLocalRandom.current().nextInt(3) == 0) {
+                offsets.put(bucket, endOffset - drawDistance(endOffset));
+              }
+            });
+    return offsets;
+  }
+
+  /** Returns a value below {@code limit}. Most are small, and so near the hot/cold boundary. */
+  private static long drawDistance(long limit) {
+    return (long) (limit * Math.pow(ThreadLocalRandom.current().nextDouble(), 4));
+  }
+
+  private static long getWallClockMicros() {
+    return TextFormats.toMicros(Instant.now());
+  }
+}

@@ -1,0 +1,347 @@
+package io.lodestar.check.load;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.check.endpoint.CommandEndpoint;
+import io.lodestar.check.endpoint.Endpoint;
+import io.lodestar.check.endpoint.HttpEndpoint;
+import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.endpoint.UnavailableException;
+import io.lodestar.check.event.Event.Failure;
+import io.lodestar.check.event.Event.Header;
+import io.lodestar.check.event.Event.ReaderCommit;
+import io.lodestar.check.event.Event.ReaderOffsets;
+import io.lodestar.check.event.Event.TieredOffset;
+import io.lodestar.check.event.Event.Trailer;
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Runs clients of every interface on a new table, and logs what they send and receive. */
+public final class Recorder implements AutoCloseable {
+  private static final int BUCKET_COUNT = 6;
+  private static final int MAX_PENDING_REQUEST_COUNT = 2000;
+  private static final int MAX_PENDING_HTTP_REQUEST_COUNT = 32;
+  private static final int MAX_ADDED_COLUMN_COUNT = 20;
+
+  /** For each final request. It equals the promised history lag. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final String tableName = "promises_" + Long.toString(System.currentTimeMillis(), 36);
+  private final EventLog log;
+  private final RequestGenerator generator = new RequestGenerator();
+  private final RecordingClient client;
+  private final RandomReads reads;
+  private final CommandEndpoint command;
+  private final HttpEndpoint http;
+  private final JavaEndpoint longTimeoutClient;
+  private final JavaEndpoint shortTimeoutClient;
+  private final List<Follower> followers = new ArrayList<>();
+  private final List<Thread> loadThreads = new ArrayList<>();
+  private final List<Thread> followerThreads = new ArrayList<>();
+  private final List<String> addedColumns = new ArrayList<>();
+  private final AtomicInteger lastColumnNumber = new AtomicInteger();
+  private volatile boolean loading = true;
+  private volatile boolean following = true;
+
+  /** Creates the table. */
+  public Recorder(EventLog log, String servers, List<String> httpAddresses) {
+    this.log = log;
+    log.addEvent(new Header(EventLog.FORMAT_VERSION, tableName, BUCKET_COUNT));
+    client = new RecordingClient(log, generator);
+    reads = new RandomReads(client, generator);
+    command = new CommandEndpoint(servers, tableName);
+    command.runCommand(
+        "table",
+        "create",
+        tableName,
+        "--columns=owner BIGINT, item BIGINT, write_id BIGINT NOT NULL, stock BIGINT, note STRING",
+        "--primary-key=owner,item",
+        "--bucket-key=owner",
+        "--buckets=" + BUCKET_COUNT);
+    http = new HttpEndpoint(httpAddresses, tableName);
+    longTimeoutClient = new JavaEndpoint("java", servers, tableName, Duration.ofSeconds(30));
+    // Shorter than a failover after a pause, so that many outcomes are unknown.
+    shortTimeoutClient =
+        new JavaEndpoint("java-short-timeout", servers, tableName, Duration.ofMillis(700));
+  }
+
+  /**
+   * Starts clients that together submit about {@code writesPerSecond} writes, and as many lookups.
+   */
+  public void startLoad(int writesPerSecond) {
+    startRequests(longTimeoutClient, 0.45 * writesPerSecond, MAX_PENDING_REQUEST_COUNT);
+    startRequests(shortTimeoutClient, 0.4 * writesPerSecond, MAX_PENDING_REQUEST_COUNT);
+    // The pending lines must fit in the pipe, or a stalled command would block its submitter.
+    startRequests(command, 0.1 * writesPerSecond, 50);
+    startRequests(http, 0.05 * writesPerSecond, MAX_PENDING_HTTP_REQUEST_COUNT);
+    for (int index = 0; index < 4; index++) {
+      startLoop(
+          "java keyed write",
+          20,
+          () -> repeatKeyedWrite(List.of(shortTimeoutClient, longTimeoutClient)));
+      startLoop("http keyed write", 50, () -> repeatKeyedWrite(List.of(http)));
+    }
+    for (Endpoint endpoint : List.of(longTimeoutClient, http)) {
+      var follower = new Follower(client, endpoint, BUCKET_COUNT);
+      followers.add(follower);
+      followerThreads.add(
+          startThread(
+              endpoint.getName() + " follower",
+              200,
+              () -> following,
+              () -> follower.followChanges(() -> following)));
+      startLoop(endpoint.getName() + " scan", 1000, () -> reads.scanTable(endpoint));
+      startLoop(endpoint.getName() + " replay", 1000, () -> reads.replayChanges(endpoint));
+    }
+    startLoop("java bucket key scan", 10, () -> reads.scanOwner(shortTimeoutClient));
+    startLoop(
+        "java latest",
+        300,
+        () -> reads.lookUpLatestChanges(shortTimeoutClient, longTimeoutClient, () -> loading));
+    startLoop("java named reader", 200, this::commitAndFindOffsets);
+    startLoop("cli named reader", 200, () -> readAsNamedReader(true));
+    startLoop("cli buckets", 8000, this::sampleTieredOffsets);
+    List<Runnable> commands = new ArrayList<>(reads.listCommandReads(command));
+    commands.addFirst(this::addColumn);
+
+    Iterator<Runnable> nextCommand = Iterables.cycle(commands).iterator();
+    startLoop("cli", 200, () -> nextCommand.next().run());
+  }
+
+  /**
+   * Stops the load, and reads the final state through each interface. The faults must have ended.
+   */
+  public void finishRecording() {
+    loading = false;
+    command.killFollower();
+    loadThreads.forEach(Uninterruptibles::joinUninterruptibly);
+    retryUntilRecovered("final lookups", this::lookUpAllKeys);
+    retryUntilRecovered("final history", this::checkHistoryIsComplete);
+    Stream.<Runnable>of(
+            () ->
+                retryUntilRecovered(
+                    "final java scan",
+                    () -> client.scanRows("java", ScanQuery.CURRENT, longTimeoutClient::scanRows)),
+            () ->
+                retryUntilRecovered(
+                    "final http scan",
+                    () -> client.scanRows("http", ScanQuery.CURRENT, http::scanRows)),
+            () ->
+                retryUntilRecovered(
+                    "final sql scan",
+                    () -> client.scanRows("sql", ScanQuery.CURRENT, command::queryRows)),
+            () -> retryUntilRecovered("final named reader", () -> readAsNamedReader(false)),
+            () -> retryUntilRecovered("final audit", () -> command.runCommand("audit", tableName)),
+            () -> retryUntilRecovered("final schema", this::checkAddedColumns))
+        .map(Thread.ofPlatform()::start)
+        .toList()
+        .forEach(Uninterruptibles::joinUninterruptibly);
+    Map<Integer, Long> endOffsets = client.getDeliveredEndOffsets();
+    retryUntilRecovered(
+        "final followers",
+        () -> followers.forEach(follower -> follower.checkPositions(endOffsets)));
+    following = false;
+    followerThreads.forEach(Uninterruptibles::joinUninterruptibly);
+    retryUntilRecovered(
+        "final changelog",
+        () ->
+            log.addEvent(
+                new Trailer(
+                    client.readStream(
+                        "java",
+                        StreamQuery.of(StreamQuery.Start.EARLIEST, false),
+                        longTimeoutClient::openStream,
+                        _ -> true))));
+  }
+
+  @Override
+  public void close() {
+    loading = false;
+    following = false;
+    List.of(command, http, longTimeoutClient, shortTimeoutClient).forEach(Endpoint::close);
+  }
+
+  private void startRequests(Endpoint endpoint, double rate, int maxPendingCount) {
+    startPipeline(
+        rate,
+        maxPendingCount,
+        () -> client.submitWrite(endpoint, client.allocateId(), generator.drawWrite(), false));
+    startPipeline(rate, maxPendingCount, () -> client.submitLookup(endpoint, generator.drawKey()));
+  }
+
+  private void startPipeline(
+      double rate, int maxPendingCount, Supplier<CompletableFuture<?>> request) {
+    loadThreads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  var permits = new Semaphore(maxPendingCount);
+                  RateLimiter limiter = RateLimiter.create(rate);
+                  while (loading) {
+                    limiter.acquire();
+                    if (Uninterruptibles.tryAcquireUninterruptibly(
+                        permits, Duration.ofSeconds(1))) {
+                      request.get().whenComplete((_, _) -> permits.release());
+                    }
+                  }
+                  if (!Uninterruptibles.tryAcquireUninterruptibly(
+                      permits, maxPendingCount, RECOVERY_TIMEOUT)) {
+                    log.addEvent(
+                        new Failure(
+                            "pipeline", log.getNanos(), false, "a request never completed"));
+                  }
+                }));
+  }
+
+  private void startLoop(String name, long intervalMillis, Runnable request) {
+    loadThreads.add(startThread(name, intervalMillis, () -> loading, request));
+  }
+
+  private Thread startThread(
+      String name, long intervalMillis, BooleanSupplier isRunning, Runnable request) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .start(
+            () -> {
+              while (isRunning.getAsBoolean()) {
+                client.tryRequest(name, request);
+                sleepUninterruptibly(Duration.ofMillis(intervalMillis));
+              }
+            });
+  }
+
+  /** Sends a write twice at once, and then again until one more attempt has a result. */
+  private void repeatKeyedWrite(List<Endpoint> endpoints) {
+    long writeId = client.allocateId();
+    List<Operation> operations = generator.drawWrite();
+    Stream.of(endpoints.getFirst(), endpoints.getLast())
+        .map(endpoint -> client.submitWrite(endpoint, writeId, operations, true))
+        .toList()
+        .forEach(CompletableFuture::join);
+    do {
+      sleepUninterruptibly(Duration.ofMillis(ThreadLocalRandom.current().nextInt(200)));
+    } while (!client
+            .submitWrite(endpoints.getFirst(), writeId, operations, true)
+            .join()
+            .isEvaluated()
+        && loading);
+  }
+
+  private void commitAndFindOffsets() {
+    Map<Integer, Long> offsets = client.getDeliveredEndOffsets();
+    if (offsets.size() == BUCKET_COUNT) {
+      log.addEvent(
+          new ReaderCommit(
+              offsets,
+              client.tryRequest(
+                  "java commit",
+                  () ->
+                      longTimeoutClient
+                          .getTable()
+                          .getReaders()
+                          .commitOffsets("sampler", offsets))));
+      log.addEvent(
+          new ReaderOffsets(shortTimeoutClient.getTable().getReaders().findOffsets("sampler")));
+    }
+  }
+
+  /** Reads to the end of the command's output, because it may have committed all of that. */
+  private void readAsNamedReader(boolean follows) {
+    client.readStream(
+        "cli",
+        StreamQuery.of(StreamQuery.Start.NAMED_READER, follows),
+        command::openStream,
+        _ -> true);
+  }
+
+  private void addColumn() {
+    if (lastColumnNumber.incrementAndGet() <= MAX_ADDED_COLUMN_COUNT) {
+      String name = "added_" + lastColumnNumber.get();
+      command.runCommand("table", "add-column", tableName, name + " INT");
+      addedColumns.add(name);
+    }
+  }
+
+  private void checkAddedColumns() {
+    if (!addedColumns.stream()
+        .allMatch(longTimeoutClient.getTable().refreshInfo().schema()::hasColumn)) {
+      throw new IllegalStateException("the schema lacks one of " + addedColumns);
+    }
+  }
+
+  /** Returns whether history has every change. */
+  @CanIgnoreReturnValue
+  private boolean sampleTieredOffsets() {
+    long startNanos = log.getNanos();
+    boolean complete = true;
+    for (JsonNode line : command.runCommand("table", "buckets", tableName)) {
+      long tieredOffset = line.required("tiered_offset").asLong(-1);
+      if (tieredOffset >= 0) {
+        log.addEvent(new TieredOffset(startNanos, line.required("bucket").asInt(), tieredOffset));
+      }
+      complete &= tieredOffset == line.required("end_offset").asLong(Long.MAX_VALUE);
+    }
+    return complete;
+  }
+
+  private void checkHistoryIsComplete() {
+    if (!sampleTieredOffsets()) {
+      throw new UnavailableException("a tiered offset is below its end offset");
+    }
+  }
+
+  private void lookUpAllKeys() {
+    var lookups =
+        LongStream.range(0, RequestGenerator.OWNER_COUNT * RequestGenerator.ITEMS_PER_OWNER)
+            .mapToObj(
+                index ->
+                    client.submitLookup(
+                        longTimeoutClient,
+                        new Key(
+                            index / RequestGenerator.ITEMS_PER_OWNER,
+                            index % RequestGenerator.ITEMS_PER_OWNER)))
+            .toList();
+    if (lookups.stream().map(CompletableFuture::join).toList().contains(false)) {
+      throw new UnavailableException("a lookup failed");
+    }
+  }
+
+  private void retryUntilRecovered(String name, Runnable request) {
+    long deadlineNanos = log.getNanos() + RECOVERY_TIMEOUT.toNanos();
+    while (!client.tryRequest(name, request)) {
+      if (log.getNanos() > deadlineNanos) {
+        log.addEvent(
+            new Failure(
+                name,
+                log.getNanos(),
+                false,
+                "no success within " + RECOVERY_TIMEOUT + " after the faults ended"));
+        return;
+      }
+      sleepUninterruptibly(Duration.ofMillis(500));
+    }
+  }
+}

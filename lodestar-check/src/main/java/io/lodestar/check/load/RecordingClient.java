@@ -1,0 +1,162 @@
+package io.lodestar.check.load;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.check.endpoint.Endpoint;
+import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.endpoint.UnavailableException;
+import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.Failure;
+import io.lodestar.check.event.Event.Lookup;
+import io.lodestar.check.event.Event.Scan;
+import io.lodestar.check.event.Event.StreamFinished;
+import io.lodestar.check.event.Event.StreamOpened;
+import io.lodestar.check.event.Event.WriteAttempt;
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.StreamQuery;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Makes requests through endpoints, and logs each with its times and its result. Thread-safe. */
+final class RecordingClient {
+  private final EventLog log;
+  private final RequestGenerator generator;
+  private final AtomicLong lastId = new AtomicLong();
+  private final Map<Integer, Long> deliveredEndOffsets = new ConcurrentHashMap<>();
+
+  RecordingClient(EventLog log, RequestGenerator generator) {
+    this.log = log;
+    this.generator = generator;
+  }
+
+  long allocateId() {
+    return lastId.incrementAndGet();
+  }
+
+  /** Returns exclusive offsets up to which some stream has delivered, by bucket. */
+  Map<Integer, Long> getDeliveredEndOffsets() {
+    return Map.copyOf(deliveredEndOffsets);
+  }
+
+  /** The future completes normally, after the attempt is logged. */
+  CompletableFuture<Outcome> submitWrite(
+      Endpoint endpoint, long writeId, List<Operation> operations, boolean keyed) {
+    long startNanos = log.getNanos();
+    return endpoint
+        .submitWrite(writeId, operations, keyed ? "write-" + writeId : null)
+        .exceptionally(
+            failure -> {
+              logFailure(endpoint.getName() + " write", failure);
+              return Outcome.UNKNOWN;
+            })
+        .thenApply(
+            outcome -> {
+              log.addEvent(
+                  new WriteAttempt(
+                      endpoint.getName(),
+                      startNanos,
+                      log.getNanos(),
+                      writeId,
+                      operations,
+                      endpoint.isOrdered() && !keyed,
+                      outcome));
+              if (outcome.status() == Outcome.Status.APPLIED) {
+                generator.setKnownVersion(operations.getFirst().key(), outcome.offset());
+              }
+              return outcome;
+            });
+  }
+
+  /** The future completes normally, with whether the lookup was answered. */
+  CompletableFuture<Boolean> submitLookup(Endpoint endpoint, Key key) {
+    long startNanos = log.getNanos();
+    return endpoint
+        .submitLookup(key)
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                logFailure(endpoint.getName() + " lookup", failure);
+                return false;
+              }
+              log.addEvent(
+                  new Lookup(
+                      endpoint.getName(), startNanos, log.getNanos(), key, result.orElse(null)));
+              return true;
+            });
+  }
+
+  void scanRows(String client, ScanQuery query, Function<ScanQuery, Endpoint.ScanResult> scanner) {
+    long startNanos = log.getNanos();
+    Endpoint.ScanResult result = scanner.apply(query);
+    log.addEvent(
+        new Scan(client, startNanos, log.getNanos(), query, result.endOffsets(), result.rows()));
+  }
+
+  /**
+   * Reads a stream until it ends, or until {@code consumer} returns false. The consumer also gets
+   * null while no change arrives. Returns the stream's id.
+   */
+  @CanIgnoreReturnValue
+  long readStream(
+      String client,
+      StreamQuery query,
+      Function<StreamQuery, Endpoint.ChangeSource> opener,
+      Predicate<@Nullable Change> consumer) {
+    long streamId = allocateId();
+    long startNanos = log.getNanos();
+    try (Endpoint.ChangeSource source = opener.apply(query)) {
+      log.addEvent(new StreamOpened(client, startNanos, log.getNanos(), streamId, query));
+      while (!source.isFinished()) {
+        Change change = source.pollChange();
+        if (change != null) {
+          log.addEvent(new Delivery(streamId, log.getNanos(), change));
+          deliveredEndOffsets.merge(change.bucket(), change.offset() + 1, Math::max);
+        }
+        if (!consumer.test(change)) {
+          return streamId;
+        }
+      }
+      log.addEvent(new StreamFinished(streamId));
+      return streamId;
+    }
+  }
+
+  /** Runs {@code request}, logs its failure if it has one, and returns whether it succeeded. */
+  @CanIgnoreReturnValue
+  boolean tryRequest(String client, Runnable request) {
+    try {
+      request.run();
+      return true;
+    } catch (RuntimeException e) {
+      logFailure(client, e);
+      return false;
+    }
+  }
+
+  private void logFailure(String client, Throwable failure) {
+    Throwable cause = JavaEndpoint.translateFailure(failure);
+    // A node whose clock is behind refuses a scan as of a time that has passed here.
+    boolean expected =
+        cause instanceof UnavailableException
+            || String.valueOf(cause.getMessage()).contains("in the future");
+    log.addEvent(
+        new Failure(
+            client,
+            log.getNanos(),
+            expected,
+            expected
+                ? String.valueOf(cause.getMessage())
+                : Throwables.getStackTraceAsString(cause)));
+  }
+}

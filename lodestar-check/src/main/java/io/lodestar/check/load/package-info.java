@@ -1,0 +1,2 @@
+/** The clients that produce a recording. */
+package io.lodestar.check.load;

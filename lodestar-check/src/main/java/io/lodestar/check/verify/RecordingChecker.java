@@ -1,0 +1,216 @@
+package io.lodestar.check.verify;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Event;
+import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.Failure;
+import io.lodestar.check.event.Event.Fault;
+import io.lodestar.check.event.Event.Header;
+import io.lodestar.check.event.Event.Lookup;
+import io.lodestar.check.event.Event.ReaderCommit;
+import io.lodestar.check.event.Event.ReaderOffsets;
+import io.lodestar.check.event.Event.Scan;
+import io.lodestar.check.event.Event.StreamFinished;
+import io.lodestar.check.event.Event.StreamOpened;
+import io.lodestar.check.event.Event.TieredOffset;
+import io.lodestar.check.event.Event.Trailer;
+import io.lodestar.check.event.Event.WriteAttempt;
+import io.lodestar.check.event.EventLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs all checks on a recording. The changelog that was read last is their reference. */
+public final class RecordingChecker {
+  private static final Duration MAX_HISTORY_LAG = Duration.ofMinutes(5);
+
+  private final List<Event> events;
+  private final Report report;
+  private final Changelog changelog;
+  private final List<LinearizabilityChecker> linearizability = new ArrayList<>();
+
+  /** What a named reader's offsets may be: the last acknowledged commit, or any failed one. */
+  private final Set<Map<Integer, Long>> failedCommits = new HashSet<>();
+
+  private Map<Integer, Long> acknowledgedCommit = Map.of();
+
+  private RecordingChecker(List<Event> events, Changelog changelog, Report report) {
+    this.events = events;
+    this.changelog = changelog;
+    this.report = report;
+  }
+
+  public static Report checkEvents(List<Event> events) {
+    var header = (Header) events.getFirst();
+    checkArgument(
+        header.formatVersion() == EventLog.FORMAT_VERSION,
+        "formatVersion=%s is not %s",
+        header.formatVersion(),
+        EventLog.FORMAT_VERSION);
+    var report = new Report();
+    selectEvents(events, Failure.class).forEach(failure -> checkFailure(failure, report));
+    List<Change> changes = readFinalChanges(events, header.bucketCount(), report);
+    if (changes != null) {
+      new RecordingChecker(events, new Changelog(header.bucketCount(), changes, report), report)
+          .checkRequests();
+    }
+    return report;
+  }
+
+  private static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  private static void checkFailure(Failure failure, Report report) {
+    if (failure.expected()) {
+      report.incrementCount(
+          "unavailable: "
+              + failure.client()
+              + ": "
+              + Ascii.truncate(
+                  failure
+                      .message()
+                      .replaceAll("promises_\\w+|[0-9a-f-]{36}|\\d+", "#")
+                      .replace('\n', ' '),
+                  110,
+                  "..."));
+    } else {
+      report.addViolation(Violation.Rule.UNEXPECTED_FAILURE, "%s", failure);
+    }
+  }
+
+  /** Returns null if the changelog cannot serve as the reference. */
+  private static @Nullable List<Change> readFinalChanges(
+      List<Event> events, int bucketCount, Report report) {
+    Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
+    if (trailer.isEmpty()) {
+      report.addViolation(Violation.Rule.STREAM_END, "the final changelog was not read");
+      return null;
+    }
+    List<Change> changes =
+        selectEvents(events, Delivery.class)
+            .filter(delivery -> delivery.streamId() == trailer.get().streamId())
+            .map(Delivery::change)
+            .toList();
+    long[] endOffsets = new long[bucketCount];
+    for (Change change : changes) {
+      if (change.offset() != endOffsets[change.bucket()]++) {
+        report.addViolation(
+            Violation.Rule.STREAM_ORDER,
+            "the final changelog has a gap or a duplicate at %s",
+            change);
+        return null;
+      }
+    }
+    return changes;
+  }
+
+  private void checkRequests() {
+    checkWrites();
+    var streams = new StreamChecker(changelog, report);
+    var scans = new ScanChecker(changelog, linearizability, report);
+    for (Event event : events) {
+      switch (event) {
+        case WriteAttempt write ->
+            report.incrementCount(
+                "write attempts: " + write.client() + " " + write.outcome().status());
+        case Lookup lookup -> addLookup(lookup);
+        case Scan scan -> {
+          report.incrementCount(
+              (scan.query().owner() == null ? "scans: " : "bucket key scans: ") + scan.client());
+          scans.checkScan(scan);
+        }
+        case StreamOpened opened -> streams.addStream(opened);
+        case Delivery delivery -> {
+          streams.checkDelivery(delivery);
+          linearizability.get(delivery.change().bucket()).addDelivery(delivery);
+        }
+        case StreamFinished finished -> streams.checkEnd(finished);
+        case ReaderCommit commit -> addCommit(commit);
+        case ReaderOffsets offsets -> checkReaderOffsets(offsets);
+        case TieredOffset sample -> checkHistoryLag(sample);
+        case Fault fault ->
+            report.incrementCount("faults: " + fault.description().replaceAll(" .*", ""));
+        case Header _, Failure _, Trailer _ -> {}
+      }
+    }
+    linearizability.forEach(LinearizabilityChecker::checkRequests);
+  }
+
+  private void checkWrites() {
+    Map<Integer, List<WriteAttempt>> attempts =
+        selectEvents(events, WriteAttempt.class)
+            .collect(
+                Collectors.groupingBy(
+                    write -> changelog.getBucketOf(write.operations().getFirst().key().owner())));
+    for (int bucket = 0; bucket < changelog.getBucketCount(); bucket++) {
+      BucketLog log = changelog.getBucket(bucket);
+      List<ResolvedWrite> writes =
+          WriteChecker.resolveWrites(log, attempts.getOrDefault(bucket, List.of()), report);
+      log.indexWrites(writes);
+      linearizability.add(new LinearizabilityChecker(log, report));
+      writes.forEach(linearizability.getLast()::addWrite);
+    }
+  }
+
+  private void addLookup(Lookup lookup) {
+    report.incrementCount("lookups: " + lookup.client());
+    int bucket = changelog.getBucketOf(lookup.key().owner());
+    linearizability
+        .get(bucket)
+        .addRead(
+            new LinearizabilityChecker.Read(
+                lookup,
+                lookup.startNanos(),
+                lookup.endNanos(),
+                end ->
+                    Objects.equals(
+                        changelog.getBucket(bucket).findRow(lookup.key(), end), lookup.result())));
+  }
+
+  private void addCommit(ReaderCommit commit) {
+    if (commit.acknowledged()) {
+      acknowledgedCommit = commit.offsets();
+    } else {
+      failedCommits.add(commit.offsets());
+    }
+  }
+
+  private void checkReaderOffsets(ReaderOffsets read) {
+    report.incrementCount("named reader offsets read");
+    if (!read.offsets().equals(acknowledgedCommit) && !failedCommits.contains(read.offsets())) {
+      report.addViolation(
+          Violation.Rule.NAMED_READER, "%s after the commit of %s", read, acknowledgedCommit);
+    }
+  }
+
+  /** The lag is the age, in whole seconds, of the oldest acknowledged write that is not tiered. */
+  private void checkHistoryLag(TieredOffset sample) {
+    BucketLog log = changelog.getBucket(sample.bucket());
+    Duration lag = Duration.ZERO;
+    while (sample.offset() >= 0
+        && log.getMinEndOffset(sample.startNanos() - lag.toNanos()) > sample.offset()) {
+      lag = lag.plusSeconds(1);
+    }
+    report.updateMaximum("max history lag in seconds", lag.toSeconds());
+    if (lag.compareTo(MAX_HISTORY_LAG) > 0 || sample.offset() > log.getEndOffset()) {
+      report.addViolation(
+          Violation.Rule.HISTORY_LAG,
+          "%s has a lag of %s; the end offset is %s",
+          sample,
+          lag,
+          log.getEndOffset());
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.lodestar.check.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.StreamFinished;
+import io.lodestar.check.event.Event.StreamOpened;
+import io.lodestar.check.event.StreamQuery;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks where each stream starts and ends, and that it delivers the changelog in between. */
+final class StreamChecker {
+  private record OpenStream(StreamOpened opened, Map<Integer, Long> positions) {}
+
+  /** The inclusive bounds of a stream's first offset. */
+  private record StartRange(long lowest, long highest) {}
+
+  private final Changelog changelog;
+  private final Report report;
+  private final Map<Long, OpenStream> streams = new HashMap<>();
+
+  /** The exclusive end of what all processes of the named reader have printed, by bucket. */
+  private final Map<Integer, Long> namedReaderEnds = new HashMap<>();
+
+  StreamChecker(Changelog changelog, Report report) {
+    this.changelog = changelog;
+    this.report = report;
+  }
+
+  void addStream(StreamOpened opened) {
+    streams.put(opened.streamId(), new OpenStream(opened, new HashMap<>()));
+  }
+
+  void checkDelivery(Delivery delivery) {
+    OpenStream stream = requireNonNull(streams.get(delivery.streamId()));
+    StreamOpened opened = stream.opened();
+    Change change = delivery.change();
+    report.incrementCount("changes read: " + opened.client());
+    Long position = stream.positions().put(change.bucket(), change.offset() + 1);
+    if (position == null) {
+      StartRange range = findStartRange(opened, change.bucket());
+      if (range == null || change.offset() < range.lowest() || change.offset() > range.highest()) {
+        report.addViolation(
+            Violation.Rule.STREAM_START, "%s starts with %s, outside %s", opened, delivery, range);
+      }
+    } else if (position != change.offset()) {
+      report.addViolation(
+          Violation.Rule.STREAM_ORDER,
+          "%s expected offset %s, but got %s",
+          opened,
+          position,
+          delivery);
+    }
+    Change expected = changelog.getBucket(change.bucket()).findChange(change.offset());
+    if (expected == null
+        || !change.equals(opened.query().omitsNote() ? expected.withoutNote() : expected)) {
+      report.addViolation(
+          Violation.Rule.STREAM_CONTENT,
+          "%s got %s, but the changelog has %s",
+          opened,
+          delivery,
+          expected);
+    }
+    if (opened.query().start() == StreamQuery.Start.NAMED_READER) {
+      namedReaderEnds.merge(change.bucket(), change.offset() + 1, Math::max);
+    }
+  }
+
+  void checkEnd(StreamFinished finished) {
+    OpenStream stream = requireNonNull(streams.get(finished.streamId()));
+    for (int bucket = 0; bucket < changelog.getBucketCount(); bucket++) {
+      StartRange range = findStartRange(stream.opened(), bucket);
+      long required = changelog.getBucket(bucket).getMinEndOffset(stream.opened().startNanos());
+      if (range != null
+          && (stream.opened().query().follows()
+              || stream.positions().getOrDefault(bucket, range.highest()) < required)) {
+        report.addViolation(
+            Violation.Rule.STREAM_END,
+            "%s ended at %s, but bucket %s had reached %s",
+            stream.opened(),
+            stream.positions(),
+            bucket,
+            required);
+      }
+    }
+  }
+
+  /** Returns null if the stream does not read the bucket. */
+  private @Nullable StartRange findStartRange(StreamOpened opened, int bucket) {
+    BucketLog log = changelog.getBucket(bucket);
+    StreamQuery query = opened.query();
+    long minEndOffset = log.getMinEndOffset(opened.startNanos());
+    return switch (query.start()) {
+      case EARLIEST -> new StartRange(0, 0);
+      case LATEST -> new StartRange(minEndOffset, log.getMaxEndOffset(opened.endNanos()));
+      case NAMED_READER -> new StartRange(0, namedReaderEnds.getOrDefault(bucket, 0L));
+      case OFFSETS -> {
+        Long offset = query.offsets().get(bucket);
+        yield offset == null ? null : new StartRange(offset, offset);
+      }
+      case TIME -> {
+        // Without a change at or after the time, the stream starts at the current end.
+        long offset = log.findEndOffsetAsOf(query.timeMicros() - 1);
+        yield new StartRange(Math.min(offset, minEndOffset), offset);
+      }
+    };
+  }
+}
