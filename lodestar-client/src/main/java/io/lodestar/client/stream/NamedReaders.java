@@ -1,9 +1,12 @@
 package io.lodestar.client.stream;
 
+import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,7 @@ public final class NamedReaders {
     }
   }
 
+  private static final int MAX_CONFLICT_COUNT = 100;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
 
   private final TableContext table;
@@ -62,8 +67,9 @@ public final class NamedReaders {
 
   /** Concurrent commits of one bucket apply in any order. */
   public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
-    var request = new ReaderRpcs.Commit(reference, name, new TreeMap<>(offsets));
-    return client.callMutation(ReaderRpcs.COMMIT, unused -> request);
+    var copy = new TreeMap<>(offsets);
+    return editReader(
+        ReaderRpcs.COMMIT, version -> new ReaderRpcs.Commit(reference, name, copy, version), 0);
   }
 
   /** Returns a reader's committed offsets by bucket; none if the name is unknown. */
@@ -93,8 +99,38 @@ public final class NamedReaders {
 
   /** Forgets a reader. Does nothing if the name is unknown. */
   public void deleteReader(String name) {
-    var request = new ReaderRpcs.Selection(reference, name);
-    client.await(() -> client.callMutation(ReaderRpcs.DELETE, unused -> request));
+    client.await(
+        () ->
+            editReader(
+                ReaderRpcs.DELETE,
+                version -> new ReaderRpcs.Deletion(reference, name, version),
+                0));
+  }
+
+  /** Repeats the edit after a conflict, which may be with an applied copy of the same call. */
+  private <Q> CompletableFuture<Void> editReader(
+      RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest, int conflictCount) {
+    if (conflictCount == MAX_CONFLICT_COUNT) {
+      return CompletableFuture.failedFuture(
+          new OutcomeUnknownException(
+              method.name() + " conflicted with " + conflictCount + " edits of the same offsets"));
+    }
+    return client
+        .call(ReaderRpcs.GET_VERSION, Empty.INSTANCE)
+        .thenCompose(
+            base -> client.callMutation(method, unused -> newRequest.apply(base.version())))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    conflictCount == 0
+                        ? failure
+                        : new OutcomeUnknownException(
+                            method.name() + " failed after a conflict", failure.getCause())))
+        .thenCompose(
+            result ->
+                result.applied()
+                    ? CompletableFuture.completedFuture(null)
+                    : editReader(method, newRequest, conflictCount + 1));
   }
 
   private static ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {

@@ -12,12 +12,28 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The calls for named readers, whose offsets the controller stores. All are idempotent. */
+/**
+ * The calls for named readers, whose offsets the controller stores.
+ *
+ * <p>A copy of a call can arrive long after another copy was answered. So a commit or a deletion
+ * names the registry's version from just before it was sent, and does nothing if one of its offsets
+ * has changed since.
+ */
 public final class ReaderRpcs {
   private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
 
   /** Sets the next offset of some buckets, and leaves the reader's other buckets as they are. */
-  public record Commit(TableReference table, String name, Map<Integer, Long> offsets) {}
+  public record Commit(
+      TableReference table, String name, Map<Integer, Long> offsets, long baseVersion) {}
+
+  /** Forgets a reader. */
+  public record Deletion(TableReference table, String name, long baseVersion) {}
+
+  /** The number of commits and deletions that were applied in the cluster. */
+  public record RegistryVersion(long version) {}
+
+  /** A call that was not {@code applied} can be repeated with a newer {@code baseVersion}. */
+  public record EditResult(boolean applied) {}
 
   /** Selects one reader of a table or, without a name, all of them. */
   public record Selection(TableReference table, @Nullable String name) {}
@@ -36,17 +52,21 @@ public final class ReaderRpcs {
 
   public record LagList(List<Lag> lags) {}
 
+  public static final RpcMethod<Empty, RegistryVersion> GET_VERSION =
+      RpcMethod.of(
+          "readers.getVersion", Empty.class, RegistryVersion.class, Permission.AUTHENTICATED);
+
   /** Needs the read permission. */
-  public static final RpcMethod<Commit, Empty> COMMIT =
-      RpcMethod.of("readers.commit", Commit.class, Empty.class, Permission.AUTHENTICATED);
+  public static final RpcMethod<Commit, EditResult> COMMIT =
+      RpcMethod.of("readers.commit", Commit.class, EditResult.class, Permission.AUTHENTICATED);
 
   /** Needs the read permission. */
   public static final RpcMethod<Selection, ReaderList> LIST =
       RpcMethod.of("readers.list", Selection.class, ReaderList.class, Permission.AUTHENTICATED);
 
-  /** Needs the admin permission on the table, and a name. */
-  public static final RpcMethod<Selection, Empty> DELETE =
-      RpcMethod.of("readers.delete", Selection.class, Empty.class, Permission.AUTHENTICATED);
+  /** Needs the admin permission on the table. */
+  public static final RpcMethod<Deletion, EditResult> DELETE =
+      RpcMethod.of("readers.delete", Deletion.class, EditResult.class, Permission.AUTHENTICATED);
 
   /** Computes the lag in the buckets that the calling node leads, for its metrics. */
   public static final RpcMethod<EndOffsets, LagList> COMPUTE_LAGS =

@@ -10,12 +10,12 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.stream.ReaderRpcs.EditResult;
 import io.lodestar.core.stream.ReaderRpcs.ReaderList;
 import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
 import io.lodestar.server.controller.ControllerContext;
@@ -24,28 +24,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The controller's record of named readers. A command is a version, a type, a table id and a name;
- * a commit adds a time and (bucket, offset) pairs. A snapshot is a sequence of commits.
- */
+/** The controller's record of named readers. docs/formats/stream.md has its encoding. */
 public final class ReaderRegistry implements ControllerModule {
   /** Bounds the snapshot, which the controller holds in memory and in its log. */
   static final int MAX_OFFSET_COUNT = 1_000_000;
 
   static final int MAX_READER_COUNT = 10_000;
 
-  private static final int VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int COMMIT = 1;
   private static final int DELETE = 2;
   private static final long NO_OFFSET = -1;
 
-  /** {@code offsets} is indexed by bucket. */
-  private record Reader(long[] offsets, long commitTimeMicros) {
+  /** By bucket: the offset, and the registry's version at its last change. */
+  private record Reader(long[] offsets, long[] versions, long commitTimeMicros) {
     long countLag(Map<Integer, Long> endOffsets) {
       return endOffsets.entrySet().stream()
           .filter(end -> offsets[end.getKey()] != NO_OFFSET)
@@ -56,6 +53,8 @@ public final class ReaderRegistry implements ControllerModule {
 
   private final TreeMap<Integer, TreeMap<String, Reader>> readersByTable = new TreeMap<>();
   private @Nullable ControllerContext context;
+  private long version;
+  private long lastDeletionVersion;
 
   @Override
   public String getName() {
@@ -65,6 +64,10 @@ public final class ReaderRegistry implements ControllerModule {
   @Override
   public void start(ControllerContext newContext) {
     context = newContext;
+    // A stale version would only cause a conflict, so this confirms no leadership.
+    newContext.registerLeaderRpc(
+        ReaderRpcs.GET_VERSION,
+        (_, _) -> CompletableFuture.completedFuture(new ReaderRpcs.RegistryVersion(version)));
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);
     newContext.registerLeaderRpc(ReaderRpcs.LIST, this::listReaders);
     newContext.registerLeaderRpc(ReaderRpcs.DELETE, this::deleteReader);
@@ -75,8 +78,8 @@ public final class ReaderRegistry implements ControllerModule {
 
   @Override
   public Object applyCommand(byte[] command) {
-    apply(new ByteReader(command), true);
-    return Empty.INSTANCE;
+    return new EditResult(
+        applyEdit(command, id -> getContext().getMetadata().findTable(id) != null));
   }
 
   @Override
@@ -87,23 +90,51 @@ public final class ReaderRegistry implements ControllerModule {
   @Override
   public byte[] createSnapshot() {
     var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarLong(version);
+    output.writeVarLong(lastDeletionVersion);
     readersByTable.forEach(
         (tableId, readers) ->
             readers.forEach(
-                (name, reader) ->
-                    writeCommit(tableId, reader.offsets().length, describe(name, reader), output)));
+                (name, reader) -> {
+                  output.writeVarInt(tableId);
+                  output.writeString(name);
+                  output.writeVarInt(reader.offsets().length);
+                  output.writeLong(reader.commitTimeMicros());
+                  for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
+                    output.writeVarLong(reader.offsets()[bucket] - NO_OFFSET);
+                    output.writeVarLong(reader.versions()[bucket]);
+                  }
+                }));
     return output.toByteArray();
   }
 
   @Override
   public void installSnapshot(byte[] snapshot) {
     readersByTable.clear();
-    for (var input = new ByteReader(snapshot); input.hasRemaining(); ) {
-      apply(input, false);
+    version = 0;
+    lastDeletionVersion = 0;
+    if (snapshot.length == 0) {
+      return;
+    }
+    var input = new ByteReader(snapshot);
+    checkFormatVersion(input);
+    version = input.readVarLong();
+    lastDeletionVersion = input.readVarLong();
+    while (input.hasRemaining()) {
+      var readers = readersByTable.computeIfAbsent(input.readVarInt(), _ -> new TreeMap<>());
+      String name = input.readString();
+      int bucketCount = input.readCount();
+      var reader = new Reader(new long[bucketCount], new long[bucketCount], input.readLong());
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        reader.offsets()[bucket] = input.readVarLong() + NO_OFFSET;
+        reader.versions()[bucket] = input.readVarLong();
+      }
+      readers.put(name, reader);
     }
   }
 
-  private CompletableFuture<Empty> commitOffsets(ReaderRpcs.Commit request, RpcContext call) {
+  private CompletableFuture<EditResult> commitOffsets(ReaderRpcs.Commit request, RpcContext call) {
     TableInfo table = resolveTable(request.table(), call, Permission.READ);
     ReaderRpcs.checkReaderName(request.name());
     request
@@ -114,13 +145,11 @@ public final class ReaderRegistry implements ControllerModule {
               checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket);
             });
     long nowMicros = getContext().getEventLoop().getCurrentTimeMicros();
-    var command = new ByteWriter();
-    writeCommit(
-        table.id(),
-        table.bucketCount(),
-        new ReaderOffsets(request.name(), request.offsets(), nowMicros),
-        command);
-    return getContext().propose(command.toByteArray(), Empty.class);
+    var reader = new ReaderOffsets(request.name(), request.offsets(), nowMicros);
+    return getContext()
+        .propose(
+            encodeCommit(table.id(), table.bucketCount(), reader, request.baseVersion()),
+            EditResult.class);
   }
 
   private CompletableFuture<ReaderList> listReaders(ReaderRpcs.Selection request, RpcContext call) {
@@ -138,13 +167,12 @@ public final class ReaderRegistry implements ControllerModule {
             });
   }
 
-  private CompletableFuture<Empty> deleteReader(ReaderRpcs.Selection request, RpcContext call) {
+  private CompletableFuture<EditResult> deleteReader(ReaderRpcs.Deletion request, RpcContext call) {
     TableInfo table = resolveTable(request.table(), call, Permission.ADMIN);
-    String name = Objects.requireNonNullElse(request.name(), "");
-    ReaderRpcs.checkReaderName(name);
-    var command = new ByteWriter();
-    writeHeader(DELETE, table.id(), name, command);
-    return getContext().propose(command.toByteArray(), Empty.class);
+    ReaderRpcs.checkReaderName(request.name());
+    return getContext()
+        .propose(
+            encodeDeletion(table.id(), request.name(), request.baseVersion()), EditResult.class);
   }
 
   private ReaderRpcs.LagList computeLags(ReaderRpcs.EndOffsets request) {
@@ -161,34 +189,63 @@ public final class ReaderRegistry implements ControllerModule {
     return new ReaderRpcs.LagList(lags);
   }
 
-  private void apply(ByteReader input, boolean isCommand) {
-    int version = input.readByte();
-    checkState(
-        version == VERSION, "reader record version %s is not the supported %s", version, VERSION);
+  /** Returns false if the command conflicts with one that was applied after its base version. */
+  boolean applyEdit(byte[] command, IntPredicate tableExists) {
+    var input = new ByteReader(command);
+    checkFormatVersion(input);
     int type = input.readByte();
     int tableId = input.readVarInt();
     String name = input.readString();
-    if (isCommand && getContext().getMetadata().findTable(tableId) == null) {
+    long baseVersion = input.readVarLong();
+    if (!tableExists.test(tableId)) {
       throw new RpcException(RpcError.NOT_FOUND, "the table of reader '" + name + "' was dropped");
     }
     TreeMap<String, Reader> readers = readersByTable.computeIfAbsent(tableId, _ -> new TreeMap<>());
+    Reader reader = readers.get(name);
     if (type == DELETE) {
+      if (reader != null && Arrays.stream(reader.versions()).anyMatch(last -> last > baseVersion)) {
+        return false;
+      }
       readers.remove(name);
-      return;
+      lastDeletionVersion = ++version;
+      return true;
     }
     int bucketCount = input.readVarInt();
-    Reader previous = readers.get(name);
-    long[] offsets = previous != null ? previous.offsets() : new long[bucketCount];
-    if (previous == null) {
-      if (isCommand) {
-        checkCapacity(bucketCount);
-      }
-      Arrays.fill(offsets, NO_OFFSET);
-    }
-    readers.put(name, new Reader(offsets, input.readLong()));
+    long commitTimeMicros = input.readLong();
+    Map<Integer, Long> offsets = new TreeMap<>();
     for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
-      offsets[input.readVarInt()] = input.readVarLong();
+      offsets.put(input.readVarInt(), input.readVarLong());
     }
+    Reader target = reader != null ? reader : createReader(bucketCount);
+    if (offsets.keySet().stream().anyMatch(bucket -> target.versions()[bucket] > baseVersion)) {
+      return false;
+    }
+    version++;
+    offsets.forEach(
+        (bucket, offset) -> {
+          target.offsets()[bucket] = offset;
+          target.versions()[bucket] = version;
+        });
+    readers.put(name, new Reader(target.offsets(), target.versions(), commitTimeMicros));
+    return true;
+  }
+
+  /** A deleted reader leaves no record, so the last deletion may have been of this name. */
+  private Reader createReader(int bucketCount) {
+    checkCapacity(bucketCount);
+    var reader = new Reader(new long[bucketCount], new long[bucketCount], 0);
+    Arrays.fill(reader.offsets(), NO_OFFSET);
+    Arrays.fill(reader.versions(), lastDeletionVersion);
+    return reader;
+  }
+
+  private static void checkFormatVersion(ByteReader input) {
+    int found = input.readByte();
+    checkState(
+        found == FORMAT_VERSION,
+        "reader record version %s is not the supported %s",
+        found,
+        FORMAT_VERSION);
   }
 
   private void checkCapacity(int addedOffsetCount) {
@@ -233,8 +290,8 @@ public final class ReaderRegistry implements ControllerModule {
     return new ReaderOffsets(name, offsets, reader.commitTimeMicros());
   }
 
-  static void writeCommit(int tableId, int bucketCount, ReaderOffsets reader, ByteWriter output) {
-    writeHeader(COMMIT, tableId, reader.name(), output);
+  static byte[] encodeCommit(int tableId, int bucketCount, ReaderOffsets reader, long baseVersion) {
+    ByteWriter output = startCommand(COMMIT, tableId, reader.name(), baseVersion);
     output.writeVarInt(bucketCount);
     output.writeLong(reader.commitTimeMicros());
     output.writeVarInt(reader.offsets().size());
@@ -245,12 +302,21 @@ public final class ReaderRegistry implements ControllerModule {
               output.writeVarInt(bucket);
               output.writeVarLong(offset);
             });
+    return output.toByteArray();
   }
 
-  private static void writeHeader(int type, int tableId, String name, ByteWriter output) {
-    output.writeByte(VERSION);
+  static byte[] encodeDeletion(int tableId, String name, long baseVersion) {
+    return startCommand(DELETE, tableId, name, baseVersion).toByteArray();
+  }
+
+  private static ByteWriter startCommand(int type, int tableId, String name, long baseVersion) {
+    checkArgument(baseVersion >= 0, "baseVersion=%s is negative", baseVersion);
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
     output.writeByte(type);
     output.writeVarInt(tableId);
     output.writeString(name);
+    output.writeVarLong(baseVersion);
+    return output;
   }
 }

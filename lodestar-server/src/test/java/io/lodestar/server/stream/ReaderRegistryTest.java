@@ -2,28 +2,56 @@ package io.lodestar.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.stream.ReaderRpcs;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReaderRegistryTest {
-  @Test
-  void snapshotRoundTripKeepsTheMergedOffsets() {
-    var commits = new ByteWriter();
-    ReaderRegistry.writeCommit(
-        7, 3, new ReaderRpcs.ReaderOffsets("job", Map.of(0, 5L), 1), commits);
-    ReaderRegistry.writeCommit(
-        7, 3, new ReaderRpcs.ReaderOffsets("job", Map.of(2, 9L), 2), commits);
-    var registry = new ReaderRegistry();
-    registry.installSnapshot(commits.toByteArray());
+  private ReaderRegistry registry = new ReaderRegistry();
 
-    var expected = new ByteWriter();
-    var merged = new TreeMap<>(Map.of(0, 5L, 2, 9L));
-    ReaderRegistry.writeCommit(7, 3, new ReaderRpcs.ReaderOffsets("job", merged, 2), expected);
-    assertThat(registry.createSnapshot()).isEqualTo(expected.toByteArray());
-    registry.installSnapshot(new byte[0]);
-    assertThat(registry.createSnapshot()).isEmpty();
+  @Test
+  void commitsOfDifferentBucketsDoNotConflict() {
+    assertThat(commitOffset(0, 5, 0)).isTrue();
+    assertThat(commitOffset(2, 9, 0)).isTrue();
+  }
+
+  @Test
+  void lateCopyOfACommitDoesNotUndoALaterOne() {
+    assertThat(commitOffset(0, 5, 0)).isTrue();
+    assertThat(commitOffset(0, 9, 1)).isTrue();
+    byte[] expected = registry.createSnapshot();
+
+    assertThat(commitOffset(0, 5, 0)).isFalse();
+    assertThat(registry.createSnapshot()).isEqualTo(expected);
+  }
+
+  @Test
+  void lateCopiesNeitherRecreateNorDeleteAReader() {
+    assertThat(commitOffset(0, 5, 0)).isTrue();
+    assertThat(deleteReader(1)).isTrue();
+    assertThat(commitOffset(0, 5, 0)).isFalse();
+
+    assertThat(commitOffset(1, 7, 2)).isTrue();
+    assertThat(commitOffset(0, 5, 0)).isFalse();
+    assertThat(deleteReader(1)).isFalse();
+  }
+
+  private boolean commitOffset(int bucket, long offset, long baseVersion) {
+    var reader = new ReaderRpcs.ReaderOffsets("job", Map.of(bucket, offset), 1);
+    return applyAndRestart(ReaderRegistry.encodeCommit(7, 3, reader, baseVersion));
+  }
+
+  private boolean deleteReader(long baseVersion) {
+    return applyAndRestart(ReaderRegistry.encodeDeletion(7, "job", baseVersion));
+  }
+
+  /** Continues from a snapshot, so that each test also checks what the snapshot keeps. */
+  private boolean applyAndRestart(byte[] command) {
+    boolean applied = registry.applyEdit(command, _ -> true);
+    byte[] snapshot = registry.createSnapshot();
+    registry = new ReaderRegistry();
+    registry.installSnapshot(snapshot);
+    assertThat(registry.createSnapshot()).isEqualTo(snapshot);
+    return applied;
   }
 }
