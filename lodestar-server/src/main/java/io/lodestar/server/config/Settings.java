@@ -305,6 +305,14 @@ public final class Settings {
           "The uncompressed size of a table's changes at which a node writes them before"
               + " `tiering.interval` has passed. At most a 16th of `wal.max-size` is used.");
 
+  public static final Setting<Long> TIERING_BUFFER_SIZE =
+      defineComputed(
+          "tiering.buffer-size",
+          ofSize("0"),
+          "8% of the heap, at most 512MiB",
+          config -> Math.min(config.getMachine().heapBytes() * 8 / 100, 512L << 20),
+          "The node's heap budget for changes that wait for their file, most of them compressed. Those that do not fit are read back from the WAL, which takes more CPU time.");
+
   public static final Setting<Integer> TIERING_THREADS =
       defineComputed(
           "tiering.threads",

@@ -1,5 +1,7 @@
 package io.lodestar.server.tiering;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.ChangelogFileWriter;
@@ -14,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies changes from the WAL into one file, a bucket at a time. It alternates between a read on
- * the bucket's shard and encoding on the executor, so it holds one read and one row group, and only
- * one thread at a time touches its fields.
+ * Copies changes from the tiering buffer and the WAL into one file, a bucket at a time. It
+ * alternates between a read on the bucket's shard and encoding on the executor, so it holds one
+ * read and one row group, and only one thread at a time touches its fields.
  */
 final class FileJob {
   /** A bucket to copy from {@code startOffset}. */
@@ -31,7 +33,7 @@ final class FileJob {
    */
   record Result(@Nullable ChangelogFile file, List<Backlog> written, List<Backlog> remaining) {}
 
-  private static final int READ_BYTES = 1 << 20;
+  private static final long BUCKET_ENDED = Long.MAX_VALUE;
 
   private final TieringContext context;
   private final TableStore store;
@@ -40,6 +42,7 @@ final class FileJob {
   private final List<Backlog> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private @Nullable Schema schema;
   private @Nullable ChangelogFileWriter writer;
   private long byteCount;
   private int day;
@@ -91,41 +94,67 @@ final class FileJob {
     backlog
         .shard()
         .readChanges(
-            backlog.groupId(),
+            backlog,
+            getSchema(),
             offset,
-            READ_BYTES,
-            batches -> context.executor().execute(() -> runStep(() -> appendBatches(batches))));
+            run -> context.executor().execute(() -> runStep(() -> appendRun(run))));
   }
 
-  /** No batches means that the replica was closed, or that another node tiered these changes. */
-  private void appendBatches(List<ChangeBatch> batches) throws IOException {
-    Backlog backlog = inputs.element().backlog();
-    boolean bucketEnded = batches.isEmpty();
-    for (ChangeBatch batch : batches) {
-      if (writer == null) {
-        writer = new ChangelogFileWriter(store, findNewestSchema(), name);
-        day = ChangelogFile.getDay(batch.timestampMicros());
-      } else if (isFull() || ChangelogFile.getDay(batch.timestampMicros()) != day) {
-        remaining.add(backlog);
-        bucketEnded = true;
-        break;
-      }
-      writer.append(batch);
-      byteCount += batch.byteCount();
-      if (written.isEmpty() || written.getLast().groupId() != backlog.groupId()) {
-        written.add(backlog);
-      }
-      if (batch.getEndOffset() >= backlog.endOffset()) {
-        bucketEnded = true;
-        break;
-      }
-    }
-    if (bucketEnded) {
+  private void appendRun(ChangeRun run) throws IOException {
+    long nextOffset =
+        switch (run) {
+          case ChangeRun.Batches(List<ChangeBatch> batches) -> appendBatches(batches);
+          case ChangeRun.Encoded encoded -> appendEncoded(encoded);
+        };
+    if (nextOffset >= inputs.element().backlog().endOffset()) {
       inputs.remove();
       startNextBucket();
     } else {
-      readChanges(batches.getLast().getEndOffset());
+      readChanges(nextOffset);
     }
+  }
+
+  /**
+   * Returns the next offset, or {@link #BUCKET_ENDED}. No batches means that the replica was
+   * closed, or that another node tiered these changes.
+   */
+  private long appendBatches(List<ChangeBatch> batches) throws IOException {
+    long endOffset = inputs.element().backlog().endOffset();
+    for (ChangeBatch batch : batches) {
+      if (!admitChanges(batch.timestampMicros(), batch.byteCount())) {
+        return BUCKET_ENDED;
+      }
+      requireNonNull(writer).append(batch);
+      if (batch.getEndOffset() >= endOffset) {
+        return BUCKET_ENDED;
+      }
+    }
+    return batches.isEmpty() ? BUCKET_ENDED : batches.getLast().getEndOffset();
+  }
+
+  private long appendEncoded(ChangeRun.Encoded run) throws IOException {
+    if (!admitChanges(run.changes().getMinTimestampMicros(), run.inputBytes())) {
+      return BUCKET_ENDED;
+    }
+    requireNonNull(writer).append(run.changes());
+    return run.changes().getEndOffset();
+  }
+
+  /** Accounts for changes of the current bucket, or returns false if they need another file. */
+  private boolean admitChanges(long timestampMicros, long inputBytes) {
+    Backlog backlog = inputs.element().backlog();
+    if (writer == null) {
+      writer = new ChangelogFileWriter(store, getSchema(), name);
+      day = ChangelogFile.getDay(timestampMicros);
+    } else if (isFull() || ChangelogFile.getDay(timestampMicros) != day) {
+      remaining.add(backlog);
+      return false;
+    }
+    byteCount += inputBytes;
+    if (written.isEmpty() || written.getLast().groupId() != backlog.groupId()) {
+      written.add(backlog);
+    }
+    return true;
   }
 
   /** A round that started at the size threshold normally fits one file. */
@@ -133,10 +162,15 @@ final class FileJob {
     return byteCount >= 2 * context.fileBytes();
   }
 
-  private Schema findNewestSchema() {
-    return inputs.stream()
-        .map(input -> input.backlog().schema())
-        .max(Comparator.comparingInt(Schema::getColumnCount))
-        .orElseThrow();
+  /** Returns the newest schema of the inputs, of which there must be at least one. */
+  private Schema getSchema() {
+    if (schema == null) {
+      schema =
+          inputs.stream()
+              .map(input -> input.backlog().schema())
+              .max(Comparator.comparingInt(Schema::getColumnCount))
+              .orElseThrow();
+    }
+    return schema;
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.server.tiering;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTiering.class);
+  private static final int WAL_READ_BYTES = 1 << 20;
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -32,13 +34,24 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   private final EventLoop loop;
   private final ControllerClient controller;
+  private final TieringBuffer buffer;
+  private final long maxDeferralNanos;
   private final Long2ObjectLinkedOpenHashMap<Changelog> changelogs =
       new Long2ObjectLinkedOpenHashMap<>();
 
   /** What the controller last reported. It only decides when to write a file, never from where. */
   private final Long2LongOpenHashMap acceptedOffsets = new Long2LongOpenHashMap();
 
-  ShardTiering(EventLoop loop, ControllerClient controller) {
+  /**
+   * Creates the tiering of one shard.
+   *
+   * @param maxDeferralNanos the age up to which a page that is being filled is left for the next
+   *     file
+   */
+  ShardTiering(
+      EventLoop loop, ControllerClient controller, TieringBuffer buffer, long maxDeferralNanos) {
+    this.buffer = buffer;
+    this.maxDeferralNanos = maxDeferralNanos;
     this.loop = loop;
     this.controller = controller;
   }
@@ -49,13 +62,26 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   @Override
+  public void onChanges(Changelog changelog, ChangeBatch batch) {
+    if (changelog.isLeader()) {
+      buffer.addBatch(
+          changelog.getGroupId(),
+          changelog.getEpoch().number(),
+          changelog.getTable().schema(),
+          batch);
+    }
+  }
+
+  @Override
   public void onLeadershipChange(Changelog changelog) {
+    buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
   }
 
   @Override
   public void onClose(Changelog changelog) {
     changelogs.remove(changelog.getGroupId());
+    buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
   }
 
@@ -84,17 +110,36 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
     loop.execute(() -> callback.accept(createSurvey()));
   }
 
-  /** Calls {@code callback} on the shard's loop, with no batch if the replica is gone. */
-  void readChanges(
-      long groupId, long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
+  /**
+   * Reads the next changes of {@code backlog} for a file of {@code schema}. It calls {@code
+   * callback} on the shard's loop, with no batch if the replica is gone.
+   */
+  void readChanges(Backlog backlog, Schema schema, long fromOffset, Consumer<ChangeRun> callback) {
     loop.execute(
         () -> {
+          long groupId = backlog.groupId();
           Changelog changelog = changelogs.get(groupId);
           if (changelog == null) {
-            callback.accept(List.of());
-          } else {
-            changelog.readChanges(fromOffset, maxBytes, callback);
+            callback.accept(new ChangeRun.Batches(List.of()));
+            return;
           }
+          int epoch = changelog.getEpoch().number();
+          ChangeRun buffered =
+              buffer.takeChanges(groupId, epoch, schema, fromOffset, backlog.endOffset());
+          if (buffered != null) {
+            callback.accept(buffered);
+            return;
+          }
+          long bufferStartOffset = buffer.getStartOffset(groupId, epoch);
+          changelog.readChanges(
+              fromOffset,
+              WAL_READ_BYTES,
+              batches ->
+                  callback.accept(
+                      new ChangeRun.Batches(
+                          batches.stream()
+                              .takeWhile(batch -> batch.baseOffset() < bufferStartOffset)
+                              .toList())));
         });
   }
 
@@ -103,6 +148,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         () -> {
           if (changelogs.containsKey(groupId)) {
             acceptedOffsets.put(groupId, offset);
+            buffer.discardPages(groupId, offset);
           }
         });
   }
@@ -123,26 +169,30 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   private Survey createSurvey() {
     var survey = new Survey(new ArrayList<>(), new TreeSet<>());
     for (Changelog changelog : changelogs.values()) {
-      long groupId = changelog.getGroupId();
       long endOffset = changelog.getEndOffset();
-      long startOffset = Math.max(changelog.getTieredOffset(), acceptedOffsets.get(groupId));
       if (endOffset > changelog.getTieredOffset()) {
         survey.untieredTableIds().add(changelog.getTable().id());
       }
       // An accepted offset is asked for again until it is tiered: a forced recovery can revoke it.
       if (changelog.isLeader() && endOffset > changelog.getTieredOffset()) {
-        survey
-            .backlogs()
-            .add(
-                new Backlog(
-                    this,
-                    groupId,
-                    changelog.getTable().schema(),
-                    changelog.getEpoch().number(),
-                    endOffset,
-                    endOffset > startOffset ? changelog.estimateBytesFrom(startOffset) : 0));
+        survey.backlogs().add(createBacklog(changelog));
       }
     }
     return survey;
+  }
+
+  private Backlog createBacklog(Changelog changelog) {
+    long groupId = changelog.getGroupId();
+    int epoch = changelog.getEpoch().number();
+    long startOffset = Math.max(changelog.getTieredOffset(), acceptedOffsets.get(groupId));
+    long endOffset = changelog.getEndOffset();
+    long byteCount = endOffset > startOffset ? changelog.estimateBytesFrom(startOffset) : 0;
+    // Taking every partial page would encode them all in one burst, and refill them in lockstep.
+    Page partial = buffer.findPartialPage(groupId, epoch, startOffset);
+    if (partial != null && loop.getNanoTime() - partial.getCreatedNanos() < maxDeferralNanos) {
+      endOffset = partial.getStartOffset();
+      byteCount = Math.max(0, byteCount - partial.getInputBytes());
+    }
+    return new Backlog(this, groupId, changelog.getTable().schema(), epoch, endOffset, byteCount);
   }
 }

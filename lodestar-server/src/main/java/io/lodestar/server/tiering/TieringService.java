@@ -6,6 +6,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.parquet.ChangeEncoder;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,11 +27,20 @@ public final class TieringService {
   /** Keeps a small WAL from filling up between rounds; it also holds the followers' changes. */
   private static final int FILES_PER_WAL = 16;
 
+  private static final int MIN_PAGES_PER_FILE = 16;
+
+  /** A partial page that waits for the next file adds at most this fraction to the lag. */
+  private static final int DEFERRALS_PER_INTERVAL = 6;
+
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeContext node;
   private final HistoryService history;
   private final TieringContext context;
+
+  /** Apart from the context's executor, whose threads wait for uploads. */
+  private final Executor encoderExecutor;
+
   private final long tickNanos;
   private final List<ShardTiering> shards = new CopyOnWriteArrayList<>();
   private final SortedMap<Integer, TableTiering> tables = new TreeMap<>();
@@ -52,12 +63,21 @@ public final class TieringService {
             Math.min(
                 config.get(Settings.TIERING_SIZE),
                 config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
+    encoderExecutor = node.environment().newBackgroundExecutor("tiering-encode", threadCount);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
   }
 
   /** Returns the listener and the fence for the shard on {@code shardLoop}. Thread-safe. */
   public ShardTiering addShard(EventLoop shardLoop) {
-    var shard = new ShardTiering(shardLoop, node.controller());
+    var buffer =
+        new TieringBuffer(
+            shardLoop,
+            encoderExecutor,
+            node.config().get(Settings.TIERING_BUFFER_SIZE) / node.self().shardCount(),
+            (int) Math.min(ChangeEncoder.MAX_PAGE_BYTES, context.fileBytes() / MIN_PAGES_PER_FILE));
+    var shard =
+        new ShardTiering(
+            shardLoop, node.controller(), buffer, context.intervalNanos() / DEFERRALS_PER_INTERVAL);
     shards.add(shard);
     return shard;
   }

@@ -173,6 +173,9 @@ public final class RandomRun {
       settings.put("history.base-interval", "4s");
       settings.put("history.plan-lifetime", "2s");
     }
+    // A small file has small pages, which a simulated load fills.
+    settings.put("tiering.size", pick(random, "4KiB", "32KiB", "256MiB"));
+    settings.put("tiering.buffer-size", pick(random, "0", "8KiB", "2MiB", "2MiB"));
     return settings;
   }
 

@@ -1,0 +1,14 @@
+package io.lodestar.server.tiering;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.parquet.EncodedChanges;
+import java.util.List;
+
+/** Consecutive changes of one bucket on their way into a file. They end at an entry boundary. */
+sealed interface ChangeRun {
+  /** Changes in the encoding of the log. There are none if the replica no longer has them. */
+  record Batches(List<ChangeBatch> batches) implements ChangeRun {}
+
+  /** Changes of one day, whose row-wise size was {@code inputBytes}. */
+  record Encoded(EncodedChanges changes, long inputBytes) implements ChangeRun {}
+}

@@ -1,0 +1,169 @@
+package io.lodestar.server.tiering;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.EncodedChanges;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the untiered changes of the buckets that a shard leads, and encodes each page as it fills.
+ * Tiering then needs no read of the WAL, and its CPU time is spread evenly over the interval. It is
+ * only a cache: what it lacks, after a leader change or beyond its capacity, is read from the WAL.
+ * Used on the shard's loop. See journal/tiering-buffer.md.
+ */
+final class TieringBuffer {
+  /** The pages of one bucket in one epoch. They ascend, and may have gaps. */
+  private record BucketPages(int epoch, ArrayDeque<Page> pages) {}
+
+  private final EventLoop loop;
+  private final PageEncoder encoder;
+  private final long capacityBytes;
+  private final int maxPageBytes;
+  private final Long2ObjectOpenHashMap<BucketPages> buckets = new Long2ObjectOpenHashMap<>();
+  private long retainedBytes;
+
+  TieringBuffer(EventLoop loop, Executor executor, long capacityBytes, int maxPageBytes) {
+    this.loop = loop;
+    this.capacityBytes = capacityBytes;
+    this.maxPageBytes = maxPageBytes;
+    encoder = new PageEncoder(loop, executor, this::acceptEncodedPage);
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Adds the next committed batch, unless the buffer is full. */
+  void addBatch(long groupId, int epoch, Schema schema, ChangeBatch batch) {
+    long byteCount = Page.getRetainedBytes(batch);
+    if (retainedBytes + byteCount > capacityBytes) {
+      return;
+    }
+    ArrayDeque<Page> pages = getPages(groupId, epoch);
+    retainedBytes += byteCount;
+    Page last = pages.peekLast();
+    if (last != null && !last.isSealed()) {
+      boolean isContinued = last.isContinuedBy(batch);
+      if (isContinued && last.hasRoomFor(batch, maxPageBytes)) {
+        last.addBatch(batch);
+        return;
+      }
+      last.seal();
+      // A short page before a gap is better encoded together with its neighbors from the WAL.
+      if (isContinued) {
+        encoder.submitPage(last, schema);
+      }
+    }
+    pages.add(new Page(batch, loop.getNanoTime()));
+  }
+
+  /** Returns the page that is being filled, if it follows a full one above {@code offset}. */
+  @Nullable Page findPartialPage(long groupId, int epoch, long offset) {
+    ArrayDeque<Page> pages = getPages(groupId, epoch);
+    Page last = pages.peekLast();
+    return last != null && pages.size() > 1 && !last.isSealed() && last.getStartOffset() > offset
+        ? last
+        : null;
+  }
+
+  /** Returns the offset of the first buffered change, or {@link Long#MAX_VALUE}. */
+  long getStartOffset(long groupId, int epoch) {
+    Page first = getPages(groupId, epoch).peek();
+    return first == null ? Long.MAX_VALUE : first.getStartOffset();
+  }
+
+  /**
+   * Removes and returns the changes that start at {@code offset}, or returns null if they must be
+   * read from the WAL, up to {@link #getStartOffset}. It discards the changes before them.
+   *
+   * @param endOffset the limit for changes that are not encoded, which {@code schema} may not fit
+   */
+  @Nullable ChangeRun takeChanges(
+      long groupId, int epoch, Schema schema, long offset, long endOffset) {
+    ArrayDeque<Page> pages = getPages(groupId, epoch);
+    while (!pages.isEmpty() && pages.element().getStartOffset() <= offset) {
+      Page page = pages.remove();
+      EncodedChanges encoded = page.getEncoded();
+      List<ChangeBatch> batches = page.getBatches();
+      releasePage(page);
+      if (encoded != null) {
+        if (page.getStartOffset() == offset && encoded.getSchema().equals(schema)) {
+          return new ChangeRun.Encoded(encoded, page.getInputBytes());
+        }
+      } else if (page.getEndOffset() > offset) {
+        return splitBatches(pages, page, batches, offset, endOffset);
+      }
+    }
+    return null;
+  }
+
+  /** Discards the pages that end at or below {@code offset}. */
+  void discardPages(long groupId, long offset) {
+    BucketPages bucket = buckets.get(groupId);
+    if (bucket != null) {
+      ArrayDeque<Page> pages = bucket.pages();
+      while (!pages.isEmpty() && pages.element().getEndOffset() <= offset) {
+        releasePage(pages.remove());
+      }
+    }
+  }
+
+  void removeBucket(long groupId) {
+    discardPages(groupId, Long.MAX_VALUE);
+    buckets.remove(groupId);
+  }
+
+  /** A new epoch can reuse the offsets of the previous one. */
+  private ArrayDeque<Page> getPages(long groupId, int epoch) {
+    BucketPages bucket = buckets.get(groupId);
+    if (bucket == null || bucket.epoch() != epoch) {
+      removeBucket(groupId);
+      bucket = new BucketPages(epoch, new ArrayDeque<>());
+      buckets.put(groupId, bucket);
+    }
+    return bucket.pages();
+  }
+
+  /** Returns the batches of {@code [offset, endOffset)}, and puts the later ones back. */
+  private ChangeRun splitBatches(
+      ArrayDeque<Page> pages, Page page, List<ChangeBatch> batches, long offset, long endOffset) {
+    List<ChangeBatch> taken = new ArrayList<>(batches.size());
+    Page rest = null;
+    for (ChangeBatch batch : batches) {
+      if (batch.baseOffset() < endOffset) {
+        if (batch.getEndOffset() > offset) {
+          taken.add(batch.slice(offset, Long.MAX_VALUE));
+        }
+      } else if (rest == null) {
+        rest = new Page(batch, loop.getNanoTime());
+      } else {
+        rest.addBatch(batch);
+      }
+    }
+    if (rest != null) {
+      if (page.isSealed()) {
+        rest.seal();
+      }
+      retainedBytes += rest.getRetainedBytes();
+      pages.addFirst(rest);
+    }
+    return new ChangeRun.Batches(taken);
+  }
+
+  private void acceptEncodedPage(Page page, EncodedChanges changes) {
+    retainedBytes -= page.getRetainedBytes();
+    page.setEncoded(changes);
+    retainedBytes += page.getRetainedBytes();
+  }
+
+  private void releasePage(Page page) {
+    retainedBytes -= page.getRetainedBytes();
+    page.release();
+  }
+}
