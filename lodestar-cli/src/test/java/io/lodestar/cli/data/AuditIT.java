@@ -84,6 +84,13 @@ final class AuditIT {
     writeRows("live", 3000, "first");
     runCommand("", "table", "add-column", "live", "extra INT").expectExitCode(0);
     waitUntilTiered(table, 3000);
+    // While a leader's log is complete, a wiped replica replays that instead of cold history.
+    Polling.waitUntil(
+        "the changes have left the hot log",
+        TIMEOUT,
+        () ->
+            runCommand("", "table", "buckets", "live").getLines().stream()
+                .allMatch(bucket -> bucket.path("hot_start_offset").asLong() > 0));
 
     var isWriting = new AtomicBoolean(true);
     CompletableFuture<Void> load =
