@@ -17,6 +17,14 @@ native provider was not tried.
 
 ## HTTP idempotency keys
 
-A key is a session whose id is a hash of the caller's name and the key, so it needs no new replicated state and works on any node. The
-body is left out of the hash on purpose: a retry that differs in a timestamp would otherwise decrement twice. The cost is one session
-per key until it expires, which limits a bucket to about 160 keyed writes per second by default.
+A key is a session whose id is a hash of the caller's name and the key, so it works on any node. The cost is one session per key until it
+expires, which limits a bucket to about 160 keyed writes per second by default.
+
+| A key is reused for a different write | Result |
+|---|---|
+| The body is ignored (built first) | The second write is answered `applied`, with the first one's offset, and is lost. |
+| The body is part of the session id | A retry that differs in a timestamp decrements twice. |
+| The session stores a fingerprint of the write (chosen) | The second write is rejected. It costs one byte in every other run and session record. |
+
+A hash of the encoded write is not enough: an upsert's encoding grows when a column is added, so a retry across that change would be
+rejected although it had applied. The fingerprint leaves null slots out.

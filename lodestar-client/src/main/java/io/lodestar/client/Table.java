@@ -113,7 +113,8 @@ public final class Table {
   /**
    * Applies a write at most once per bucket and key, whichever client or process repeats it. A
    * repetition gets the original result, until the key has been unused for the server's session
-   * timeout. Such a write is not ordered with this client's other incomplete writes.
+   * timeout. A different write with that key is rejected. Such a write is not ordered with this
+   * client's other incomplete writes.
    */
   public CompletableFuture<WriteResult> writeAsync(Write write, String idempotencyKey) {
     return submitWrite(write, idempotencyKey);

@@ -121,6 +121,25 @@ class HttpApiIT {
   }
 
   @Test
+  void idempotencyKeyOfAnotherWriteIsRefusedButRepetitionSurvivesAddedColumn() {
+    Table table = createTable("reused");
+    String upsert = "{`op`:`upsert`,`row`:{`id`:1,`n`:5}}";
+    JsonNode result = getJson(post(1, "reused/write", upsert).header("Idempotency-Key", "a"));
+    client.getAdmin().addColumn("reused", Column.parse("other BIGINT"));
+    for (String different :
+        List.of(upsert.replace("`n`", "`other`"), upsert.replace('5', '6'), INCREMENT)) {
+      assertError(
+          post(2, "reused/write", different).header("Idempotency-Key", "a"),
+          400,
+          "already used for a different write");
+    }
+    String reordered = "{`row`:{`n`:5, `id`:1},`op`:`upsert`}";
+    assertThat(getJson(post(2, "reused/write", reordered).header("Idempotency-Key", "a")))
+        .isEqualTo(result);
+    assertThat(table.lookupRow(Row.of("id", 1)).orElseThrow().version()).isZero();
+  }
+
+  @Test
   void streamFollowsAndResumesFromItsPosition() throws Exception {
     createTable("stream");
     getJson(post(1, "stream/write", INCREMENT));

@@ -47,6 +47,7 @@ final class WriteQueue extends BucketQueue {
   /** Counts rewinds, so that the refusals of earlier transmissions cause no further one. */
   private int epoch;
 
+  private final long fingerprint;
   private long sessionId;
   private long sessionStamp;
   private int windowBytes = MAX_WINDOW_BYTES;
@@ -58,6 +59,7 @@ final class WriteQueue extends BucketQueue {
     this.id = id;
     String key = first.idempotencyKey;
     idempotent = key != null;
+    fingerprint = first.fingerprint;
     sessionId =
         key == null
             ? dispatcher.getLoop().getRandom().nextLong()
@@ -114,6 +116,7 @@ final class WriteQueue extends BucketQueue {
         table.getInfo().schema().getColumnCount(),
         sessionId,
         sessionStamp,
+        fingerprint,
         headSequence,
         firstSequence,
         count);

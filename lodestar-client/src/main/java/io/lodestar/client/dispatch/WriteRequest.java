@@ -7,6 +7,7 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One operation or atomic batch. */
 public final class WriteRequest extends Request {
   final @Nullable String idempotencyKey;
+  final long fingerprint;
   private final WriteCallback callback;
 
   /**
@@ -31,6 +33,10 @@ public final class WriteRequest extends Request {
     super(table, getBucket(table.getInfo(), operation), operation);
     OperationWriter.checkOperationLength(operation.length);
     this.idempotencyKey = idempotencyKey;
+    fingerprint =
+        idempotencyKey == null
+            ? WriteFingerprints.NONE
+            : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation);
     this.callback = callback;
   }
 

@@ -8,7 +8,8 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <pre>
  * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
- * varlong confirmedSequence, varlong firstSequence, varint count, count × (varint length, operation)
+ * varlong fingerprint, varlong confirmedSequence, varlong firstSequence, varint count,
+ * count × (varint length, operation)
  * </pre>
  *
  * <p><b>Sessions.</b> A session belongs to one client and one bucket. The client draws a random
@@ -26,6 +27,10 @@ import io.lodestar.core.bytes.ByteWriter;
  * may move to a new session only if each of its transmissions was refused with no effect. Any other
  * write of that session has an unknown outcome.
  *
+ * <p>A write with an idempotency key has a session of its own, whose id is a hash of the key. Its
+ * {@code fingerprint} comes from {@link WriteFingerprints}. A run whose fingerprint differs from
+ * its session's gets {@link Refusal#INVALID}.
+ *
  * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
  * echo {@code tag}, which the server does not interpret.
  */
@@ -40,6 +45,7 @@ public final class WriteRequestWriter {
       int schemaId,
       long sessionId,
       long sessionStamp,
+      long fingerprint,
       long confirmedSequence,
       long firstSequence,
       int count) {
@@ -48,6 +54,7 @@ public final class WriteRequestWriter {
     frame.writeVarInt(schemaId);
     frame.writeLong(sessionId);
     frame.writeLong(sessionStamp);
+    frame.writeVarLong(fingerprint);
     frame.writeVarLong(confirmedSequence);
     frame.writeVarLong(firstSequence);
     frame.writeVarInt(count);

@@ -13,6 +13,7 @@ public record WriteRun(
     int schemaId,
     long sessionId,
     long sessionStamp,
+    long fingerprint,
     long confirmedSequence,
     long firstSequence,
     int count,
@@ -28,6 +29,7 @@ public record WriteRun(
     int schemaId = input.readVarInt();
     long sessionId = input.readLong();
     long sessionStamp = input.readLong();
+    long fingerprint = input.readVarLong();
     long confirmedSequence = input.readVarLong();
     long firstSequence = input.readVarLong();
     int count = input.readCount();
@@ -53,6 +55,7 @@ public record WriteRun(
         schemaId,
         sessionId,
         sessionStamp,
+        fingerprint,
         confirmedSequence,
         firstSequence,
         count,

@@ -107,6 +107,7 @@ final class RowRoutes {
   }
 
   private void serveBody(HttpCall call, Function<byte[], Object> handler) throws IOException {
+    call.checkQueryParameters();
     int reservedBytes =
         Math.clamp(
             call.getHeader("Content-Length").map(Longs::tryParse).orElse((long) MAX_BODY_BYTES),

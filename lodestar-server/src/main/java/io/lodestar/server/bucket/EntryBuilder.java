@@ -56,6 +56,7 @@ final class EntryBuilder {
     records.writeByte(Entries.SESSION);
     records.writeLong(run.sessionId());
     records.writeLong(run.sessionStamp());
+    records.writeVarLong(run.fingerprint());
     records.writeVarLong(run.confirmedSequence());
     records.writeVarLong(firstSequence);
     sessionEnd = records.getLength();

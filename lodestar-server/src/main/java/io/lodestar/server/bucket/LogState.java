@@ -155,6 +155,7 @@ final class LogState {
                   input.readLong(),
                   input.readLong(),
                   input.readVarLong(),
+                  input.readVarLong(),
                   position.timestampMicros());
           long firstSequence = input.readVarLong();
           checkState(

@@ -13,6 +13,7 @@ final class Session {
 
   private final long id;
   private final long stamp;
+  private final long fingerprint;
   private long lastActiveMicros;
 
   /** The results of {@code [confirmedSequence, nextSequence)} are retained. */
@@ -26,9 +27,10 @@ final class Session {
   /** The messages of the retained rejections. Most sessions never have one. */
   private @Nullable TreeMap<Long, String> errors;
 
-  Session(long id, long stamp) {
+  Session(long id, long stamp, long fingerprint) {
     this.id = id;
     this.stamp = stamp;
+    this.fingerprint = fingerprint;
   }
 
   long getId() {
@@ -37,6 +39,10 @@ final class Session {
 
   long getStamp() {
     return stamp;
+  }
+
+  long getFingerprint() {
+    return fingerprint;
   }
 
   long getLastActiveMicros() {
@@ -95,6 +101,7 @@ final class Session {
   void write(ByteWriter output) {
     output.writeLong(id);
     output.writeLong(stamp);
+    output.writeVarLong(fingerprint);
     output.writeLong(lastActiveMicros);
     output.writeVarLong(confirmedSequence);
     output.writeVarLong(nextSequence - confirmedSequence);
@@ -106,7 +113,7 @@ final class Session {
   }
 
   static Session read(ByteReader input) {
-    Session session = new Session(input.readLong(), input.readLong());
+    Session session = new Session(input.readLong(), input.readLong(), input.readVarLong());
     long lastActiveMicros = input.readLong();
     session.touch(input.readVarLong(), lastActiveMicros);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {

@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Limits;
@@ -25,6 +27,7 @@ final class SessionOverlay {
   /** A session with runs that are evaluated, or being evaluated, but not yet applied. */
   static final class ActiveSession {
     private int runCount;
+    private long fingerprint;
     long nextSequence;
   }
 
@@ -53,6 +56,9 @@ final class SessionOverlay {
       if (table.getSessions().size() + activeSessions.size() >= MAX_SESSION_COUNT) {
         return Refusal.OVERLOADED;
       }
+    } else if (run.fingerprint()
+        != (active != null ? active.fingerprint : requireNonNull(committed).getFingerprint())) {
+      return Refusal.INVALID;
     }
     long nextSequence =
         active != null ? active.nextSequence : committed != null ? committed.getNextSequence() : 0;
@@ -68,6 +74,7 @@ final class SessionOverlay {
   static String describe(Refusal refusal) {
     return switch (refusal) {
       case SESSION_EXPIRED, NOT_READY -> "the session has expired";
+      case INVALID -> "the idempotency key was already used for a different write";
       case SEQUENCE_GAP -> "an earlier write of the session is missing";
       default ->
           "the bucket has "
@@ -89,6 +96,7 @@ final class SessionOverlay {
     if (active == null) {
       Session committed = table.find(run.sessionId());
       active = new ActiveSession();
+      active.fingerprint = run.fingerprint();
       active.nextSequence = committed == null ? 0 : committed.getNextSequence();
       activeSessions.put(run.sessionId(), active);
     }

@@ -31,10 +31,11 @@ final class SessionTable {
   }
 
   /** Opens the session if needed, and applies {@link Session#touch}. */
-  Session touch(long id, long stamp, long confirmedSequence, long timestampMicros) {
+  Session touch(
+      long id, long stamp, long fingerprint, long confirmedSequence, long timestampMicros) {
     Session session = sessions.getAndMoveToLast(id);
     if (session == null) {
-      session = new Session(id, stamp);
+      session = new Session(id, stamp, fingerprint);
       sessions.put(id, session);
     }
     session.touch(confirmedSequence, timestampMicros);

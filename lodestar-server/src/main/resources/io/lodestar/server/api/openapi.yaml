@@ -49,7 +49,7 @@ paths:
           in: header
           description: >
             Identifies one write of this caller. A repetition, on any node, has no effect and gets
-            the original result, even if its body differs. The key is remembered by the row's bucket
+            the original result; a different write gets status 400. The key is remembered by the row's bucket
             until it has been unused for the server's session.timeout.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:

@@ -24,6 +24,18 @@ class SessionOverlayTest {
   }
 
   @Test
+  void otherFingerprintIsRefusedBeforeAndAfterCommit() {
+    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 1, new byte[0], 0, 0);
+    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 1, new byte[0], 0, 0);
+    SessionOverlay.ActiveSession active = sessions.admit(first);
+    assertThat(sessions.check(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    commitWrite(first);
+    sessions.release(first, active);
+    assertThat(sessions.check(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    assertThat(sessions.check(first, NOW_MICROS)).isNull();
+  }
+
+  @Test
   void expiredSessionNeverReopensEvenIfTheClockGoesBack() {
     WriteRun run = newRun(1, 500, 0, 0);
     commitWrite(run);
@@ -66,7 +78,7 @@ class SessionOverlayTest {
   private static WriteRun newRun(
       long sessionId, long stamp, long confirmedSequence, long sequence) {
     return new WriteRun(
-        0, 0, 0, sessionId, stamp, confirmedSequence, sequence, 1, new byte[0], 0, 0);
+        0, 0, 0, sessionId, stamp, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
   }
 
   private void commitWrite(WriteRun run) {
