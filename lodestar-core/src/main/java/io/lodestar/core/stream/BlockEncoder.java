@@ -25,6 +25,7 @@ public final class BlockEncoder {
       int column, int slot, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
 
   private final Schema schema;
+private final Compression compression;
   private final ColumnBuffers[] allColumns;
   private final ChangeReader change = new ChangeReader();
   private final RowReader row;
@@ -34,7 +35,10 @@ public final class BlockEncoder {
   private final ByteWriter distances = new ByteWriter();
   private final ByteWriter output = new ByteWriter();
 
-  public BlockEncoder(Schema schema) {
+  public BlockEncoder(Schema schema) { this(schema, Compression.LZ4); }
+
+public BlockEncoder(Schema schema, Compression compression) {
+this.compression = compression;
     this.schema = schema;
     row = new RowReader(schema);
     int[] slots = new int[schema.getColumnCount()];
@@ -149,7 +153,7 @@ public final class BlockEncoder {
   }
 
   private void moveSection(ByteWriter values, int width) {
-    SectionCodec.encodeSection(values, width, output);
+    SectionCodec.encodeSection(values, width, compression, output);
     values.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
   }
 

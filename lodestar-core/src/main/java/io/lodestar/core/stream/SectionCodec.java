@@ -11,12 +11,13 @@ import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
- * Compresses one section of a block: integers by bit packing, anything else by LZ4.
+ * Compresses one section of a block: integers by bit packing, anything else by LZ4 or zstd.
  *
  * <pre>
  * section  byte encoding, varint decodedLength, then by encoding
  * PLAIN    the bytes
  * LZ4      varint length, an LZ4 block
+ * ZSTD     varint length, a zstd frame
  * PACKED   byte width, byte bitCount, int64 minimum, bitCount bits of (value - minimum) per value,
  *          least significant bit first, padded to a multiple of 8 bytes
  * </pre>
@@ -25,13 +26,14 @@ final class SectionCodec {
   private static final int PLAIN = 0;
   private static final int LZ4 = 1;
   private static final int PACKED = 2;
+private static final int ZSTD = 3;
 
   /** Wider values save too little to repay their unpacking. */
   private static final int MAX_PACKED_BITS = 56;
 
   private static final long SIGN_BITS = 0x8080808080808080L;
   private static final int MIN_PACKED_BYTES = 24;
-  private static final int MIN_LZ4_BYTES = 128;
+  private static final int MIN_COMPRESSED_BYTES = 128;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
@@ -39,11 +41,11 @@ final class SectionCodec {
   private SectionCodec() {}
 
   /** Appends {@code values}, each of {@code width} bytes or {@link DataType#VARIABLE_WIDTH}. */
-  static void encodeSection(ByteWriter values, int width, ByteWriter output) {
+  static void encodeSection(ByteWriter values, int width, Compression compression, ByteWriter output) {
     int length = values.getLength();
     boolean isInteger = width == 1 || width == Integer.BYTES || width == Long.BYTES;
     if ((isInteger && length >= MIN_PACKED_BYTES && tryPack(values, width, output))
-        || (length >= MIN_LZ4_BYTES && tryCompress(values, output))) {
+        || (length >= MIN_COMPRESSED_BYTES && tryCompress(values, compression == Compression.ZSTD, output))) {
       return;
     }
     output.writeByte(PLAIN);
@@ -60,22 +62,21 @@ final class SectionCodec {
     }
     switch (encoding) {
       case PLAIN -> output.writeBytes(input.getArray(), input.skip(length), length);
-      case LZ4 -> decompress(input, length, output);
+      case LZ4, ZSTD -> decompress(input, encoding == ZSTD, length, output);
       case PACKED -> unpack(input, length, output);
       default -> throw new MalformedDataException("unknown section encoding " + encoding);
     }
   }
 
-  private static boolean tryCompress(ByteWriter values, ByteWriter output) {
+  private static boolean tryCompress(ByteWriter values, boolean isZstd, ByteWriter output) {
     int start = output.getLength();
     int length = values.getLength();
-    output.writeByte(LZ4);
+    output.writeByte(isZstd ? ZSTD : LZ4);
     output.writeVarInt(length);
     int lengthOffset = output.reserve(1);
-    int capacity = COMPRESSOR.maxCompressedLength(length);
+    int capacity = isZstd ? ZstdSections.getMaxCompressedLength(length) : COMPRESSOR.maxCompressedLength(length);
     int offset = output.reserve(capacity);
-    int compressedLength =
-        COMPRESSOR.compress(values.getArray(), 0, length, output.getArray(), offset, capacity);
+    int compressedLength = isZstd ? ZstdSections.compress(values, output.getArray(), offset, capacity) : COMPRESSOR.compress(values.getArray(), 0, length, output.getArray(), offset, capacity);
     if (compressedLength > length - length / 8) {
       output.truncate(start);
       return false;
@@ -85,17 +86,16 @@ final class SectionCodec {
     return true;
   }
 
-  private static void decompress(ByteReader input, int length, ByteWriter output) {
+  private static void decompress(ByteReader input, boolean isZstd, int length, ByteWriter output) {
     int compressedLength = input.readVarInt();
     int source = input.skip(compressedLength);
     int target = output.reserve(length);
     try {
-      int actualLength =
-          DECOMPRESSOR.decompress(
+      int actualLength = isZstd ? ZstdSections.decompress(input.getArray(), source, compressedLength, output.getArray(), target, length) : DECOMPRESSOR.decompress(
               input.getArray(), source, compressedLength, output.getArray(), target, length);
       if (actualLength != length) {
         throw new MalformedDataException(
-            "an LZ4 section has " + actualLength + " bytes; expected " + length);
+            "a compressed section has " + actualLength + " bytes; expected " + length);
       }
     } catch (LZ4Exception e) {
       throw new MalformedDataException("invalid LZ4 section", e);

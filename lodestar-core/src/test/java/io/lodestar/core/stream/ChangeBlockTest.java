@@ -39,7 +39,7 @@ class ChangeBlockTest {
     Schema oldSchema = RandomRows.drawSchema(random);
     Schema schema = oldSchema.withColumn(Column.parse("added STRING"));
     List<ChangeBatch> batches = drawBatches(List.of(oldSchema, schema), random);
-    List<ChangeBlock> blocks = new BlockEncoder(schema).encodeBlocks(batches, selectAll(schema));
+    List<ChangeBlock> blocks = new BlockEncoder(schema, Compression.ZSTD).encodeBlocks(batches, selectAll(schema));
     var cursor = new BlockCursor(schema);
     for (int round = 0; round < 3; round++) {
       BitSet projection =
@@ -198,7 +198,7 @@ class ChangeBlockTest {
         values.writeLong(minimum + (random.nextLong() & ((1L << bitCount) - 1)));
       }
       var encoded = new ByteWriter();
-      SectionCodec.encodeSection(values, Long.BYTES, encoded);
+      SectionCodec.encodeSection(values, Long.BYTES, Compression.LZ4, encoded);
       var decoded = new ByteWriter();
       var input = new ByteReader(encoded.toByteArray());
       SectionCodec.decodeSection(input, values.getLength(), decoded);

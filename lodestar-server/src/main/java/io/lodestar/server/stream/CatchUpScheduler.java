@@ -1,4 +1,5 @@
 package io.lodestar.server.stream;
+import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
@@ -29,10 +30,12 @@ final class CatchUpScheduler {
   private final EventLoop loop;
   private final Executor encodingExecutor;
   private final BlockCache cache;
+private final Compression compression;
   private final LinkedHashSet<Channel> waitingChannels = new LinkedHashSet<>();
   private final List<Channel> activeChannels = new ArrayList<>();
 
-  CatchUpScheduler(EventLoop loop, Executor encodingExecutor, BlockCache cache) {
+  CatchUpScheduler(EventLoop loop, Executor encodingExecutor, BlockCache cache, Compression compression) {
+this.compression = compression;
     this.loop = loop;
     this.encodingExecutor = encodingExecutor;
     this.cache = cache;
@@ -131,7 +134,7 @@ final class CatchUpScheduler {
           }
         }
       }
-      return new BlockEncoder(schema)
+      return new BlockEncoder(schema, compression)
           .encodeBlocks(batches, columns).stream()
               .map(block -> new SharedBlock(block, schema, columns, feedsByBucket))
               .toList();

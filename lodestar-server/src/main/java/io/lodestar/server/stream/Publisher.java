@@ -1,4 +1,5 @@
 package io.lodestar.server.stream;
+import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
@@ -19,11 +20,13 @@ final class Publisher {
   private static final int MAX_ENCODER_COUNT = 8;
 
   private final BlockCache cache;
+private final Compression compression;
 
   /** The encoders of the recently published schemas, which keep their buffers. */
   private final LinkedHashMap<Schema, BlockEncoder> encoders = new LinkedHashMap<>();
 
-  Publisher(BlockCache cache) {
+  Publisher(BlockCache cache, Compression compression) {
+this.compression = compression;
     this.cache = cache;
   }
 
@@ -80,7 +83,7 @@ final class Publisher {
   }
 
   private BlockEncoder getEncoder(Schema schema) {
-    BlockEncoder encoder = encoders.computeIfAbsent(schema, BlockEncoder::new);
+    BlockEncoder encoder = encoders.computeIfAbsent(schema, _ -> new BlockEncoder(schema, compression));
     encoders.putLast(schema, encoder);
     if (encoders.size() > MAX_ENCODER_COUNT) {
       encoders.pollFirstEntry();

@@ -1,4 +1,5 @@
 package io.lodestar.server.stream;
+import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -43,13 +44,13 @@ final class StreamEndpoint {
   private long lastPublicationNanos;
   private boolean heartbeatScheduled;
 
-  StreamEndpoint(EventLoop loop, Executor encodingExecutor, int shardCount, long cacheBytes) {
+  StreamEndpoint(EventLoop loop, Executor encodingExecutor, int shardCount, long cacheBytes, Compression compression) {
     this.loop = loop;
     inbox =
         new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));
     cache = new BlockCache(loop, cacheBytes);
-    publisher = new Publisher(cache);
-    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache);
+    publisher = new Publisher(cache, compression);
+    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache, compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
     lastPublicationNanos = loop.getNanoTime();

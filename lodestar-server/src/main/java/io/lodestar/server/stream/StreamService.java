@@ -1,4 +1,5 @@
 package io.lodestar.server.stream;
+import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
@@ -19,7 +20,7 @@ public final class StreamService {
       new Int2ObjectLinkedOpenHashMap<>();
 
   /** {@code cacheBytes} is the node's memory for recently encoded blocks. */
-  public StreamService(Environment environment, int shardCount, long cacheBytes) {
+  public StreamService(Environment environment, int shardCount, long cacheBytes, Compression compression) {
     int[] endpointIds =
         IntStream.range(0, shardCount).map(StreamFrames::getEndpoint).distinct().toArray();
     for (int i = 0; i < endpointIds.length; i++) {
@@ -29,7 +30,7 @@ public final class StreamService {
               environment.newEventLoop("stream-" + i),
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
               shardCount,
-              cacheBytes / endpointIds.length));
+              cacheBytes / endpointIds.length, compression));
     }
   }
 

@@ -1,4 +1,5 @@
 package io.lodestar.server.stream;
+import io.lodestar.core.stream.Compression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,7 @@ class SubscriberFuzzTest {
   void mutatedFramesNeverRaiseAnotherException() {
     var random = new SplittableRandom(1);
     var loop = new QueueLoop();
-    var endpoint = new StreamEndpoint(loop, loop, 1, 1 << 20);
+    var endpoint = new StreamEndpoint(loop, loop, 1, 1 << 20, Compression.LZ4);
     endpoint.addShard(0, new ShardTap(loop, endpoint));
     var bits = BitSet.valueOf(new long[] {-1});
     List<ByteWriter> validFrames =
