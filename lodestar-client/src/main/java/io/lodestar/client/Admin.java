@@ -114,21 +114,21 @@ public final class Admin {
 
   /** Starts to move all replicas off a node. {@link #getClusterStatus} shows the progress. */
   public void drainNode(int nodeId) {
-    applyChange(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(nodeId, false));
+    applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, false));
   }
 
   public void cancelDrain(int nodeId) {
-    applyChange(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(nodeId, true));
+    applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, true));
   }
 
   /** Removes a node that holds no replica. */
   public void removeNode(int nodeId) {
-    applyChange(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, false));
+    applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, false));
   }
 
   /** Declares that a node and its disk will never return. Writes that only it held are lost. */
   public void removeLostNode(int nodeId) {
-    applyChange(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, true));
+    applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, true));
   }
 
   /** Repeats the first request, with its id, until it reports the table. */
@@ -154,7 +154,7 @@ public final class Admin {
             context.getLoop());
   }
 
-  private <Q> void applyChange(RpcMethod<Q, Empty> method, Q request) {
-    context.await(() -> context.callMutation(method, id -> request));
+  private <Q> void applyChange(RpcMethod<Q, Empty> method, Function<UUID, Q> newRequest) {
+    context.await(() -> context.callMutation(method, newRequest));
   }
 }

@@ -45,7 +45,7 @@ public final class AdminRpcs {
   public record TableList(List<TableInfo> tables) {}
 
   /** {@code cancel} returns a draining node to service. */
-  public record DrainNode(int nodeId, boolean cancel) {}
+  public record DrainNode(UUID requestId, int nodeId, boolean cancel) {}
 
   /**
    * {@code lost} declares that the node and its disk will never return, which needs no controller

@@ -25,7 +25,7 @@ public final class BlockEncoder {
       int column, int slot, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
 
   private final Schema schema;
-private final Compression compression;
+  private final Compression compression;
   private final ColumnBuffers[] allColumns;
   private final ChangeReader change = new ChangeReader();
   private final RowReader row;
@@ -35,10 +35,12 @@ private final Compression compression;
   private final ByteWriter distances = new ByteWriter();
   private final ByteWriter output = new ByteWriter();
 
-  public BlockEncoder(Schema schema) { this(schema, Compression.LZ4); }
+  public BlockEncoder(Schema schema) {
+    this(schema, Compression.LZ4);
+  }
 
-public BlockEncoder(Schema schema, Compression compression) {
-this.compression = compression;
+  public BlockEncoder(Schema schema, Compression compression) {
+    this.compression = compression;
     this.schema = schema;
     row = new RowReader(schema);
     int[] slots = new int[schema.getColumnCount()];

@@ -26,7 +26,7 @@ final class SectionCodec {
   private static final int PLAIN = 0;
   private static final int LZ4 = 1;
   private static final int PACKED = 2;
-private static final int ZSTD = 3;
+  private static final int ZSTD = 3;
 
   /** Wider values save too little to repay their unpacking. */
   private static final int MAX_PACKED_BITS = 56;
@@ -41,11 +41,13 @@ private static final int ZSTD = 3;
   private SectionCodec() {}
 
   /** Appends {@code values}, each of {@code width} bytes or {@link DataType#VARIABLE_WIDTH}. */
-  static void encodeSection(ByteWriter values, int width, Compression compression, ByteWriter output) {
+  static void encodeSection(
+      ByteWriter values, int width, Compression compression, ByteWriter output) {
     int length = values.getLength();
     boolean isInteger = width == 1 || width == Integer.BYTES || width == Long.BYTES;
     if ((isInteger && length >= MIN_PACKED_BYTES && tryPack(values, width, output))
-        || (length >= MIN_COMPRESSED_BYTES && tryCompress(values, compression == Compression.ZSTD, output))) {
+        || (length >= MIN_COMPRESSED_BYTES
+            && tryCompress(values, compression == Compression.ZSTD, output))) {
       return;
     }
     output.writeByte(PLAIN);
@@ -74,9 +76,16 @@ private static final int ZSTD = 3;
     output.writeByte(isZstd ? ZSTD : LZ4);
     output.writeVarInt(length);
     int lengthOffset = output.reserve(1);
-    int capacity = isZstd ? ZstdSections.getMaxCompressedLength(length) : COMPRESSOR.maxCompressedLength(length);
+    int capacity =
+        isZstd
+            ? ZstdSections.getMaxCompressedLength(length)
+            : COMPRESSOR.maxCompressedLength(length);
     int offset = output.reserve(capacity);
-    int compressedLength = isZstd ? ZstdSections.compress(values, output.getArray(), offset, capacity) : COMPRESSOR.compress(values.getArray(), 0, length, output.getArray(), offset, capacity);
+    int compressedLength =
+        isZstd
+            ? ZstdSections.compress(values, output.getArray(), offset, capacity)
+            : COMPRESSOR.compress(
+                values.getArray(), 0, length, output.getArray(), offset, capacity);
     if (compressedLength > length - length / 8) {
       output.truncate(start);
       return false;
@@ -91,8 +100,12 @@ private static final int ZSTD = 3;
     int source = input.skip(compressedLength);
     int target = output.reserve(length);
     try {
-      int actualLength = isZstd ? ZstdSections.decompress(input.getArray(), source, compressedLength, output.getArray(), target, length) : DECOMPRESSOR.decompress(
-              input.getArray(), source, compressedLength, output.getArray(), target, length);
+      int actualLength =
+          isZstd
+              ? ZstdSections.decompress(
+                  input.getArray(), source, compressedLength, output.getArray(), target, length)
+              : DECOMPRESSOR.decompress(
+                  input.getArray(), source, compressedLength, output.getArray(), target, length);
       if (actualLength != length) {
         throw new MalformedDataException(
             "a compressed section has " + actualLength + " bytes; expected " + length);

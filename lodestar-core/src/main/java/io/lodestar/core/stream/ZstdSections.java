@@ -7,7 +7,9 @@ import com.github.luben.zstd.ZstdException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 
-/** The zstd calls of {@link SectionCodec}. A process that meets no such section never loads zstd. */
+/**
+ * The zstd calls of {@link SectionCodec}. A process that meets no such section never loads zstd.
+ */
 final class ZstdSections {
   private static final int LEVEL = 1;
 

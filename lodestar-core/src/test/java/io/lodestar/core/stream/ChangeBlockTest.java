@@ -39,7 +39,8 @@ class ChangeBlockTest {
     Schema oldSchema = RandomRows.drawSchema(random);
     Schema schema = oldSchema.withColumn(Column.parse("added STRING"));
     List<ChangeBatch> batches = drawBatches(List.of(oldSchema, schema), random);
-    List<ChangeBlock> blocks = new BlockEncoder(schema, Compression.ZSTD).encodeBlocks(batches, selectAll(schema));
+    List<ChangeBlock> blocks =
+        new BlockEncoder(schema, Compression.ZSTD).encodeBlocks(batches, selectAll(schema));
     var cursor = new BlockCursor(schema);
     for (int round = 0; round < 3; round++) {
       BitSet projection =

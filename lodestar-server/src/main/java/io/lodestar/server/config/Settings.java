@@ -1,5 +1,4 @@
 package io.lodestar.server.config;
-import io.lodestar.core.stream.Compression;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.lodestar.server.config.SettingType.ofDuration;
@@ -9,6 +8,7 @@ import static io.lodestar.server.config.SettingType.ofSize;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.stream.Compression;
 import io.lodestar.server.replication.LeaseMode;
 import io.lodestar.storage.index.IndexOptions;
 import java.nio.file.Path;
@@ -249,11 +249,15 @@ public final class Settings {
           "The on-disk engine of the key index. After a change, delete the index directories; the node then rebuilds them.");
 
   // zstd sends fewer bytes, but takes more CPU on the server and in every reader. Turn it on where
-// the network limits the readers; see journal/fleet-runs.md.
-public static final Setting<Compression> STREAM_COMPRESSION = define("stream.compression", SettingType.ofEnum(Compression.class), "lz4",
-"The compression of stream blocks. Choose zstd where readers are limited by the network and not by their CPU.");
+  // the network limits the readers; see journal/fleet-runs.md.
+  public static final Setting<Compression> STREAM_COMPRESSION =
+      define(
+          "stream.compression",
+          SettingType.ofEnum(Compression.class),
+          "lz4",
+          "The compression of stream blocks. Choose zstd where readers are limited by the network and not by their CPU.");
 
-public static final Setting<Long> STREAM_CACHE_SIZE =
+  public static final Setting<Long> STREAM_CACHE_SIZE =
       defineComputed(
           "stream.cache-size",
           ofSize("0"),

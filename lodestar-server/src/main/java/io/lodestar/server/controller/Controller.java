@@ -151,7 +151,7 @@ public final class Controller {
           new Leader(
               leadership,
               new TableAdmin(leadership, state.getModules()),
-              new NodeAdmin(leadership));
+              new NodeAdmin(leadership, node.controlLoop()));
       state.getModules().forEach(ControllerModule::onLeadershipGained);
       new PlacementDriver(node, leadership, raftReplica).runRound();
     }

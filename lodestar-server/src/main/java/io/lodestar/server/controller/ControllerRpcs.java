@@ -7,6 +7,7 @@ import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
 import io.lodestar.raft.Configuration;
 import io.lodestar.server.replication.Replica;
@@ -58,6 +59,7 @@ public final class ControllerRpcs {
    * maxWaitMillis}.
    *
    * @param baseReportId the report to which the two lists are a delta, or 0 if they are complete
+   * @param acceptsReferral false if the previous referral failed
    */
   public record Heartbeat(
       UUID clusterId,
@@ -66,10 +68,21 @@ public final class ControllerRpcs {
       long reportId,
       List<LeaderReport> changedLeaders,
       List<Long> formerLeaders,
-      long maxWaitMillis) {}
+      long maxWaitMillis,
+      boolean acceptsReferral) {}
 
   /** {@code accepted} is false if the leader lacks the base report. */
-  public record HeartbeatResponse(boolean accepted, byte @Nullable [] delta) {}
+  public record HeartbeatResponse(
+      boolean accepted, byte @Nullable [] delta, @Nullable Referral referral) {}
+
+  public record DeltaId(long baseVersion, long version) {}
+
+  /**
+   * Names a delta that other nodes may ask the recipient for.
+   *
+   * @param source the node to fetch it from, or null if the response includes it
+   */
+  public record Referral(DeltaId deltaId, @Nullable Address source) {}
 
   public record FetchMetadata(long knownVersion) {}
 
@@ -108,5 +121,12 @@ public final class ControllerRpcs {
   /** Returns the heartbeat interval, which bounds the leader's load at 500 heartbeats a second. */
   public static Duration getHeartbeatInterval(ClusterMetadata metadata) {
     return Duration.ofMillis(Math.max(1000, 2L * metadata.nodes().size()));
+  }
+
+  /**
+   * Returns the least time between two heartbeats of a node, which bounds bursts at 1,000 a second.
+   */
+  public static Duration getMinHeartbeatInterval(ClusterMetadata metadata) {
+    return Duration.ofMillis(metadata.nodes().size());
   }
 }

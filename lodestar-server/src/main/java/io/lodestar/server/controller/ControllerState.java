@@ -33,8 +33,8 @@ final class ControllerState {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_REQUEST_COUNT = 128;
 
-  /** The result of a table request, kept for its retries. */
-  record CompletedRequest(UUID requestId, TableInfo table) {}
+  /** A request that must not apply again, with its result if it is about a table. */
+  record CompletedRequest(UUID requestId, @Nullable TableInfo table) {}
 
   /** A delta whose base version is 0 replaces the metadata. */
   record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {}
@@ -77,11 +77,8 @@ final class ControllerState {
     return epoch;
   }
 
-  Optional<TableInfo> findRequestResult(UUID requestId) {
-    return requests.stream()
-        .filter(request -> request.requestId().equals(requestId))
-        .map(CompletedRequest::table)
-        .findAny();
+  Optional<CompletedRequest> findRequest(UUID requestId) {
+    return requests.stream().filter(request -> request.requestId().equals(requestId)).findAny();
   }
 
   /** Returns the command's result, or throws {@link RpcException} if it is rejected. */

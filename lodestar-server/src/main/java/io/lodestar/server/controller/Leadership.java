@@ -36,6 +36,7 @@ final class Leadership {
   private final Executor planningExecutor;
   private final NodeTracker tracker;
   private final DeltaCache deltas = new DeltaCache();
+  private final DeltaDistributor distributor = new DeltaDistributor(deltas);
 
   /** The heartbeats that wait for newer metadata, by node id. */
   private final SortedMap<Integer, CompletableFuture<Empty>> heldHeartbeats = new TreeMap<>();
@@ -103,8 +104,7 @@ final class Leadership {
     return release.thenApply(
         _ -> {
           checkLeading();
-          return new ControllerRpcs.HeartbeatResponse(
-              accepted, deltas.getDelta(getMetadata(), knownVersion));
+          return distributor.createResponse(getMetadata(), heartbeat, accepted);
         });
   }
 
@@ -176,13 +176,28 @@ final class Leadership {
     return enqueueEdit(
         () ->
             state
-                .findRequestResult(requestId)
+                .findRequest(requestId)
+                .map(ControllerState.CompletedRequest::table)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(
                     () ->
                         commitEdit(
                             edit,
                             table -> new ControllerState.CompletedRequest(requestId, table))));
+  }
+
+  /** Like {@link #editMetadata}, but a late copy of a request cannot undo the requests after it. */
+  CompletableFuture<Empty> editOnce(UUID requestId, Consumer<MetadataEditor> edit) {
+    return enqueueEdit(
+        () ->
+            state.findRequest(requestId).isPresent()
+                ? completedFuture(Empty.INSTANCE)
+                : commitEdit(
+                    editor -> {
+                      edit.accept(editor);
+                      return Empty.INSTANCE;
+                    },
+                    _ -> new ControllerState.CompletedRequest(requestId, null)));
   }
 
   private <T> CompletableFuture<T> enqueueEdit(Supplier<CompletableFuture<T>> edit) {

@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.AdminRpcs;
@@ -12,10 +13,14 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,34 +28,87 @@ import org.slf4j.LoggerFactory;
 final class NodeAdmin {
   private static final Logger LOG = LoggerFactory.getLogger(NodeAdmin.class);
 
-  private final Leadership leadership;
+  private record JoinResult(
+      ControllerRpcs.MetadataUpdate metadata, Map<ControllerRpcs.Join, RpcException> refusals) {}
 
-  NodeAdmin(Leadership leadership) {
+  private record JoinBatch(
+      List<ControllerRpcs.Join> requests, CompletableFuture<JoinResult> result) {}
+
+  private final Leadership leadership;
+  private CompletableFuture<?> lastJoin = CompletableFuture.completedFuture(Empty.INSTANCE);
+
+  /** The joins that wait for the current change to commit. */
+  private @Nullable JoinBatch openBatch;
+
+  private final EventLoop loop;
+
+  NodeAdmin(Leadership leadership, EventLoop loop) {
+    this.loop = loop;
     this.leadership = leadership;
   }
 
+  /** Joins that arrive together share one change, since every change reaches every node. */
   CompletableFuture<ControllerRpcs.MetadataUpdate> joinNode(ControllerRpcs.Join request) {
+    if (openBatch == null) {
+      List<ControllerRpcs.Join> requests = new ArrayList<>();
+      openBatch =
+          new JoinBatch(requests, lastJoin.thenComposeAsync(_ -> commitJoins(requests), loop));
+      lastJoin = openBatch.result().handle((_, _) -> Empty.INSTANCE);
+    }
+    openBatch.requests().add(request);
+    return openBatch
+        .result()
+        .thenApply(
+            result -> {
+              RpcException refusal = result.refusals().get(request);
+              if (refusal != null) {
+                throw refusal;
+              }
+              return result.metadata();
+            });
+  }
+
+  private CompletableFuture<JoinResult> commitJoins(List<ControllerRpcs.Join> requests) {
+    openBatch = null;
+    Map<ControllerRpcs.Join, RpcException> refusals = new HashMap<>();
     return leadership
-        .editMetadata(editor -> addNode(editor, request))
-        .thenCompose(_ -> leadership.fetchMetadata(0));
+        .editMetadata(
+            editor -> {
+              for (ControllerRpcs.Join request : requests) {
+                try {
+                  addNode(editor, request);
+                } catch (RpcException e) {
+                  refusals.put(request, e);
+                }
+              }
+            })
+        .thenCompose(_ -> leadership.fetchMetadata(0))
+        .thenApply(metadata -> new JoinResult(metadata, refusals));
   }
 
   CompletableFuture<Empty> drainNode(AdminRpcs.DrainNode request) {
+    checkArgument(request.requestId() != null, "the request has no requestId");
     return leadership
         .probeNodes()
         .thenCompose(
             runningNodes ->
-                leadership.editMetadata(
-                    editor -> {
-                      NodeMetadata node = editor.getBase().getMember(request.nodeId());
-                      if (request.cancel() && node.state() == NodeState.DRAINING) {
-                        editor.putNode(node.info(), NodeState.ACTIVE);
-                      } else if (!request.cancel() && node.state() == NodeState.ACTIVE) {
-                        checkDrain(editor.getBase(), request.nodeId(), runningNodes);
-                        editor.putNode(node.info(), NodeState.DRAINING);
-                        LOG.info("Draining node {}", request.nodeId());
-                      }
-                    }));
+                leadership.editOnce(
+                    request.requestId(), editor -> applyDrain(editor, request, runningNodes)));
+  }
+
+  /** It edits the node even if its state stays, so that the request's id is recorded. */
+  private static void applyDrain(
+      MetadataEditor editor, AdminRpcs.DrainNode request, Set<Integer> runningNodes) {
+    NodeMetadata node = editor.getBase().getMember(request.nodeId());
+    NodeState state = node.state();
+    if (request.cancel() && state == NodeState.DRAINING) {
+      state = NodeState.ACTIVE;
+    } else if (!request.cancel() && state == NodeState.ACTIVE) {
+      checkDrain(editor.getBase(), request.nodeId(), runningNodes);
+      state = NodeState.DRAINING;
+      LOG.info("Draining node {}", request.nodeId());
+    }
+    editor.putNode(node.info(), state);
   }
 
   CompletableFuture<Empty> removeNode(AdminRpcs.RemoveNode request) {
@@ -81,7 +139,7 @@ final class NodeAdmin {
   }
 
   private static void addNode(MetadataEditor editor, ControllerRpcs.Join request) {
-    ClusterMetadata metadata = editor.getBase();
+    ClusterMetadata metadata = editor.build();
     NodeInfo node = request.node();
     if (metadata.findMember(node.address()) != null) {
       return;

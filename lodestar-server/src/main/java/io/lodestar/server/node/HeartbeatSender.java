@@ -36,12 +36,14 @@ final class HeartbeatSender {
   private final NodeContext node;
   private final MetadataCache cache;
   private final NodeReporter reporter;
+  private final DeltaRelay relay;
   private final Runnable onReady;
   private Map<Long, LeaderReport> reportedLeaders = Map.of();
   private long acceptedReportId;
   private int previousLeaderlessCount;
   private int remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
   private boolean controllerReachable = true;
+  private boolean relayFailed;
   private boolean stopped;
 
   /** {@code onReady} runs after each accepted heartbeat in which every replica knew a leader. */
@@ -50,6 +52,7 @@ final class HeartbeatSender {
     this.cache = cache;
     this.reporter = reporter;
     this.onReady = onReady;
+    relay = new DeltaRelay(node);
   }
 
   /** Returns false from a failed heartbeat until the next successful one. */
@@ -90,13 +93,19 @@ final class HeartbeatSender {
     if (stopped) {
       return;
     }
+    long nextNanos =
+        node.controlLoop().getNanoTime()
+            + ControllerRpcs.getMinHeartbeatInterval(cache.getMetadata()).toNanos();
     reporter
         .collectReport()
         .thenCompose(this::sendReport)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                node.controlLoop().execute(this::sendHeartbeat);
+                node.controlLoop()
+                    .schedule(
+                        Math.max(0, nextNanos - node.controlLoop().getNanoTime()),
+                        this::sendHeartbeat);
               } else {
                 handleFailure(RpcException.from(failure), this::sendHeartbeat);
               }
@@ -131,7 +140,8 @@ final class HeartbeatSender {
             reportId,
             changed,
             former,
-            waitMillis);
+            waitMillis,
+            !relayFailed);
     // Until this report is known to be accepted, the next one is complete.
     acceptedReportId = 0;
     reportedLeaders = Map.of();
@@ -151,8 +161,20 @@ final class HeartbeatSender {
               if (response.accepted() && leaderlessCount == 0) {
                 onReady.run();
               }
-              return cache.applyDelta(response.delta());
+              return receiveDelta(response);
             });
+  }
+
+  /** After a failed referral, the next heartbeat asks the controller for the delta itself. */
+  private CompletableFuture<Empty> receiveDelta(ControllerRpcs.HeartbeatResponse response) {
+    return relay
+        .receiveDelta(response)
+        .handle(
+            (update, failure) -> {
+              relayFailed = failure != null;
+              return failure == null ? update.delta() : null;
+            })
+        .thenCompose(cache::applyDelta);
   }
 
   private void setControllerReachable() {

@@ -45,6 +45,14 @@ final class NodeRpcs {
   static final RpcMethod<MarkLost, Empty> MARK_LOST =
       RpcMethod.of("node.markLost", MarkLost.class, Empty.class, Permission.NODE);
 
+  /** Answers once the node has received the delta itself. */
+  static final RpcMethod<ControllerRpcs.DeltaId, ControllerRpcs.MetadataUpdate> GET_DELTA =
+      RpcMethod.of(
+          "node.getDelta",
+          ControllerRpcs.DeltaId.class,
+          ControllerRpcs.MetadataUpdate.class,
+          Permission.NODE);
+
   private NodeRpcs() {}
 
   static CompletableFuture<Description> describeNode(

@@ -29,7 +29,8 @@ final class Services {
         new StreamService(
             node.environment(),
             node.self().shardCount(),
-            node.config().get(Settings.STREAM_CACHE_SIZE), node.config().get(Settings.STREAM_COMPRESSION));
+            node.config().get(Settings.STREAM_CACHE_SIZE),
+            node.config().get(Settings.STREAM_COMPRESSION));
     history = new HistoryService(node, resources.blobs());
     controller.addModule(history.getControllerModule());
     controller.addModule(new ReaderRegistry());

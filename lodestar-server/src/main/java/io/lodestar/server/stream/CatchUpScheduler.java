@@ -1,5 +1,4 @@
 package io.lodestar.server.stream;
-import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
@@ -7,6 +6,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BlockEncoder;
+import io.lodestar.core.stream.Compression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,12 +30,13 @@ final class CatchUpScheduler {
   private final EventLoop loop;
   private final Executor encodingExecutor;
   private final BlockCache cache;
-private final Compression compression;
+  private final Compression compression;
   private final LinkedHashSet<Channel> waitingChannels = new LinkedHashSet<>();
   private final List<Channel> activeChannels = new ArrayList<>();
 
-  CatchUpScheduler(EventLoop loop, Executor encodingExecutor, BlockCache cache, Compression compression) {
-this.compression = compression;
+  CatchUpScheduler(
+      EventLoop loop, Executor encodingExecutor, BlockCache cache, Compression compression) {
+    this.compression = compression;
     this.loop = loop;
     this.encodingExecutor = encodingExecutor;
     this.cache = cache;

@@ -1,10 +1,10 @@
 package io.lodestar.server.stream;
-import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BlockEncoder;
 import io.lodestar.core.stream.ChangeBlock;
+import io.lodestar.core.stream.Compression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,13 +20,13 @@ final class Publisher {
   private static final int MAX_ENCODER_COUNT = 8;
 
   private final BlockCache cache;
-private final Compression compression;
+  private final Compression compression;
 
   /** The encoders of the recently published schemas, which keep their buffers. */
   private final LinkedHashMap<Schema, BlockEncoder> encoders = new LinkedHashMap<>();
 
   Publisher(BlockCache cache, Compression compression) {
-this.compression = compression;
+    this.compression = compression;
     this.cache = cache;
   }
 
@@ -83,7 +83,8 @@ this.compression = compression;
   }
 
   private BlockEncoder getEncoder(Schema schema) {
-    BlockEncoder encoder = encoders.computeIfAbsent(schema, _ -> new BlockEncoder(schema, compression));
+    BlockEncoder encoder =
+        encoders.computeIfAbsent(schema, _ -> new BlockEncoder(schema, compression));
     encoders.putLast(schema, encoder);
     if (encoders.size() > MAX_ENCODER_COUNT) {
       encoders.pollFirstEntry();

@@ -1,11 +1,11 @@
 package io.lodestar.server.stream;
-import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
@@ -44,7 +44,12 @@ final class StreamEndpoint {
   private long lastPublicationNanos;
   private boolean heartbeatScheduled;
 
-  StreamEndpoint(EventLoop loop, Executor encodingExecutor, int shardCount, long cacheBytes, Compression compression) {
+  StreamEndpoint(
+      EventLoop loop,
+      Executor encodingExecutor,
+      int shardCount,
+      long cacheBytes,
+      Compression compression) {
     this.loop = loop;
     inbox =
         new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));

@@ -1,11 +1,11 @@
 package io.lodestar.server.stream;
-import io.lodestar.core.stream.Compression;
 
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.ChangelogListener;
@@ -20,7 +20,8 @@ public final class StreamService {
       new Int2ObjectLinkedOpenHashMap<>();
 
   /** {@code cacheBytes} is the node's memory for recently encoded blocks. */
-  public StreamService(Environment environment, int shardCount, long cacheBytes, Compression compression) {
+  public StreamService(
+      Environment environment, int shardCount, long cacheBytes, Compression compression) {
     int[] endpointIds =
         IntStream.range(0, shardCount).map(StreamFrames::getEndpoint).distinct().toArray();
     for (int i = 0; i < endpointIds.length; i++) {
@@ -30,7 +31,8 @@ public final class StreamService {
               environment.newEventLoop("stream-" + i),
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
               shardCount,
-              cacheBytes / endpointIds.length, compression));
+              cacheBytes / endpointIds.length,
+              compression));
     }
   }
 

@@ -1,5 +1,4 @@
 package io.lodestar.server.stream;
-import io.lodestar.core.stream.Compression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
 import java.util.ArrayDeque;
 import java.util.Arrays;

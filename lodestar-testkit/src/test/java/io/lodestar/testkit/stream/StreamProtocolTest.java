@@ -1,5 +1,4 @@
 package io.lodestar.testkit.stream;
-import io.lodestar.core.stream.Compression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.Compression;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
 import io.lodestar.server.stream.StreamService;
@@ -93,7 +93,7 @@ class StreamProtocolTest {
     var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
     rpcServer.registerImmediate(
         AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(TABLE, 1, replicas, nodes));
-    var service = new StreamService(node, 1, 8 << 20, Compression.ZSTD);
+    var service = new StreamService(node, 1, 8 << 20, Compression.LZ4);
     ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       replicas.put(bucket, List.of(1));

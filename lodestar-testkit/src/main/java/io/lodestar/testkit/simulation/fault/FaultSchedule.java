@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class FaultSchedule {
   private final List<FaultKind> kinds;
   private final Duration meanInterval;
   private final DiskFaults diskFaults;
+  private long drainRequestCount;
 
   /** What ends each fault that is still in effect. */
   private final Set<Runnable> repairs = new LinkedHashSet<>();
@@ -218,7 +220,9 @@ public final class FaultSchedule {
   }
 
   private void drain(SimulatedNode node, boolean cancel) {
-    callAdmin(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(node.getId(), cancel));
+    callAdmin(
+        AdminRpcs.DRAIN_NODE,
+        new AdminRpcs.DrainNode(new UUID(0, ++drainRequestCount), node.getId(), cancel));
   }
 
   private void addNode() {

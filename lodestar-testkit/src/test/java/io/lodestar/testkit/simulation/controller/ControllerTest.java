@@ -11,6 +11,7 @@ import io.lodestar.client.Write;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
@@ -106,7 +107,8 @@ class ControllerTest {
     cluster.getNode(7).kill();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       int drainedId = nodeId;
-      admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(drainedId, false));
+      admin.call(
+          AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, drainedId), drainedId, false));
       admin.waitForStatus(
           "the controller has moved", status -> !status.nodes().get(drainedId - 1).controller());
     }
@@ -152,6 +154,22 @@ class ControllerTest {
   }
 
   @Test
+  void ignoresLateCopiesOfDrainRequests() {
+    startCluster(1, 4);
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), 4, false);
+    var cancel = new AdminRpcs.DrainNode(new UUID(0, 2), 4, true);
+    admin.call(AdminRpcs.DRAIN_NODE, cancel);
+    admin.call(AdminRpcs.DRAIN_NODE, drain);
+    admin.call(AdminRpcs.DRAIN_NODE, cancel);
+    assertThat(admin.getStatus().nodes().getLast().state()).isEqualTo(NodeState.DRAINING);
+
+    admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 3), 4, true));
+    getLeader().kill();
+    admin.call(AdminRpcs.DRAIN_NODE, drain);
+    assertThat(admin.getStatus().nodes().getLast().state()).isEqualTo(NodeState.ACTIVE);
+  }
+
+  @Test
   void namesCauseOfRefusedRequests() {
     startCluster(1, 3);
     admin.createTable("stock", 1);
@@ -173,7 +191,9 @@ class ControllerTest {
         .hasMessageContaining("table 'orders' does not exist");
     assertThatThrownBy(() -> admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(2, false)))
         .hasMessageContaining("drain it first");
-    assertThatThrownBy(() -> admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(9, false)))
+    assertThatThrownBy(
+            () ->
+                admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 9), 9, false)))
         .hasMessageContaining("node 9 is not a member");
     assertThat(admin.listTableNames()).containsExactly("stock");
   }
