@@ -181,7 +181,7 @@ class ChangeBlockTest {
             .ints(random.nextInt(24, 99), minimum, minimum + (1 << bitCount))
             .forEach(values::writeByte);
         var encoded = new ByteWriter();
-        SectionCodec.encodeSection(values, 1, encoded);
+        SectionCodec.encodeSection(values, 1, Compression.LZ4, encoded);
         var decoded = new ByteWriter();
         SectionCodec.decodeSection(new ByteReader(encoded.toByteArray()), 99, decoded);
         assertThat(decoded.toByteArray()).isEqualTo(values.toByteArray());

@@ -56,6 +56,7 @@ public final class Bucket implements StateMachine, Changelog {
   private LogState state;
   private HotLog hotLog;
   private @Nullable Leader leader;
+  private long lookupCount;
   private @Nullable EpochStarter epochStarter;
 
   /** The last entry that a restart need not replay. */
@@ -145,7 +146,13 @@ public final class Bucket implements StateMachine, Changelog {
 
   /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
   public void submitLookup(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey) {
+    lookupCount++;
     lookups.submit(responder, tag, key, afterKey);
+  }
+
+  /** Returns a counter of the bucket's changes and of this replica's lookups. */
+  public long countRequests() {
+    return getEndOffset() + lookupCount;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
 import io.lodestar.raft.Configuration;
+import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -25,14 +26,24 @@ public final class ControllerRpcs {
    * @param placementVersion the newest placement that this configuration has acted on, or -1 while
    *     it has learners
    */
-  public record LeaderReport(long groupId, long term, List<Integer> voters, long placementVersion) {
-    public static LeaderReport create(Replica replica) {
+  public record LeaderReport(
+      long groupId, long term, List<Integer> voters, long placementVersion, BucketLoad load) {
+    public static LeaderReport create(Replica replica, BucketLoad load) {
       Configuration configuration = replica.getCommittedConfiguration();
       return new LeaderReport(
           replica.getGroupId(),
           replica.getTerm(),
           configuration.voters(),
-          configuration.learners().isEmpty() ? configuration.placementVersion() : -1);
+          configuration.learners().isEmpty() ? configuration.placementVersion() : -1,
+          load);
+    }
+
+    /** Returns whether {@code other} differs in nothing but its load. */
+    public boolean hasSameState(@Nullable LeaderReport other) {
+      return other != null
+          && equals(
+              new LeaderReport(
+                  other.groupId, other.term, other.voters, other.placementVersion, load));
     }
   }
 

@@ -2,15 +2,19 @@ package io.lodestar.server.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.placement.BucketLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,6 +40,8 @@ public final class NodeTracker {
   private final long creationNanos;
   private final SortedMap<Integer, Session> sessions = new TreeMap<>();
   private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
+  private final Map<Long, BucketLoad> loads = new HashMap<>();
+  private @Nullable Map<Long, BucketLoad> loadsCopy;
   private long livenessTimeoutNanos;
 
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
@@ -49,6 +55,9 @@ public final class NodeTracker {
         .values()
         .removeIf(
             leader -> metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId())));
+    if (loads.keySet().retainAll(leaders.keySet())) {
+      loadsCopy = null;
+    }
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
 
@@ -128,6 +137,23 @@ public final class NodeTracker {
     return leader == null ? null : leader.report();
   }
 
+  /** Returns an immutable copy of the latest loads by group id, for lookups only. */
+  Map<Long, BucketLoad> getLoads() {
+    if (loadsCopy == null) {
+      loadsCopy = ImmutableMap.copyOf(loads);
+    }
+    return loadsCopy;
+  }
+
+  private void recordLoad(LeaderReport leader) {
+    BucketLoad previous = loads.getOrDefault(leader.groupId(), BucketLoad.UNKNOWN);
+    BucketLoad load = leader.load().inheritRate(previous);
+    if (!load.equals(previous)) {
+      loads.put(leader.groupId(), load);
+      loadsCopy = null;
+    }
+  }
+
   private void updateSession(
       Session session, NodeReport report, List<LeaderReport> changed, List<Long> former) {
     int nodeId = report.node().id();
@@ -147,6 +173,7 @@ public final class NodeTracker {
       ReportedLeader known = leaders.get(leader.groupId());
       if (known == null || known.endNanos().isPresent() || known.report().term() <= leader.term()) {
         leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader, OptionalLong.empty()));
+        recordLoad(leader);
       }
     }
   }

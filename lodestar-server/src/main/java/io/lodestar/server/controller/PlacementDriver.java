@@ -16,6 +16,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
 import io.lodestar.server.replication.Replica;
@@ -79,7 +80,8 @@ final class PlacementDriver {
     ClusterMetadata metadata = leadership.getMetadata();
     // Only this class changes placements, and one round at a time, so these stay valid.
     List<Long> settledGroups = new ArrayList<>();
-    if (hasSettled(metadata.controller(), LeaderReport.create(controllerReplica))) {
+    if (hasSettled(
+        metadata.controller(), LeaderReport.create(controllerReplica, BucketLoad.UNKNOWN))) {
       settledGroups.add(GroupIds.CONTROLLER);
     }
     metadata.forEachBucket(
@@ -184,6 +186,7 @@ final class PlacementDriver {
         failedNodes,
         fullNodes,
         leaderlessGroups,
+        tracker.getLoads(),
         config.get(Settings.CONTROLLER_REPLICA_COUNT),
         config.get(Settings.MAX_MOVES_PER_NODE),
         config.get(Settings.BALANCE_ENABLED));

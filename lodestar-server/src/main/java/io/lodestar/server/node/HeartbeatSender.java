@@ -122,7 +122,11 @@ final class HeartbeatSender {
     List<Long> former =
         reportedLeaders.keySet().stream().filter(groupId -> !leaders.containsKey(groupId)).toList();
     int leaderlessCount = full.report().leaderlessCount();
-    if (!changed.isEmpty() || !former.isEmpty() || leaderlessCount != previousLeaderlessCount) {
+    // A new load alone is not urgent.
+    if (changed.stream()
+            .anyMatch(leader -> !leader.hasSameState(reportedLeaders.get(leader.groupId())))
+        || !former.isEmpty()
+        || leaderlessCount != previousLeaderlessCount) {
       previousLeaderlessCount = leaderlessCount;
       remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
     }

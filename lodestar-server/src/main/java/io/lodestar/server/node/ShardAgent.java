@@ -6,8 +6,11 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.index.BucketIndex;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +34,7 @@ final class ShardAgent {
 
   private final NodeContext node;
   private final Shard shard;
+  private Long2ObjectOpenHashMap<LoadMeter> meters = new Long2ObjectOpenHashMap<>();
   private Map<Long, Substitution> substitutions = Map.of();
 
   ShardAgent(NodeContext node, Shard shard) {
@@ -47,6 +51,8 @@ final class ShardAgent {
 
   Report createReport() {
     List<LeaderReport> leaders = new ArrayList<>();
+    var currentMeters = new Long2ObjectOpenHashMap<LoadMeter>(meters.size());
+    long nowNanos = shard.getLoop().getNanoTime();
     int recoveringCount = 0;
     int leaderlessCount = 0;
     for (Bucket bucket : shard.getBuckets()) {
@@ -54,9 +60,19 @@ final class ShardAgent {
       recoveringCount += replica.isRecovering() ? 1 : 0;
       leaderlessCount += replica.getLeaderId() == NodeInfo.NO_NODE ? 1 : 0;
       if (replica.isLeader()) {
-        leaders.add(LeaderReport.create(replica));
+        LoadMeter meter = meters.get(replica.getGroupId());
+        if (meter == null) {
+          meter = new LoadMeter(nowNanos, bucket.countRequests());
+        }
+        currentMeters.put(replica.getGroupId(), meter);
+        BucketIndex index = bucket.getReadyIndex();
+        BucketLoad load =
+            meter.measureLoad(
+                nowNanos, bucket.countRequests(), index == null ? 0 : index.estimateRowCount());
+        leaders.add(LeaderReport.create(replica, load));
       }
     }
+    meters = currentMeters;
     return new Report(leaders, recoveringCount, leaderlessCount);
   }
 

@@ -5,16 +5,23 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
-/** Changes preferred leaders to even out each table per shard, then per node, then the total. */
+/**
+ * Changes preferred leaders to even out the request rate: of each table per shard, then per node,
+ * then in total.
+ */
 final class LeaderBalancer {
   private final MovePlan plan;
+  private final BucketWeights weights;
   private final LoadCounts allLeaders;
 
-  LeaderBalancer(MovePlan plan) {
+  LeaderBalancer(MovePlan plan, BucketWeights weights) {
+    this.weights = weights;
     this.plan = plan;
     allLeaders = new LoadCounts(plan.getMetadata());
     plan.getMetadata()
-        .forEachBucket((groupId, placement) -> allLeaders.add(getLeader(groupId), groupId, 1));
+        .forEachBucket(
+            (groupId, placement) ->
+                allLeaders.add(getLeader(groupId), groupId, weights.getWeightInCluster(groupId)));
   }
 
   void balanceLeaders() {
@@ -23,7 +30,7 @@ final class LeaderBalancer {
           IntStream.range(0, table.buckets().size()).mapToLong(table.info()::getGroupId).toArray();
       var tableLeaders = new LoadCounts(plan.getMetadata());
       for (long groupId : groupIds) {
-        tableLeaders.add(getLeader(groupId), groupId, 1);
+        tableLeaders.add(getLeader(groupId), groupId, weights.getWeightInTable(groupId));
       }
       for (long groupId : groupIds) {
         if (plan.isSettled(groupId)) {
@@ -35,8 +42,8 @@ final class LeaderBalancer {
 
   private void chooseLeader(long groupId, LoadCounts tableLeaders) {
     int currentLeader = getLeader(groupId);
-    tableLeaders.add(currentLeader, groupId, -1);
-    allLeaders.add(currentLeader, groupId, -1);
+    tableLeaders.add(currentLeader, groupId, -weights.getWeightInTable(groupId));
+    allLeaders.add(currentLeader, groupId, -weights.getWeightInCluster(groupId));
     // The current leader is first, so it wins a tie.
     int leader =
         Collections.min(
@@ -44,8 +51,8 @@ final class LeaderBalancer {
             Comparator.<Integer>comparingInt(nodeId -> tableLeaders.getShardCount(nodeId, groupId))
                 .thenComparingInt(tableLeaders::getNodeCount)
                 .thenComparingInt(allLeaders::getNodeCount));
-    tableLeaders.add(leader, groupId, 1);
-    allLeaders.add(leader, groupId, 1);
+    tableLeaders.add(leader, groupId, weights.getWeightInTable(groupId));
+    allLeaders.add(leader, groupId, weights.getWeightInCluster(groupId));
     if (leader != currentLeader) {
       plan.setPreferredLeader(groupId, leader);
     }

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 
-/** Counts replicas, or leaders, per node and per shard. */
+/** Sums the weights of replicas, or of leaders, per node and per shard. */
 final class LoadCounts {
   private final ClusterMetadata metadata;
   private final Int2IntOpenHashMap countsByNode = new Int2IntOpenHashMap();

@@ -24,6 +24,7 @@ final class MovePlan {
   private final PlanningInput input;
   private final List<NodeInfo> targetNodes;
   private final SortedMap<Long, List<Integer>> changes = new TreeMap<>();
+  private final BucketWeights sizeWeights;
   private final LoadCounts allReplicas;
   private final Map<Integer, LoadCounts> replicasByTable = new HashMap<>();
   private final Int2IntOpenHashMap moveCounts = new Int2IntOpenHashMap();
@@ -37,6 +38,7 @@ final class MovePlan {
             .map(NodeMetadata::info)
             .filter(node -> isHealthy(node.id()) && !input.fullNodes().contains(node.id()))
             .toList();
+    sizeWeights = BucketWeights.weighBySize(metadata, input.loads());
     allReplicas = new LoadCounts(metadata);
     metadata.forEachBucket(
         (groupId, placement) -> {
@@ -58,6 +60,10 @@ final class MovePlan {
 
   SortedMap<Long, List<Integer>> getChanges() {
     return changes;
+  }
+
+  BucketWeights getSizeWeights() {
+    return sizeWeights;
   }
 
   LoadCounts getAllReplicas() {
@@ -126,8 +132,9 @@ final class MovePlan {
   }
 
   private void countReplicas(long groupId, List<Integer> replicas, int amount) {
-    allReplicas.addAll(replicas, groupId, amount);
-    getTableReplicas(GroupIds.getTableId(groupId)).addAll(replicas, groupId, amount);
+    allReplicas.addAll(replicas, groupId, amount * sizeWeights.getWeightInCluster(groupId));
+    getTableReplicas(GroupIds.getTableId(groupId))
+        .addAll(replicas, groupId, amount * sizeWeights.getWeightInTable(groupId));
     for (int first : replicas) {
       for (int second : replicas) {
         peerPairs.add(getPairKey(first, second));

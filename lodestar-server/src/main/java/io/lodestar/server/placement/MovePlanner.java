@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Plans one round of repair and, with the remaining move capacity, of balancing. */
 public final class MovePlanner {
@@ -34,7 +35,8 @@ public final class MovePlanner {
     planner.repairGroups();
     if (input.balancing() && !planner.plan.getTargetNodes().isEmpty()) {
       new ReplicaBalancer(planner.plan).balanceReplicas();
-      new LeaderBalancer(planner.plan).balanceLeaders();
+      new LeaderBalancer(planner.plan, BucketWeights.weighByRate(metadata, input.loads()))
+          .balanceLeaders();
     }
     return planner.plan.getChanges();
   }
@@ -47,7 +49,11 @@ public final class MovePlanner {
       // Filling a few nodes up to the tolerance makes fewer new peers than filling many to the
       // mean.
       double meanCount =
-          (double) info.bucketCount()
+          (double)
+                  IntStream.range(0, info.bucketCount())
+                      .map(
+                          bucket -> plan.getSizeWeights().getWeightInTable(info.getGroupId(bucket)))
+                      .sum()
               * info.replicaCount()
               / Math.max(1, plan.getTargetNodes().size());
       int maxCount = (int) Math.ceil(meanCount * (1 + 0.8 * ReplicaBalancer.TOLERANCE));

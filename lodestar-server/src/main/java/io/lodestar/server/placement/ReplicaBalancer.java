@@ -89,7 +89,7 @@ final class ReplicaBalancer {
           sourceId ->
               load.getNodeCount(sourceId) > meanCount
                   && load.getNodeCount(targetId) < meanCount
-                  && isImprovement(load, sourceId, targetId);
+                  && isImprovement(load, sourceId, targetId, 1, 1);
       if (!plan.hasMoveCapacity(List.of(targetId))) {
         continue;
       }
@@ -119,6 +119,7 @@ final class ReplicaBalancer {
           break;
         }
         if (isSource.test(move.sourceId())
+            && isImprovement(load, move.sourceId(), targetId, move.groupId())
             && !plan.getChanges().containsKey(move.groupId())
             && plan.hasMoveCapacity(move.replicas())) {
           plan.moveGroup(move.groupId(), move.replicas());
@@ -127,18 +128,29 @@ final class ReplicaBalancer {
     }
   }
 
+  private boolean isImprovement(LoadCounts load, int sourceId, int targetId, long groupId) {
+    BucketWeights weights = plan.getSizeWeights();
+    return isImprovement(
+        load,
+        sourceId,
+        targetId,
+        weights.getWeightInTable(groupId),
+        weights.getWeightInCluster(groupId));
+  }
+
   /**
    * Each such move lowers the table's variance, or keeps it and lowers the total's; so they end.
    */
-  private boolean isImprovement(LoadCounts load, int sourceId, int targetId) {
-    return exceedsTolerance(load, sourceId, targetId)
-        || (load.getNodeCount(sourceId) > load.getNodeCount(targetId)
-            && exceedsTolerance(plan.getAllReplicas(), sourceId, targetId));
+  private boolean isImprovement(
+      LoadCounts load, int sourceId, int targetId, int weightInTable, int weightInCluster) {
+    return exceedsTolerance(load, sourceId, targetId, weightInTable)
+        || (load.getNodeCount(sourceId) - load.getNodeCount(targetId) >= weightInTable
+            && exceedsTolerance(plan.getAllReplicas(), sourceId, targetId, weightInCluster));
   }
 
-  private static boolean exceedsTolerance(LoadCounts load, int sourceId, int targetId) {
+  private static boolean exceedsTolerance(LoadCounts load, int sourceId, int targetId, int weight) {
     int sourceCount = load.getNodeCount(sourceId);
-    return sourceCount - load.getNodeCount(targetId) > Math.max(1, sourceCount * TOLERANCE);
+    return sourceCount - load.getNodeCount(targetId) > Math.max(weight, sourceCount * TOLERANCE);
   }
 
   private List<Move> listMoves(
@@ -147,7 +159,9 @@ final class ReplicaBalancer {
     NodeInfo source = metadata.getNode(sourceId);
     for (long groupId : groupIds) {
       List<Integer> replicas = plan.getReplicas(groupId);
-      if (replicas.contains(target.id()) || !replicas.contains(sourceId)) {
+      if (replicas.contains(target.id())
+          || !replicas.contains(sourceId)
+          || !isImprovement(load, sourceId, target.id(), groupId)) {
         continue;
       }
       List<Integer> moved = replaceNode(replicas, sourceId, target.id());

@@ -12,6 +12,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.server.controller.MetadataEditor;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +20,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +34,7 @@ final class PlacementFixture {
 
   private final IntFunction<String> rackOfNode;
   private final Set<Integer> failedNodes = new HashSet<>();
+  private final Map<Long, BucketLoad> loads = new HashMap<>();
   private ClusterMetadata metadata;
 
   PlacementFixture(int nodeCount, IntFunction<String> rackOfNode) {
@@ -53,6 +57,24 @@ final class PlacementFixture {
         editor ->
             IntStream.range(firstId, firstId + count)
                 .forEach(id -> editor.putNode(createNode(id), NodeState.ACTIVE)));
+  }
+
+  /** Sets the load of every bucket from its group id and its current replicas. */
+  void setLoads(BiFunction<Long, List<Integer>, BucketLoad> getLoad) {
+    metadata.forEachBucket(
+        (groupId, placement) -> loads.put(groupId, getLoad.apply(groupId, placement.replicas())));
+  }
+
+  /** Returns the highest sum of a measure on one node, as a multiple of the mean. */
+  double computeImbalance(ToLongFunction<BucketLoad> measure, int replicaLimit) {
+    long[] sums = new long[metadata.nodes().size()];
+    metadata.forEachBucket(
+        (groupId, placement) ->
+            placement.replicas().stream()
+                .limit(replicaLimit)
+                .forEach(nodeId -> sums[nodeId - 1] += measure.applyAsLong(loads.get(groupId))));
+    var summary = Arrays.stream(sums).summaryStatistics();
+    return (double) summary.getMax() / summary.getAverage();
   }
 
   void failNode(int nodeId) {
@@ -79,7 +101,7 @@ final class PlacementFixture {
     return MovePlanner.planMoves(
         metadata,
         new PlanningInput(
-            liveNodes, failedNodes, Set.of(), LongSet.of(), 3, maxMovesPerNode, true));
+            liveNodes, failedNodes, Set.of(), LongSet.of(), loads, 3, maxMovesPerNode, true));
   }
 
   /** Runs rounds until nothing is planned, and returns the number of replicas that were copied. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,5 +182,58 @@ class PlacementTest {
             set ->
                 Racks.countDomains(Lists.transform(set, cluster.getMetadata()::getNode))
                     == expectedCount);
+  }
+
+  @Test
+  void spreadsLargeSingleBucketTables() {
+    var fixture = new PlacementFixture(12, nodeId -> "rack" + nodeId % 3);
+    for (int table = 0; table < 96; table++) {
+      fixture.createTable(1, 3);
+    }
+    fixture.runUntilBalanced();
+    fixture.setLoads(
+        (_, replicas) -> new BucketLoad(replicas.contains(1) ? 50_000_000 : 1_000_000, 0));
+    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isGreaterThan(3);
+
+    fixture.runUntilBalanced();
+    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isLessThan(1.25);
+  }
+
+  @Test
+  void movesReplicasAwayFromLargeBucketsOfOneTable() {
+    var fixture = new PlacementFixture(12, nodeId -> "rack" + nodeId % 3);
+    fixture.createTable(240, 3);
+    fixture.setLoads(
+        (_, replicas) -> new BucketLoad(replicas.getFirst() == 1 ? 10_000_000 : 1_000_000, 0));
+    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isGreaterThan(2);
+
+    fixture.runUntilBalanced();
+    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isLessThan(1.15);
+  }
+
+  @Test
+  void spreadsLeadersOfHotBucketsWithoutCopies() {
+    var fixture = new PlacementFixture(6, nodeId -> "rack" + nodeId % 3);
+    fixture.createTable(120, 3);
+    fixture.setLoads((_, replicas) -> new BucketLoad(0, replicas.getFirst() == 1 ? 2000 : 400));
+    assertThat(fixture.computeImbalance(BucketLoad::requestsPerSecond, 1)).isGreaterThan(2.5);
+
+    assertThat(fixture.runUntilBalanced()).isZero();
+    assertThat(fixture.computeImbalance(BucketLoad::requestsPerSecond, 1)).isLessThan(1.25);
+  }
+
+  @Test
+  void movesNothingForNoiseInMeasurements() {
+    var fixture = new PlacementFixture(30, nodeId -> "rack" + nodeId % 3);
+    fixture.createTable(1800, 3);
+    fixture.createTable(200, 3);
+    fixture.runUntilBalanced();
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 5; round++) {
+      fixture.setLoads(
+          (_, _) ->
+              new BucketLoad(random.nextLong(1_000_000, 2_500_000), random.nextLong(300, 700)));
+      assertThat(fixture.planMoves(8)).isEmpty();
+    }
   }
 }
