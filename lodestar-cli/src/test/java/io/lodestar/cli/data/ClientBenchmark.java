@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -92,7 +93,7 @@ class ClientBenchmark {
         ProcessCluster.start(
             directory,
             ClusterSpec.ofNodes(3)
-                .withJvmOptions(List.of("-Xmx4g", "-XX:ActiveProcessorCount=4"))
+                .withJvmOptions(List.of("-Xms4g", "-Xmx4g", "-XX:ActiveProcessorCount=4"))
                 .withSettings(
                     Map.of(
                         "tiering.interval",
@@ -103,8 +104,9 @@ class ClientBenchmark {
                         "1s")));
     client = Lodestar.connectToCluster(cluster.getServers());
     table = createTable("typical", 48);
-    runLoad("warm-up", List.of(table), TYPICAL, true);
-    runLoad("warm-up", List.of(table), TYPICAL, false);
+    for (boolean writes : List.of(true, false, true)) {
+      runLoad("warm-up", List.of(table), TYPICAL, writes);
+    }
   }
 
   @AfterEach
@@ -115,26 +117,100 @@ class ClientBenchmark {
   }
 
   @Test
-  void measureShapes() {
-    measureShape("180 B rows", List.of(table), TYPICAL);
-    measureShape("4,000 buckets", List.of(createTable("many_buckets", 4000)), TYPICAL);
-    measureShape(
-        "100 tables",
-        IntStream.range(0, 100).mapToObj(i -> createTable("t" + i, 4)).toList(),
-        new Shape(180, 2000, 100, 20_000, 0));
+  void measureBucketCounts() {
+    measureShape("48 buckets", List.of(table), TYPICAL);
+    for (int count : List.of(400, 4000)) {
+      measureShape(count + " buckets", List.of(createTable("b" + count, count)), TYPICAL);
+    }
+  }
+
+  @Test
+  void measureTableCounts() {
+    for (int count : List.of(10, 100)) {
+      measureShape(
+          count + " tables",
+          IntStream.range(0, count).mapToObj(i -> createTable("t" + count + "_" + i, 4)).toList(),
+          new Shape(180, TYPICAL.keyCount() / count, 100, 20_000, 0));
+    }
+  }
+
+  @Test
+  void measureClientCounts() {
     List<EventLoop> loops =
-        IntStream.range(0, 3).mapToObj(_ -> environment.newEventLoop("lodestar-client")).toList();
+        IntStream.range(0, 4).mapToObj(_ -> environment.newEventLoop("lodestar-client")).toList();
     ClientConfig config = ClientConfig.of(cluster.getServers());
-    List<Table> tables =
-        IntStream.range(0, 2000)
-            .mapToObj(
-                i ->
-                    Lodestar.connectToCluster(config, environment, loops.get(i % loops.size()))
-                        .openTable("typical"))
-            .toList();
-    measureShape("2,000 clients, one row each", tables, new Shape(180, 200_000, 1, 2000, 0));
-    measureShape(
-        "900 kB rows", List.of(createTable("large_rows", 48)), new Shape(900_000, 100, 1, 100, 60));
+    List<Table> tables = new ArrayList<>();
+    for (int count : List.of(200, 2000)) {
+      while (tables.size() < count) {
+        EventLoop loop = loops.get(tables.size() % loops.size());
+        tables.add(Lodestar.connectToCluster(config, environment, loop).openTable("typical"));
+      }
+      measureShape(count + " clients, one row each", tables, new Shape(180, 200_000, 1, count, 0));
+    }
+  }
+
+  /** Upserts are paced to 50 MB/s, since every byte is stored four times. */
+  @Test
+  void measureRowSizes() {
+    for (int bytes : List.of(9000, 90_000, 900_000)) {
+      int rowCount = 100_000_000 / bytes;
+      measureShape(
+          bytes + " B rows",
+          List.of(createTable("r" + bytes, 48)),
+          new Shape(bytes, rowCount, 900_000 / bytes, rowCount / 4, rowCount / 2));
+    }
+  }
+
+  /** Times single lookups of other keys while a second client increments 100,000 times a second. */
+  @Test
+  void measureHotKey() throws Exception {
+    Schema schema = Schema.parse("id BIGINT, total BIGINT", "id");
+    Table counters = client.createTable(TableSpec.of("counters", schema).withBucketCount(48));
+    int hotBucket = counters.upsertRow(Row.of("id", 0)).bucket();
+    List<Row> keys = IntStream.range(1, 5000).mapToObj(id -> Row.of("id", id)).toList();
+    List<Row> neighbors =
+        keys.stream().filter(key -> counters.upsertRow(key).bucket() == hotBucket).toList();
+    for (int repetition = 0; repetition <= REPETITION_COUNT; repetition++) {
+      for (int keyCount : List.of(0, 1, 5000)) {
+        var stopped = new AtomicBoolean(keyCount == 0);
+        var incrementer = CompletableFuture.runAsync(() -> sendIncrements(keyCount, stopped));
+        String name =
+            (repetition == 0 ? "warm-up, " : "") + keyCount + " incremented keys, lookup in ";
+        measureLatency(
+            name + "any bucket",
+            5000,
+            () -> counters.lookupRow(keys.get(random.nextInt(keys.size()))));
+        measureLatency(
+            name + "the hot bucket",
+            5000,
+            () -> counters.lookupRow(neighbors.get(random.nextInt(neighbors.size()))));
+        stopped.set(true);
+        incrementer.join();
+      }
+    }
+  }
+
+  private void sendIncrements(int keyCount, AtomicBoolean stopped) {
+    var counter = new Counter(new Semaphore(20_000), new LongAdder());
+    long count = 0;
+    long startNanos;
+    try (Lodestar writer = Lodestar.connectToCluster(cluster.getServers())) {
+      Table counters = writer.openTable("counters");
+      RequestBuffer buffer = counters.newRequestBuffer();
+      var key = new RowBuilder(counters.getSchema());
+      RowBuilder increment = new RowBuilder(counters.getSchema()).setLong(1, 1);
+      for (startNanos = System.nanoTime(); !stopped.get(); buffer.submit()) {
+        LockSupport.parkNanos(startNanos + count * 10_000 - System.nanoTime());
+        counter.window().acquireUninterruptibly(100);
+        for (int i = 0; i < 100; i++) {
+          buffer.addUpdate(
+              key.clear().setLong(0, count++ % keyCount), increment, List.of(), counter);
+        }
+      }
+      counter.window().acquireUninterruptibly(20_000);
+      System.out.printf("%.0f increments/s%n", count * 1e9 / (System.nanoTime() - startNanos));
+    }
+    assertThat(counter.failureCount().sum()).isZero();
   }
 
   @Test
@@ -208,12 +284,11 @@ class ClientBenchmark {
 
   private void measureShape(String name, List<Table> tables, Shape shape) {
     runLoad("warm-up", tables, shape, true);
-    runLoad(name + ", upserts", tables, shape, true);
-    runLoad(
-        name + ", lookups",
-        tables,
-        new Shape(0, shape.keyCount(), shape.rowsPerSubmit(), shape.window(), 0),
-        false);
+    var lookups = new Shape(0, shape.keyCount(), shape.rowsPerSubmit(), shape.window(), 0);
+    for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
+      runLoad(name + ", upserts", tables, shape, true);
+      runLoad(name + ", lookups", tables, lookups, false);
+    }
   }
 
   private void runLoad(String name, List<Table> tables, Shape shape, boolean writes) {
@@ -227,8 +302,8 @@ class ClientBenchmark {
     long startNanos = System.nanoTime();
     long count = 0;
     for (int round = 0; System.nanoTime() - startNanos < RUN_DURATION.toNanos(); round++) {
-      while (shape.rate() > 0 && System.nanoTime() - startNanos < count * 1e9 / shape.rate()) {
-        Thread.onSpinWait();
+      if (shape.rate() > 0) {
+        LockSupport.parkNanos(startNanos + (long) (count * 1e9 / shape.rate()) - System.nanoTime());
       }
       counter.window().acquireUninterruptibly(shape.rowsPerSubmit());
       RequestBuffer buffer = buffers.get(round % buffers.size());
