@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The location, term and type of a range of entries, in a ring buffer: 16 bytes and one reference
- * to the cached payload per entry. During replay the range can have holes, whose position is 0.
+ * to the cached payload per entry.
  */
 final class EntryIndex {
   private static final int MIN_CAPACITY = 8;

@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.storage.disk.DiskFile;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
@@ -111,7 +112,15 @@ final class WalRecovery {
     while (scanner.findNextRecord()) {
       long position = Segment.toPosition(sequence, scanner.getOffset());
       addDamage(segment.getEndPosition(), position);
-      replayRecord(scanner.getArray(), scanner.getStart(), position);
+      try {
+        replayRecord(scanner.getArray(), scanner.getStart(), position);
+      } catch (MalformedDataException e) {
+        // Its checksum is right, so every replica may hold it: discarding it could lose them all.
+        throw new IOException(
+            "invalid record at offset %d of segment %d in %s: %s"
+                .formatted(scanner.getOffset(), sequence, config.directory(), e.getMessage()),
+            e);
+      }
       segment.length = scanner.getEndOffset();
     }
     addDamage(segment.getEndPosition(), Segment.toPosition(sequence, length));
