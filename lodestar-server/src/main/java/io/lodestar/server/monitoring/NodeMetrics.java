@@ -48,6 +48,10 @@ final class NodeMetrics {
         "overload_refusals",
         "Write requests refused for a full WAL or a replication backlog.",
         ShardSample::overloadRefusalCount);
+    addCounter(
+        "elections",
+        "Times that this node has become the leader of a bucket.",
+        ShardSample::electionCount);
     addShardGauge("replicas", "Bucket replicas.", ShardSample::replicaCount);
     addShardGauge("leaders", "Buckets that this node leads.", shard -> shard.leaders().size());
     addShardGauge(

@@ -15,6 +15,7 @@ record ShardSample(
     RequestMetrics.Totals writes,
     RequestMetrics.Totals lookups,
     long overloadRefusalCount,
+    long electionCount,
     int replicaCount,
     int leaderlessCount,
     int recoveringCount,

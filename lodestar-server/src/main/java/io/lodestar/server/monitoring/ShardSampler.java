@@ -100,6 +100,7 @@ final class ShardSampler {
         shard.getWriteMetrics().getTotals(),
         shard.getLookupMetrics().getTotals(),
         shard.getOverloadRefusalCount(),
+        shard.getReplicaHost().getElectionCount(),
         shard.getBuckets().size(),
         countBuckets(bucket -> bucket.getLeaderId() == NodeInfo.NO_NODE),
         countBuckets(bucket -> bucket.getReplica().isRecovering()),

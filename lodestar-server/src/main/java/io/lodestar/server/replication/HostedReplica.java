@@ -126,6 +126,7 @@ final class HostedReplica implements Replica {
     }
     if (servingTerm == 0 && raft.isServing() && !closed && lease.hasPredecessorExpired()) {
       servingTerm = raft.getTerm();
+      host.countElection();
       lastProposedIndex = log.getLastIndex();
       logger.debug("Leading group {} in term {}", GroupIds.format(getGroupId()), servingTerm);
       machine.onLeadershipGained(servingTerm);

@@ -57,6 +57,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private long backlogBytes;
+  private long electionCount;
   private boolean flushing;
   private boolean syncing;
   private boolean stopping;
@@ -138,6 +139,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public long getElectionCount() {
+    return electionCount;
+  }
+
+  @Override
   public long getBacklogBytes() {
     return backlogBytes;
   }
@@ -176,6 +182,10 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   boolean isStopping() {
     return stopping;
+  }
+
+  void countElection() {
+    electionCount++;
   }
 
   void addBacklog(long byteCount) {

@@ -46,6 +46,9 @@ public interface ReplicaHost {
    */
   void setLostNodes(Set<Integer> nodeIds);
 
+  /** Returns how often a replica here has become leader, by an election or a handover. */
+  long getElectionCount();
+
   /** Returns the sum of {@link Replica#getBacklogBytes}. */
   long getBacklogBytes();
 
