@@ -30,7 +30,11 @@ final class FutureCallbacks {
   record ForLookup(CompletableFuture<Optional<StoredRow>> future) implements LookupCallback {
     @Override
     public void onRow(RowReader row, int bucket, long version) {
-      future.complete(Optional.of(new StoredRow(Row.copyOf(row), bucket, version)));
+      try {
+        future.complete(Optional.of(new StoredRow(Row.copyOf(row), bucket, version)));
+      } catch (RuntimeException e) {
+        onFailure(new LodestarException(ErrorCode.INTERNAL, "a row cannot be decoded: " + e, e));
+      }
     }
 
     @Override

@@ -29,6 +29,7 @@ final class ModelNode implements RaftContext {
   private boolean syncing;
   private boolean ticking;
   private long stateHash;
+  private int startCount;
 
   ModelNode(int id, ModelCluster cluster) {
     this.id = id;
@@ -45,6 +46,11 @@ final class ModelNode implements RaftContext {
     syncing = false;
     stateHash = 0;
     raft.start(0);
+    if (startCount++ == 0
+        && cluster.placement.bootstrap()
+        && cluster.placement.voters().contains(id)) {
+      raft.markFirstIncarnation();
+    }
     process();
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.client.dispatch;
 
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.RowPage;
@@ -33,6 +34,15 @@ public final class PageLookup extends Lookup {
   }
 
   void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {
+    try {
+      future.complete(decodePage(reader, rows, hasMore));
+    } catch (RuntimeException e) {
+      deliverFailure(
+          new LodestarException(ErrorCode.INTERNAL, "a page of rows cannot be decoded: " + e, e));
+    }
+  }
+
+  private RowPage decodePage(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {
     List<StoredRow> decoded = new ArrayList<>(rows.size());
     for (Responses.VersionedRow row : rows) {
       decoded.add(
@@ -41,7 +51,7 @@ public final class PageLookup extends Lookup {
     Schema schema = reader.getSchema();
     int[] keyColumns =
         IntStream.range(0, schema.getKeyColumnCount()).map(schema::getKeyColumn).toArray();
-    future.complete(new RowPage(decoded, hasMore ? Row.copyOf(reader, keyColumns) : null));
+    return new RowPage(decoded, hasMore ? Row.copyOf(reader, keyColumns) : null);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lodestar.client.routing;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.ErrorCode;
@@ -113,6 +114,11 @@ public final class TableContext {
   }
 
   void updateRouting(TableRouting delta) {
+    checkArgument(
+        delta.table().id() == info.id(),
+        "the routing of table id %s has the UUID of table id %s",
+        delta.table().id(),
+        info.id());
     routing = routing.applyDelta(delta);
     delta.nodes().values().forEach(node -> client.getNodes().addAddress(node.address()));
     updateInfo(routing.table());

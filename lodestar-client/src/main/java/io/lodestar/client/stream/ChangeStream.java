@@ -2,8 +2,11 @@ package io.lodestar.client.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
@@ -115,12 +118,17 @@ public final class ChangeStream implements AutoCloseable {
       openChangeCount = delivery.ranges().stream().mapToLong(OffsetRange::countChanges).sum();
       openDelivery = delivery;
     }
-    checkState(openCursor.next(), "a delivery has fewer changes than its ranges");
-    if (--openChangeCount == 0) {
-      openDelivery = null;
+    try {
+      checkState(openCursor.next(), "a delivery has fewer changes than its ranges");
+      Change change = Change.copyOf(openCursor, columns);
+      if (--openChangeCount == 0) {
+        openDelivery = null;
+      }
+      positions[openCursor.getBucket()] = openCursor.getOffset() + 1;
+      return change;
+    } catch (RuntimeException e) {
+      throw abortStream(e);
     }
-    positions[openCursor.getBucket()] = openCursor.getOffset() + 1;
-    return Change.copyOf(openCursor, columns);
   }
 
   /** Passes each change to {@code action}, until the stream is finished or closed. */
@@ -201,11 +209,26 @@ public final class ChangeStream implements AutoCloseable {
 
   private ChangeCursor newCursor(Delivery delivery) {
     if (delivery instanceof Delivery.Block block) {
-      blockCursor.wrap(block.frame());
+      try {
+        blockCursor.wrap(block.frame());
+      } catch (MalformedDataException e) {
+        throw abortStream(e);
+      }
       return block.isPartial() ? new SelectionCursor(blockCursor, block.ranges()) : blockCursor;
     }
     borrowedDelivery = (Delivery.Decoded) delivery;
     return blockCursor.wrap(borrowedDelivery.block());
+  }
+
+  /** Fails this and every later read, which would otherwise skip the undecodable changes. */
+  private LodestarException abortStream(RuntimeException cause) {
+    var failure =
+        new LodestarException(
+            ErrorCode.INTERNAL, "a block of changes cannot be decoded: " + cause, cause);
+    close();
+    queue.abort(failure);
+    openDelivery = null;
+    return failure;
   }
 
   private void consume(Delivery delivery) {

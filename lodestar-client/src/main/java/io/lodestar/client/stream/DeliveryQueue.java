@@ -64,6 +64,12 @@ final class DeliveryQueue {
     notifyAll();
   }
 
+  /** Discards what is queued, so that every further {@link #take} throws {@code cause}. */
+  synchronized void abort(LodestarException cause) {
+    close();
+    failure = cause;
+  }
+
   synchronized boolean isDrained() {
     return ended && failure == null && deliveries.isEmpty();
   }

@@ -1,5 +1,7 @@
 package io.lodestar.core.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
@@ -20,6 +22,19 @@ public record TableRouting(
     long version,
     SortedMap<Integer, List<Integer>> replicas,
     SortedMap<Integer, NodeInfo> nodes) {
+
+  public TableRouting {
+    checkArgument(table != null && replicas != null && nodes != null, "a routing lacks a field");
+    replicas.forEach(
+        (bucket, nodeIds) ->
+            checkArgument(
+                nodeIds != null
+                    && !nodeIds.isEmpty()
+                    && nodeIds.stream().allMatch(id -> id != null && nodes.get(id) != null),
+                "bucket %s has the replicas %s, which are not among the routing's nodes",
+                bucket,
+                nodeIds));
+  }
 
   /** Returns the routing of {@code table} that changed after {@code knownVersion}. */
   public static TableRouting create(

@@ -131,7 +131,9 @@ public final class Responses {
         case ROW -> {
           long version = input.readVarLong();
           int length = input.readVarInt();
-          handler.onRow(tag, version, frame, input.skip(length), length);
+          int offset = input.skip(length);
+          checkValueHeader(frame, offset, length);
+          handler.onRow(tag, version, frame, offset, length);
         }
         case NO_ROW -> handler.onNoRow(tag);
         case PAGE -> {
@@ -150,9 +152,16 @@ public final class Responses {
     List<VersionedRow> rows = new ArrayList<>();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       long version = input.readVarLong();
-      rows.add(new VersionedRow(input.readSizedBytes(), input.readSizedBytes(), version));
+      var row = new VersionedRow(input.readSizedBytes(), input.readSizedBytes(), version);
+      checkValueHeader(row.value(), 0, row.value().length);
+      rows.add(row);
     }
     return rows;
+  }
+
+  /** Handlers read a value's column count unchecked, to decide whether they know its schema. */
+  private static void checkValueHeader(byte[] array, int offset, int length) {
+    new ByteReader(array, offset, length).readVarInt();
   }
 
   private static void writeHeader(ByteWriter frame, int kind, long tag) {

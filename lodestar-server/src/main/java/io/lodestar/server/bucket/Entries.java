@@ -66,6 +66,10 @@ final class Entries {
    * {@code position}.
    */
   static boolean isSuccessor(LogPosition position, byte[] payload) {
+    if (payload.length < HEADER_LENGTH) {
+      throw new MalformedDataException(
+          "an entry has " + payload.length + " bytes; its header needs " + HEADER_LENGTH);
+    }
     if (payload[VERSION_OFFSET] != FORMAT_VERSION) {
       throw new MalformedDataException(
           "entry format version "

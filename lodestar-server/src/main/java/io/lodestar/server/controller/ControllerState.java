@@ -37,7 +37,11 @@ final class ControllerState {
   record CompletedRequest(UUID requestId, @Nullable TableInfo table) {}
 
   /** A delta whose base version is 0 replaces the metadata. */
-  record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {}
+  record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {
+    MetadataCommand {
+      checkArgument(delta != null, "a metadata command has no delta");
+    }
+  }
 
   private record MetadataSnapshot(
       byte @Nullable [] metadata, int epoch, List<CompletedRequest> requests) {}

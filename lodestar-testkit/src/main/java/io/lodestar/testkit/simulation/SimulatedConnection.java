@@ -221,7 +221,10 @@ final class SimulatedConnection implements Connection {
         target.finish(null);
       } else {
         queuedBytes -= frame.length;
-        target.receive(frame);
+        target.receive(
+            network
+                .getFrameFilter()
+                .filterFrame(process.getHost().name, target.process.getHost().name, frame));
       }
     }
     deliveryPending = false;

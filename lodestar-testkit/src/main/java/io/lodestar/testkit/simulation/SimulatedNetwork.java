@@ -26,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
   private static final long RETRANSMISSION_NANOS = 200_000_000;
 
+  /** Replaces frames as they arrive. */
+  public interface FrameFilter {
+    FrameFilter NONE = (sourceHost, targetHost, frame) -> frame;
+
+    /** Returns the frame to deliver, which must not be empty. */
+    byte[] filterFrame(String sourceHost, String targetHost, byte[] frame);
+  }
+
   /** A listening socket. */
   record Listener(SimulatedProcess process, Network.Acceptor acceptor) {}
 
@@ -41,6 +49,7 @@ public final class SimulatedNetwork {
   private long maxLatencyNanos = 200_000;
   private double lossProbability;
   private long frameCount;
+  private FrameFilter frameFilter = FrameFilter.NONE;
 
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
     this.simulation = simulation;
@@ -59,6 +68,10 @@ public final class SimulatedNetwork {
   /** Sets the share of frames that arrive only after a retransmission timeout. */
   public void setLossProbability(double probability) {
     lossProbability = probability;
+  }
+
+  public void setFrameFilter(FrameFilter filter) {
+    frameFilter = filter;
   }
 
   /** Holds back what {@code sourceHost} sends to {@code targetHost}, until {@link #heal}. */
@@ -137,6 +150,10 @@ public final class SimulatedNetwork {
 
   @Nullable Listener findListener(Address address) {
     return listeners.get(address);
+  }
+
+  FrameFilter getFrameFilter() {
+    return frameFilter;
   }
 
   void onOpened(SimulatedConnection connection) {

@@ -1,0 +1,45 @@
+package io.lodestar.core.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.bytes.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The transport's own frames, which are decoded before the sender is authenticated. */
+class HandshakeFuzzTest {
+  private static final int ROUND_COUNT = 50_000;
+
+  @Test
+  void damagedHelloIsDecodedOrMalformed() {
+    fuzzDecoder(new Hello(3, true, new UUID(1, 2), "token").encode(), Hello::decode);
+  }
+
+  @Test
+  void damagedCloseNoticeIsDecodedOrMalformed() {
+    fuzzDecoder(new CloseNotice("reason", true).encode(), CloseNotice::decode);
+  }
+
+  private static void fuzzDecoder(ByteBuf prefixedFrame, Consumer<byte[]> decoder) {
+    byte[] valid = ByteBufUtil.getBytes(prefixedFrame.skipBytes(Integer.BYTES));
+    var random = new SplittableRandom(1);
+    int malformedCount = 0;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      byte[] frame = valid.clone();
+      for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
+        frame[random.nextInt(frame.length)] = (byte) (random.nextBoolean() ? -1 : random.nextInt());
+      }
+      try {
+        decoder.accept(Arrays.copyOf(frame, random.nextInt(2 * frame.length)));
+      } catch (MalformedDataException expected) {
+        malformedCount++;
+      }
+    }
+    assertThat(malformedCount).isBetween(1, ROUND_COUNT - 1);
+  }
+}
