@@ -3,6 +3,7 @@ package io.lodestar.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
@@ -157,6 +158,37 @@ class SmallHeapIT {
   }
 
   @Test
+  void replicasAboveHeapLimitAreRefusedAndThoseBelowServe() {
+    TableSpec spec = TableSpec.of("many", Schema.parse("id INT", "id")).withReplicaCount(1);
+    assertThatThrownBy(() -> admin.createTable(spec.withBucketCount(65_536)))
+        .hasMessageContaining("but its heap allows");
+    Table table = admin.createTable(spec.withBucketCount(7000));
+    assertThat(
+            IntStream.range(0, 50_000)
+                .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id))))
+                .toList())
+        .allMatch(result -> result.join().isApplied());
+    admin.getAdmin().dropTable("many");
+  }
+
+  @Test
+  void sessionsAboveLimitAreRefusedWhileOpenOnesContinue() {
+    Table table = createTable("sessions");
+    Write write = Write.upsert(createKey(0, 0));
+    table.write(write);
+    for (List<Integer> keys : Lists.partition(IntStream.range(1, 100_000).boxed().toList(), 1000)) {
+      assertThat(keys.stream().map(key -> table.writeAsync(write, "key-" + key)).toList())
+          .allMatch(result -> result.join().isApplied());
+    }
+    try (Lodestar late =
+        Lodestar.connectToCluster(config.withRequestTimeout(Duration.ofSeconds(5)))) {
+      assertThatThrownBy(() -> late.openTable("sessions").write(write))
+          .hasMessageContaining("100000 sessions");
+    }
+    assertThat(table.write(write).isApplied()).isTrue();
+  }
+
+  @Test
   void definitionsAndBatchesAboveLimitsAreRefused() {
     String columns =
         IntStream.rangeClosed(0, Limits.MAX_COLUMN_COUNT)
@@ -171,6 +203,8 @@ class SmallHeapIT {
                         .withBucketCount(65_537)))
         .hasMessageContaining("65536");
     Table table = createTable("limits");
+    assertThatThrownBy(() -> table.upsertRow(createKey(0, 0).withValue("value", new byte[1 << 20])))
+        .hasMessageContaining("the limit is 1048576");
     assertThatThrownBy(
             () ->
                 table.write(Write.batch(Collections.nCopies(1001, Write.upsert(createKey(0, 0))))))

@@ -52,6 +52,7 @@ public final class ControllerRpcs {
    *
    * @param metadataVersion the version that the node's shards have applied
    * @param leaderlessCount its replicas that know no leader
+   * @param maxReplicaCount the replicas for which its heap has room
    * @param lostNodeIds nodes that were declared lost and are still members in its metadata
    */
   public record NodeReport(
@@ -60,6 +61,7 @@ public final class ControllerRpcs {
       int recoveringCount,
       int leaderlessCount,
       long diskFreeBytes,
+      long maxReplicaCount,
       List<Integer> lostNodeIds) {}
 
   /** A {@link NodeReport} and all buckets that the node leads. */

@@ -2,6 +2,8 @@ package io.lodestar.server.controller;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
@@ -128,7 +130,7 @@ final class TableAdmin {
             });
   }
 
-  private static TableInfo addTable(
+  private TableInfo addTable(
       MetadataEditor editor,
       AdminRpcs.CreateTable request,
       Map<String, String> options,
@@ -157,8 +159,29 @@ final class TableAdmin {
           "table '%s' needs %d running storage nodes for its replicas, but the cluster has %d"
               .formatted(table.name(), table.replicaCount(), nodes.size()));
     }
-    editor.addTable(table, TablePlanner.placeTable(metadata, table, nodes));
+    List<List<Integer>> replicasByBucket = TablePlanner.placeTable(metadata, table, nodes);
+    checkNodeCapacities(metadata, replicasByBucket);
+    editor.addTable(table, replicasByBucket);
     return table;
+  }
+
+  /** A node whose replicas exhaust its heap would fail again at every restart. */
+  private void checkNodeCapacities(ClusterMetadata metadata, List<List<Integer>> replicasByBucket) {
+    Multiset<Integer> replicaCounts = TreeMultiset.create();
+    replicasByBucket.forEach(replicaCounts::addAll);
+    List<Integer> chosenNodes = List.copyOf(replicaCounts.elementSet());
+    for (TableMetadata table : metadata.tables().values()) {
+      table.buckets().forEach(placement -> replicaCounts.addAll(placement.replicas()));
+    }
+    for (int nodeId : chosenNodes) {
+      ControllerRpcs.NodeReport report = leadership.getTracker().findReport(nodeId);
+      if (report != null && replicaCounts.count(nodeId) > report.maxReplicaCount()) {
+        throw new RpcException(
+            RpcError.FAILED_PRECONDITION,
+            "node %d would hold %d replicas, but its heap allows %d; use fewer buckets, more nodes or a larger heap"
+                .formatted(nodeId, replicaCounts.count(nodeId), report.maxReplicaCount()));
+      }
+    }
   }
 
   private static void checkName(ClusterMetadata metadata, TableInfo table) {

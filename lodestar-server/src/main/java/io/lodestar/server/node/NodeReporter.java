@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Collects the state of the shards into one report. Runs on the control loop. */
 final class NodeReporter {
+  /** An idle replica takes about 8 KiB; the rest is for the other budgets and for repairs. */
+  private static final int HEAP_BYTES_PER_REPLICA = 64 << 10;
+
   private final NodeContext node;
   private final MetadataCache cache;
   private final List<ShardAgent> agents;
@@ -46,6 +49,7 @@ final class NodeReporter {
             reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum(),
             reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
             freeBytes,
+            node.config().getMachine().heapBytes() / HEAP_BYTES_PER_REPLICA,
             cache.listUnrecordedLostNodes()),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
