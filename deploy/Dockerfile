@@ -4,6 +4,7 @@ FROM eclipse-temurin:25-jdk
 RUN useradd --system --uid 7400 lodestar && install -d -o lodestar /var/lib/lodestar
 COPY bin /opt/lodestar/bin
 COPY lib /opt/lodestar/lib
+ENV LODESTAR_JAVA_OPTIONS=-XX:InitialRAMPercentage=50
 USER lodestar
 VOLUME /var/lib/lodestar
 EXPOSE 7400 7480

@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "lodestar",
     description = "A primary-key table that is a change stream, a lookup store and a history.",
     synopsisSubcommandLabel = "COMMAND",
+    versionProvider = ProjectVersion.class,
     usageHelpAutoWidth = true)
 public final class Main {
   private static final List<Class<?>> COMMANDS =
@@ -71,6 +72,9 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Shows the version.")
+  boolean versionRequested;
 
   private Main(StandardStreams streams) {
     this.streams = streams;
