@@ -28,11 +28,19 @@ public final class ChangeEncoder {
   /** Frees the compressor's native memory, because an encoder lives in a cache. */
   private static final Cleaner CLEANER = Cleaner.create();
 
+  private static final int PREFETCH_COUNT = 32;
+  private static final int PREFETCH_LINE_COUNT = 12;
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final FileLayout layout;
   private final RowGroupBuilder builder;
   private final ChangeSplitter splitter;
   private final ChangeReader change = new ChangeReader();
   private final ByteWriter output = new ByteWriter();
+
+  /** Keeps the compiler from removing the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   /** {@code schema} must be at least as new as every change. */
   public ChangeEncoder(Schema schema) {
@@ -42,10 +50,14 @@ public final class ChangeEncoder {
     CLEANER.register(this, builder::close);
   }
 
-  /** Encodes contiguous batches of one bucket, with at least one change. */
+  /** Encodes contiguous batches of one bucket, each with at least one change. */
   public EncodedChanges encodeChanges(List<ChangeBatch> batches) throws IOException {
     try {
-      for (ChangeBatch batch : batches) {
+      for (int index = 0; index < batches.size(); index++) {
+        if (index % PREFETCH_COUNT == 0) {
+          prefetchBatches(batches.subList(index, Math.min(index + PREFETCH_COUNT, batches.size())));
+        }
+        ChangeBatch batch = batches.get(index);
         for (change.wrap(batch); change.next(); ) {
           splitter.addChange(batch, change);
         }
@@ -66,5 +78,25 @@ public final class ChangeEncoder {
     } finally {
       Reference.reachabilityFence(this);
     }
+  }
+
+  /**
+   * Loads small batches, which are scattered over the heap and have left the CPU's caches. These
+   * loads are independent, so their misses overlap; those of parsing would not.
+   */
+  private void prefetchBatches(List<ChangeBatch> batches) {
+    int sum = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      sum += batches.get(index).array().length;
+    }
+    for (int index = 0; index < batches.size(); index++) {
+      ChangeBatch batch = batches.get(index);
+      byte[] array = batch.array();
+      int last = batch.arrayOffset() + batch.byteCount() - 1;
+      for (int line = 1; line <= PREFETCH_LINE_COUNT; line++) {
+        sum += array[Math.min(batch.arrayOffset() + line * CACHE_LINE_BYTES, last)];
+      }
+    }
+    prefetchSum = sum;
   }
 }
