@@ -3,12 +3,13 @@ package io.lodestar.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.BlockCursor;
+import io.lodestar.core.stream.DecodedBlock;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
@@ -21,6 +22,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -32,8 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Times the writer, the change reader, and as-of scans against DuckDB's window query on the same
- * files. It is no part of the test suite; run it with {@code -Dtest=HistoryBenchmark}.
+ * Times the writer, compaction, the change reader, and as-of scans against DuckDB's window query on
+ * the same files. It is no part of the test suite; run it with {@code -Dtest=HistoryBenchmark}.
  */
 class HistoryBenchmark {
   private static final Schema SCHEMA = InventoryGenerator.SCHEMA;
@@ -62,6 +64,8 @@ class HistoryBenchmark {
         Statement duckDb = connection.createStatement()) {
       writeFiles();
       for (int round = 0; round < ROUND_COUNT; round++) {
+        assertThat(measure("compact", () -> runInParallel(this::copyChanges)))
+            .isEqualTo(CHANGE_COUNT);
         assertThat(
                 measure(
                     "read changes, all columns",
@@ -129,16 +133,24 @@ class HistoryBenchmark {
 
   private long readChanges(List<FileSlice> part, BitSet columns) throws IOException {
     long count = 0;
-    ChangeReader change = new ChangeReader();
-    RowReader row = new RowReader(SCHEMA);
-    try (ChangelogReader reader = new ChangelogReader(opener, columns, part)) {
-      for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-        for (change.wrap(batch); change.next(); count++) {
-          change.readRow(row);
+    DecodedBlock block = new DecodedBlock();
+    BlockCursor cursor = new BlockCursor(SCHEMA);
+    try (BlockReader reader = new BlockReader(opener, columns, part)) {
+      while (reader.readBlock(block)) {
+        for (cursor.wrap(block); cursor.next(); ) {
+          count++;
         }
       }
     }
     return count;
+  }
+
+  private long copyChanges(List<FileSlice> part) throws IOException {
+    try (ChangelogWriter writer = new ChangelogWriter(SCHEMA, OutputStream.nullOutputStream())) {
+      new ChangelogCopier(opener, writer)
+          .copySlices(part.stream().sorted(Comparator.comparingInt(FileSlice::bucket)).toList());
+      return writer.finish().rowCount();
+    }
   }
 
   /** Both engines sum the integers and the string lengths of the selected columns. */

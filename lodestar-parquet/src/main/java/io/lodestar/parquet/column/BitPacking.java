@@ -7,6 +7,9 @@ import java.util.Arrays;
 /** Packs integers into a fixed number of bits each, least significant bit first. */
 final class BitPacking {
 
+  /** With up to 7 bits of misalignment, a wider value can reach into a ninth byte. */
+  static final int MAX_SINGLE_READ_WIDTH = Long.SIZE - 7;
+
   private BitPacking() {}
 
   /** Appends {@code values[from, from + count)}, each of which fits in {@code width} bits. */
@@ -42,8 +45,7 @@ final class BitPacking {
       return;
     }
     long mask = -1L >>> (Long.SIZE - width);
-    // With up to 7 bits of misalignment, a wider value can reach into a ninth byte.
-    boolean isWide = width > Long.SIZE - 7;
+    boolean isWide = width > MAX_SINGLE_READ_WIDTH;
     for (int index = 0, bit = 0; index < count; index++, bit += width) {
       int position = offset + (bit >>> 3);
       int shift = bit & 7;

@@ -2,6 +2,7 @@ package io.lodestar.parquet.column;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import java.util.Arrays;
 
@@ -61,8 +62,7 @@ final class DeltaEncoding {
           "the delta header does not describe " + count + " values in blocks of " + BLOCK_SIZE);
     }
     byte[] array = input.getArray();
-    long value = readZigZag(input);
-    values[0] = value;
+    values[0] = readZigZag(input);
     for (int start = 1; start < count; start += BLOCK_SIZE) {
       int end = Math.min(start + BLOCK_SIZE, count);
       long minDelta = readZigZag(input);
@@ -70,10 +70,31 @@ final class DeltaEncoding {
       for (int from = start; from < end; from += MINIBLOCK_SIZE) {
         int width = array[widthsOffset++];
         int offset = input.skip(width * MINIBLOCK_SIZE / Byte.SIZE);
-        BitPacking.unpack(array, offset, width, values, from, Math.min(MINIBLOCK_SIZE, end - from));
+        decodeMiniblock(
+            array, offset, width, minDelta, values, from, Math.min(from + MINIBLOCK_SIZE, end));
       }
-      for (int index = start; index < end; index++) {
+    }
+  }
+
+  /** Fills {@code values[from, to)}, which continue from the element before them. */
+  private static void decodeMiniblock(
+      byte[] array, int offset, int width, long minDelta, long[] values, int from, int to) {
+    long value = values[from - 1];
+    if (width > BitPacking.MAX_SINGLE_READ_WIDTH) {
+      BitPacking.unpack(array, offset, width, values, from, to - from);
+      for (int index = from; index < to; index++) {
         value += values[index] + minDelta;
+        values[index] = value;
+      }
+    } else if (width == 0) {
+      for (int index = from; index < to; index++) {
+        value += minDelta;
+        values[index] = value;
+      }
+    } else {
+      long mask = (1L << width) - 1;
+      for (int index = from, bit = 0; index < to; index++, bit += width) {
+        value += ((Bytes.getLong(array, offset + (bit >>> 3)) >>> (bit & 7)) & mask) + minDelta;
         values[index] = value;
       }
     }
