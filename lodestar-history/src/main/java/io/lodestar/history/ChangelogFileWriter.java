@@ -3,6 +3,7 @@ package io.lodestar.history;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.history.blob.ThrottledOutputStream;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.TableStore;
@@ -23,22 +24,37 @@ import java.util.List;
 
 /** Streams one changelog file to the blob store. One thread uses it at a time; it blocks. */
 public final class ChangelogFileWriter implements AutoCloseable {
+  public static final long NO_RATE_LIMIT = 0;
+
   private final String name;
   private final OutputStream output;
   private final ChangelogWriter writer;
 
   public ChangelogFileWriter(TableStore store, Schema schema, String name) {
+    this(store, schema, name, NO_RATE_LIMIT);
+  }
+
+  private ChangelogFileWriter(
+      TableStore store, Schema schema, String name, long maxBytesPerSecond) {
     this.name = name;
-    output = store.getBlobStore().create(store.getBlobName(name));
+    OutputStream object = store.getBlobStore().create(store.getBlobName(name));
+    output =
+        maxBytesPerSecond == NO_RATE_LIMIT
+            ? object
+            : new ThrottledOutputStream(object, maxBytesPerSecond);
     writer = new ChangelogWriter(schema, output);
   }
 
   /** Copies {@code ranges}, which are in bucket order and from one day, into a new file. */
   public static ChangelogFile copyRanges(
-      RangeIndex source, List<OffsetRange> ranges, TableStore target, String name)
+      RangeIndex source,
+      List<OffsetRange> ranges,
+      TableStore target,
+      String name,
+      long maxBytesPerSecond)
       throws IOException {
     Schema schema = source.getHead().table().schema();
-    try (var writer = new ChangelogFileWriter(target, schema, name)) {
+    try (var writer = new ChangelogFileWriter(target, schema, name, maxBytesPerSecond)) {
       var copier = new ChangelogCopier(source.createOpener(), writer.writer);
       BucketChunks.processChunks(
           ranges,

@@ -146,7 +146,8 @@ public final class TestTable {
     List<Segment> segments = CompactionPolicy.selectSegments(getHead(), options, nowMicros);
     List<ChangelogFile> files = new ArrayList<>();
     for (var ranges : CompactionPolicy.planFiles(store, segments, options.targetFileBytes())) {
-      files.addAll(runTask(new CompactionTask(info, getHead().sequence(), ranges)).files());
+      files.addAll(
+          runTask(new CompactionTask(info, getHead().sequence(), ranges, 1L << 30)).files());
     }
     return segments.isEmpty() ? null : new HistoryUpdate.ReplaceSegments(segments, files);
   }

@@ -21,6 +21,9 @@ public final class BasePolicy {
 
   private static final int MAX_BUCKETS_PER_TASK = 256;
 
+  /** The buckets' thresholds are spread over this fraction above the least. */
+  private static final double MAX_STAGGER = 0.5;
+
   private BasePolicy() {}
 
   /**
@@ -68,7 +71,9 @@ public final class BasePolicy {
     long changeCount = countNewChanges(head, bucket);
     long ageMicros = nowMicros - base.createdMicros();
     long intervalCount = Math.max(1, base.rowCount() / ROWS_PER_INTERVAL);
-    return changeCount >= Math.max(base.rowCount(), options.baseMinChanges())
+    // Buckets grow at the same rate, and with one threshold would all become due at once.
+    double staggerFactor = 1 + MAX_STAGGER * bucket / head.baseSummaries().size();
+    return changeCount >= staggerFactor * Math.max(base.rowCount(), options.baseMinChanges())
         || (changeCount > 0
             && (ageMicros / intervalCount >= TimeUnit.MICROSECONDS.convert(options.baseInterval())
                 || ageMicros >= retention.getGranularityMicros()));

@@ -37,6 +37,11 @@ public final class CompactionPolicy {
   /** Compacted files are rewritten if that reduces their number by at least this factor. */
   private static final int MIN_FILE_REDUCTION = 4;
 
+  private static final long MIN_BYTES_PER_SECOND = 64L << 20;
+
+  /** Compaction may write this many times as fast as its input was tiered. */
+  private static final int RATE_HEADROOM_FACTOR = 3;
+
   private record SizedRange(int day, FileRange range, long byteCount) {}
 
   private CompactionPolicy() {}
@@ -77,6 +82,19 @@ public final class CompactionPolicy {
         .filter(segment -> isFragmented(segment, options))
         .limit(1)
         .toList();
+  }
+
+  /**
+   * Returns the rate at which each of {@code taskCount} concurrent tasks may write. Copying pages
+   * at full speed would saturate a storage node's disk or network for seconds.
+   */
+  public static long getMaxBytesPerSecond(List<Segment> segments, int taskCount) {
+    long byteCount = segments.stream().mapToLong(Segment::byteCount).sum();
+    long seconds =
+        TimeUnit.MICROSECONDS.toSeconds(
+            segments.getLast().maxTimestamp() - segments.getFirst().minTimestamp());
+    return Math.max(
+        MIN_BYTES_PER_SECOND, RATE_HEADROOM_FACTOR * byteCount / Math.max(1, seconds) / taskCount);
   }
 
   /** Divides the changes of {@code segments} into output files. Blocks. */

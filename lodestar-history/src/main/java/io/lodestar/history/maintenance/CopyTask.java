@@ -38,7 +38,11 @@ public record CopyTask(
         copyObject(source, file.name(), file.length(), target, name);
         result.files().add(new ChangelogFile(name, file.length(), 0, file.ranges()));
       } else if (!kept.isEmpty()) {
-        result.files().add(ChangelogFileWriter.copyRanges(source, kept, target, name));
+        result
+            .files()
+            .add(
+                ChangelogFileWriter.copyRanges(
+                    source, kept, target, name, ChangelogFileWriter.NO_RATE_LIMIT));
       }
     }
     for (Base base : bases) {

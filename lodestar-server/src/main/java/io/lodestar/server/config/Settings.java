@@ -365,8 +365,8 @@ public final class Settings {
           "history.base-min-changes",
           ofInteger(1, Integer.MAX_VALUE),
           "1000000",
-          "A bucket gets a new base early, once it has more changes since the last one than both"
-              + " this number and its row count.");
+          "A bucket gets a new base early, once its changes since the last one are 1 to 1.5 times"
+              + " the greater of this number and its row count.");
 
   public static final Setting<String> S3_ENDPOINT =
       define(

@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import com.google.common.collect.TreeMultiset;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
@@ -85,7 +86,7 @@ final class TableMaintenance {
     context
         .runBlocking(
             () -> CompactionPolicy.planFiles(publisher.getStore(), segments, targetFileBytes))
-        .thenCompose(plannedFiles -> runCompactionTasks(head, plannedFiles))
+        .thenCompose(plannedFiles -> runCompactionTasks(head, segments, plannedFiles))
         .thenCompose(
             files -> publisher.submitUpdate(new HistoryUpdate.ReplaceSegments(segments, files)))
         .whenComplete(
@@ -98,11 +99,19 @@ final class TableMaintenance {
   }
 
   private CompletableFuture<List<ChangelogFile>> runCompactionTasks(
-      Head head, List<List<OffsetRange>> plannedFiles) {
+      Head head, List<Segment> segments, List<List<OffsetRange>> plannedFiles) {
+    int concurrentCount = Math.max(1, Math.min(plannedFiles.size(), dispatcher.countWorkers()));
+    long maxBytesPerSecond =
+        dispatcher.hasDedicatedWorkers()
+            ? ChangelogFileWriter.NO_RATE_LIMIT
+            : CompactionPolicy.getMaxBytesPerSecond(segments, concurrentCount);
     return dispatcher
         .submitTasks(
             plannedFiles.stream()
-                .map(ranges -> new CompactionTask(head.table(), head.sequence(), ranges))
+                .map(
+                    ranges ->
+                        new CompactionTask(
+                            head.table(), head.sequence(), ranges, maxBytesPerSecond))
                 .toList())
         .thenApply(results -> results.stream().flatMap(result -> result.files().stream()).toList());
   }

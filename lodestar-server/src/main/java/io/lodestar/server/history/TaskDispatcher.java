@@ -36,6 +36,7 @@ final class TaskDispatcher {
   private final Set<Integer> excludedNodes = new HashSet<>();
 
   private List<NodeInfo> workers = List.of();
+  private boolean hasDedicatedWorkers;
   private int nextWorker;
 
   TaskDispatcher(LeaderContext context) {
@@ -44,6 +45,11 @@ final class TaskDispatcher {
 
   int countWorkers() {
     return workers.size();
+  }
+
+  /** Returns whether tasks go to worker nodes, which serve no requests. */
+  boolean hasDedicatedWorkers() {
+    return hasDedicatedWorkers;
   }
 
   /** Queues {@code task}. The result fails after {@link #MAX_ATTEMPT_COUNT} failed runs. */
@@ -65,7 +71,8 @@ final class TaskDispatcher {
 
   void poll() {
     workers = findLiveNodes(NodeState.WORKER);
-    if (workers.isEmpty()) {
+    hasDedicatedWorkers = !workers.isEmpty();
+    if (!hasDedicatedWorkers) {
       workers = findLiveNodes(NodeState.ACTIVE);
     }
     for (int nodeId : List.copyOf(jobsByNode.keySet())) {
