@@ -4,8 +4,6 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.runtime.LatencyEstimate;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Matches the responses of one link to the requests that were sent on it. */
@@ -13,10 +11,7 @@ final class ResponseHandler implements Responses.Handler {
   private final Dispatcher dispatcher;
   private final ShardLink link;
 
-  /** Tags are never reused, so a late response cannot answer another lookup. */
-  private final Long2ObjectOpenHashMap<Lookup> lookups = new Long2ObjectOpenHashMap<>();
-
-  private long nextLookupTag;
+  private final TagTable<Lookup> lookups = new TagTable<>();
 
   /** An estimate that only decides whether writes are coalesced. */
   private int awaitedWriteCount;
@@ -37,8 +32,7 @@ final class ResponseHandler implements Responses.Handler {
   }
 
   long registerLookup(Lookup lookup) {
-    lookups.put(nextLookupTag, lookup);
-    return nextLookupTag++;
+    return lookups.add(lookup);
   }
 
   void recordSentWrites(int count) {
@@ -65,18 +59,13 @@ final class ResponseHandler implements Responses.Handler {
   void abandonRequests() {
     awaitedWriteCount = 0;
     sampledWriteCount = 0;
-    lookups.values().forEach(lookup -> lookup.getQueue().requeue(lookup));
-    lookups.clear();
+    lookups.removeIf(lookup -> true).forEach(lookup -> lookup.getQueue().requeue(lookup));
   }
 
   void failExpiredLookups(long nowNanos) {
-    if (lookups.isEmpty()) {
-      return;
+    for (Lookup expired : lookups.removeIf(lookup -> lookup.isExpired(nowNanos))) {
+      expired.getQueue().failInFlight(expired, expired.getQueue().newTimeoutException());
     }
-    List<Lookup> expired = new ArrayList<>();
-    lookups.values().removeIf(lookup -> lookup.isExpired(nowNanos) && expired.add(lookup));
-    expired.forEach(
-        lookup -> lookup.getQueue().failInFlight(lookup, lookup.getQueue().newTimeoutException()));
   }
 
   @Override
