@@ -96,7 +96,9 @@ public final class Cells {
     boolean valid =
         switch (type.kind()) {
           case BOOLEAN -> (array[offset] & ~1) == 0;
-          case STRING -> com.google.common.base.Utf8.isWellFormed(array, offset, length);
+          case STRING ->
+              isAscii(array, offset, length)
+                  || com.google.common.base.Utf8.isWellFormed(array, offset, length);
           case DECIMAL ->
               width == Long.BYTES
                   ? fitsPrecision(type, Bytes.getLong(array, offset))
@@ -227,5 +229,18 @@ public final class Cells {
     if (!inRange) {
       throw new ArithmeticException("overflow");
     }
+  }
+
+  /** Tests eight bytes at a time. It returns false for fewer, which are left to the caller. */
+  private static boolean isAscii(byte[] array, int offset, int length) {
+    if (length < Long.BYTES) {
+      return false;
+    }
+    int lastOffset = offset + length - Long.BYTES;
+    long bits = Bytes.getLong(array, lastOffset);
+    for (int position = offset; position < lastOffset; position += Long.BYTES) {
+      bits |= Bytes.getLong(array, position);
+    }
+    return (bits & 0x8080808080808080L) == 0;
   }
 }
