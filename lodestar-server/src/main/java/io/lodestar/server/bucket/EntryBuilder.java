@@ -104,8 +104,16 @@ final class EntryBuilder {
     checksum = Entries.getChecksum(payload);
     baseOffset += changeCount;
     changeCount = 0;
-    changes.clearAndTrim(MAX_RETAINED_CAPACITY);
-    records.clearAndTrim(MAX_RETAINED_CAPACITY);
+    changes.clear();
+    records.clear();
     return payload;
+  }
+
+  /** Frees large buffers of an empty builder. A busy bucket would have to grow them again. */
+  void trimBuffers() {
+    if (getLength() == 0) {
+      changes.clearAndTrim(MAX_RETAINED_CAPACITY);
+      records.clearAndTrim(MAX_RETAINED_CAPACITY);
+    }
   }
 }

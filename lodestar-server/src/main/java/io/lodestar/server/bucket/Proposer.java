@@ -77,6 +77,9 @@ final class Proposer {
     for (int remaining = proposal.waiterCount(); remaining > 0; remaining--) {
       waiters.removeFirst().onApplied();
     }
+    if (proposals.isEmpty()) {
+      entry.trimBuffers();
+    }
   }
 
   void abandon() {
