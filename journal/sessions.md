@@ -21,6 +21,9 @@ expired session must never reopen: a delayed duplicate would then apply a second
   floor above every clock at expiry. The stamp is now fixed at opening, and one more than a day ahead is refused.
 - Expiry was to follow from entry timestamps alone. A leader could then evaluate a write of a session that
   an earlier, unapplied entry expires. Expiry is now an explicit record, never of a session with unapplied writes.
+- Idle time was measured by the wall clock. When a leader's clock jumped forward by an hour, every session expired
+  at once, and a write with an idempotency key was applied twice within three seconds. Each replica now measures
+  idle time by its own monotonic clock, and a restart starts it again. Only the leader's decision is logged.
 
 ## One path for attempts and retries
 

@@ -77,6 +77,7 @@ public final class Bucket implements StateMachine, Changelog {
     StoredState stored =
         durableState == null ? StoredState.ofEmptyBucket() : StoredState.decode(durableState);
     state = stored.logState();
+    state.getSessions().restartTimeouts(context.loop().getNanoTime());
     flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
     Snapshot logStart = replica.getLogStart();
@@ -210,7 +211,7 @@ public final class Bucket implements StateMachine, Changelog {
       return;
     }
     Epoch oldEpoch = state.getEpoch();
-    boolean keepsLog = state.apply(index, payload);
+    boolean keepsLog = state.apply(index, payload, context.loop().getNanoTime());
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
       enterEpoch(keepsLog);
       return;
@@ -277,6 +278,7 @@ public final class Bucket implements StateMachine, Changelog {
   public void installSnapshot(long index, byte[] payload) {
     Epoch oldEpoch = state.getEpoch();
     state = index == 0 ? new LogState() : LogState.read(new ByteReader(payload));
+    state.getSessions().restartTimeouts(context.loop().getNanoTime());
     resetHotLog();
     flushedIndex = Math.min(flushedIndex, index);
     adoptLoggedSchema();

@@ -25,7 +25,7 @@ final class Leader {
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
   private static final long MAX_QUEUED_BYTES = 4 << 20;
-  private static final long EXPIRY_INTERVAL_MICROS = 1_000_000;
+  private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
   /** A run between its arrival and its response. */
   private final class PendingRun implements Proposer.Waiter {
@@ -94,7 +94,7 @@ final class Leader {
   private Evaluator evaluator;
   private int loggedColumnCount;
   private long queuedBytes;
-  private long lastExpiryMicros;
+  private long lastExpiryNanos;
 
   Leader(
       BucketContext context,
@@ -193,7 +193,7 @@ final class Leader {
     if (refusal == null) {
       pending.session = sessions.admit(pending.run);
     }
-    expireSessions(nowMicros);
+    expireSessions();
     if (refusal != null) {
       pending.refuse(
           refusal,
@@ -265,12 +265,13 @@ final class Leader {
     }
   }
 
-  private void expireSessions(long nowMicros) {
-    if (Math.abs(nowMicros - lastExpiryMicros) < EXPIRY_INTERVAL_MICROS) {
+  private void expireSessions() {
+    long nowNanos = context.loop().getNanoTime();
+    if (Math.abs(nowNanos - lastExpiryNanos) < EXPIRY_INTERVAL_NANOS) {
       return;
     }
-    lastExpiryMicros = nowMicros;
-    if (sessions.startExpiry(nowMicros - context.sessionTimeoutMicros(), entry)) {
+    lastExpiryNanos = nowNanos;
+    if (sessions.startExpiry(nowNanos - 1000 * context.sessionTimeoutMicros(), entry)) {
       awaitEntry(sessions::finishExpiry, () -> {});
     }
   }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * sessions.
  */
 final class LogState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final SessionTable sessions;
   private LogPosition position;
@@ -68,7 +68,7 @@ final class LogState {
    *
    * @return false if it starts an epoch that discards the changes that history does not have
    */
-  boolean apply(long index, byte[] payload) {
+  boolean apply(long index, byte[] payload, long nowNanos) {
     position = position.advance(index, payload);
     ByteReader records = Entries.getRecords(payload);
     if (records.hasRemaining() && payload[records.getPosition()] == Entries.EPOCH) {
@@ -76,7 +76,7 @@ final class LogState {
       return applyEpoch(Epoch.read(records), records.readBoolean());
     }
     if (index > sessionIndex) {
-      applyRecords(records, Entries.getBaseOffset(payload));
+      applyRecords(records, Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
     return true;
@@ -144,7 +144,7 @@ final class LogState {
     return keepsLog;
   }
 
-  private void applyRecords(ByteReader input, long baseOffset) {
+  private void applyRecords(ByteReader input, long baseOffset, long nowNanos) {
     Session session = null;
     while (input.hasRemaining()) {
       int kind = input.readByte();
@@ -156,7 +156,7 @@ final class LogState {
                   input.readLong(),
                   input.readVarLong(),
                   input.readVarLong(),
-                  position.timestampMicros());
+                  nowNanos);
           long firstSequence = input.readVarLong();
           checkState(
               firstSequence == session.getNextSequence(),

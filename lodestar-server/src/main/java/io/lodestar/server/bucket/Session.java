@@ -14,7 +14,9 @@ final class Session {
   private final long id;
   private final long stamp;
   private final long fingerprint;
-  private long lastActiveMicros;
+
+  /** By this process's monotonic clock, so that a wall clock that jumps expires nothing. */
+  private long lastActiveNanos;
 
   /** The results of {@code [confirmedSequence, nextSequence)} are retained. */
   private long confirmedSequence;
@@ -45,8 +47,8 @@ final class Session {
     return fingerprint;
   }
 
-  long getLastActiveMicros() {
-    return lastActiveMicros;
+  long getLastActiveNanos() {
+    return lastActiveNanos;
   }
 
   long getConfirmedSequence() {
@@ -58,9 +60,9 @@ final class Session {
   }
 
   /** Notes activity, and forgets the results below {@code newConfirmedSequence}. */
-  void touch(long newConfirmedSequence, long timestampMicros) {
+  void touch(long newConfirmedSequence, long nowNanos) {
 
-    lastActiveMicros = timestampMicros;
+    lastActiveNanos = nowNanos;
     confirmedSequence = Math.max(confirmedSequence, newConfirmedSequence);
     nextSequence = Math.max(nextSequence, confirmedSequence);
     if (errors != null) {
@@ -102,7 +104,6 @@ final class Session {
     output.writeLong(id);
     output.writeLong(stamp);
     output.writeVarLong(fingerprint);
-    output.writeLong(lastActiveMicros);
     output.writeVarLong(confirmedSequence);
     output.writeVarLong(nextSequence - confirmedSequence);
     for (long sequence = confirmedSequence; sequence < nextSequence; sequence++) {
@@ -114,8 +115,7 @@ final class Session {
 
   static Session read(ByteReader input) {
     Session session = new Session(input.readLong(), input.readLong(), input.readVarLong());
-    long lastActiveMicros = input.readLong();
-    session.touch(input.readVarLong(), lastActiveMicros);
+    session.touch(input.readVarLong(), 0);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       session.addResult(
           WriteStatus.fromCode(input.readByte()), input.readVarLong(), input.readString());

@@ -112,15 +112,16 @@ final class SessionOverlay {
   }
 
   /**
-   * Logs the expiry of sessions that have been idle since before {@code cutoffMicros}. If it
-   * returns true, {@link #finishExpiry} must follow once the entry is applied.
+   * Logs the expiry of sessions that have been idle since before {@code cutoffNanos}. If it returns
+   * true, {@link #finishExpiry} must follow once the entry is applied.
    */
-  boolean startExpiry(long cutoffMicros, EntryBuilder entry) {
+  boolean startExpiry(long cutoffNanos, EntryBuilder entry) {
     if (!expiringIds.isEmpty()) {
       return false;
     }
     for (Session session : table.getSessions()) {
-      if (session.getLastActiveMicros() >= cutoffMicros || expiringIds.size() == MAX_EXPIRY_COUNT) {
+      if (session.getLastActiveNanos() - cutoffNanos >= 0
+          || expiringIds.size() == MAX_EXPIRY_COUNT) {
         break;
       }
       if (!activeSessions.containsKey(session.getId())) {

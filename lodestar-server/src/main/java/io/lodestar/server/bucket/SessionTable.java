@@ -31,15 +31,19 @@ final class SessionTable {
   }
 
   /** Opens the session if needed, and applies {@link Session#touch}. */
-  Session touch(
-      long id, long stamp, long fingerprint, long confirmedSequence, long timestampMicros) {
+  Session touch(long id, long stamp, long fingerprint, long confirmedSequence, long nowNanos) {
     Session session = sessions.getAndMoveToLast(id);
     if (session == null) {
       session = new Session(id, stamp, fingerprint);
       sessions.put(id, session);
     }
-    session.touch(confirmedSequence, timestampMicros);
+    session.touch(confirmedSequence, nowNanos);
     return session;
+  }
+
+  /** Must follow {@link #read}, because times of activity are not stored. */
+  void restartTimeouts(long nowNanos) {
+    sessions.values().forEach(session -> session.touch(0, nowNanos));
   }
 
   void expire(long id) {

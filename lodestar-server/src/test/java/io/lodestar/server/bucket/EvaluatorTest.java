@@ -220,7 +220,7 @@ class EvaluatorTest {
   private void applyEntry() {
     byte[] payload = unappliedEntries.removeFirst();
     assertThat(Entries.isSuccessor(state.getPosition(), payload)).isTrue();
-    assertThat(state.apply(state.getPosition().index() + 1, payload)).isTrue();
+    assertThat(state.apply(state.getPosition().index() + 1, payload, 0)).isTrue();
     ChangeReader changes = new ChangeReader().wrap(Entries.getChanges(0, payload));
     while (changes.next()) {
       byte[] key =

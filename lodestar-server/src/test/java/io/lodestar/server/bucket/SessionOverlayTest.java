@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class SessionOverlayTest {
   private static final long NOW_MICROS = 1_000_000_000;
+  private static final long NOW_NANOS = 5_000;
 
   private final LogState state = new LogState();
   private final EntryBuilder entry = new EntryBuilder(state.getPosition());
@@ -39,8 +40,8 @@ class SessionOverlayTest {
   void expiredSessionNeverReopensEvenIfTheClockGoesBack() {
     WriteRun run = newRun(1, 500, 0, 0);
     commitWrite(run);
-    assertThat(sessions.startExpiry(NOW_MICROS, entry)).isFalse();
-    assertThat(sessions.startExpiry(NOW_MICROS + 1, entry)).isTrue();
+    assertThat(sessions.startExpiry(NOW_NANOS, entry)).isFalse();
+    assertThat(sessions.startExpiry(NOW_NANOS + 1, entry)).isTrue();
     assertThat(sessions.check(run, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
     commitEntry();
     sessions.finishExpiry();
@@ -88,6 +89,7 @@ class SessionOverlayTest {
   }
 
   private void commitEntry() {
-    boolean unused = state.apply(state.getPosition().index() + 1, entry.seal(NOW_MICROS));
+    boolean unused =
+        state.apply(state.getPosition().index() + 1, entry.seal(NOW_MICROS), NOW_NANOS);
   }
 }

@@ -3,6 +3,10 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -27,6 +31,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes and lookups while leaders, networks and clocks fail. */
 class RequestScenarioTest {
+  @Test
+  void idempotencyKeyOutlastsAClockJumpButNotTheSessionTimeout() {
+    var scenario = new Scenario(1, 3, Map.of("session.timeout", "10s"));
+    scenario.stopLoad();
+    Table table = scenario.client.getTable();
+    Write delete = Write.delete(Row.of("shop", KEY.shop()).withValue("item", KEY.item()));
+    WriteResult original = scenario.await(table.writeAsync(delete, "key"));
+
+    scenario.awaitLeader().getHost().setClockOffset(Duration.ofHours(1));
+    scenario.runMillis(2000);
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 1)));
+    scenario.runMillis(100);
+    assertThat(scenario.await(table.writeAsync(delete, "key"))).isEqualTo(original);
+
+    scenario.runMillis(12_000);
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 1)));
+    scenario.runMillis(100);
+    assertThat(scenario.await(table.writeAsync(delete, "key"))).isNotEqualTo(original);
+  }
+
   @Test
   void concurrentReservationsNeverOversell() {
     var scenario = new Scenario(1);
