@@ -21,6 +21,7 @@ import io.lodestar.check.event.Event.Trailer;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
 import java.time.Duration;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -90,6 +90,7 @@ public final class Recorder implements AutoCloseable {
    * Starts clients that together submit about {@code writesPerSecond} writes, and as many lookups.
    */
   public void startLoad(int writesPerSecond) {
+    retryUntilRecovered("first writes", this::writeAllOwners);
     startRequests(longTimeoutClient, 0.45 * writesPerSecond, MAX_PENDING_REQUEST_COUNT);
     startRequests(shortTimeoutClient, 0.4 * writesPerSecond, MAX_PENDING_REQUEST_COUNT);
     // The pending lines must fit in the pipe, or a stalled command would block its submitter.
@@ -98,9 +99,13 @@ public final class Recorder implements AutoCloseable {
     for (int index = 0; index < 4; index++) {
       startLoop(
           "java keyed write",
-          20,
-          () -> repeatKeyedWrite(List.of(shortTimeoutClient, longTimeoutClient)));
-      startLoop("http keyed write", 50, () -> repeatKeyedWrite(List.of(http)));
+          50,
+          new KeyedWriter(client, generator, List.of(shortTimeoutClient, longTimeoutClient))
+              ::submitWrites);
+      startLoop(
+          "http keyed write",
+          100,
+          new KeyedWriter(client, generator, List.of(http, http))::submitWrites);
     }
     for (Endpoint endpoint : List.of(longTimeoutClient, http)) {
       var follower = new Follower(client, endpoint, BUCKET_COUNT);
@@ -233,23 +238,6 @@ public final class Recorder implements AutoCloseable {
             });
   }
 
-  /** Sends a write twice at once, and then again until one more attempt has a result. */
-  private void repeatKeyedWrite(List<Endpoint> endpoints) {
-    long writeId = client.allocateId();
-    List<Operation> operations = generator.drawWrite();
-    Stream.of(endpoints.getFirst(), endpoints.getLast())
-        .map(endpoint -> client.submitWrite(endpoint, writeId, operations, true))
-        .toList()
-        .forEach(CompletableFuture::join);
-    do {
-      sleepUninterruptibly(Duration.ofMillis(ThreadLocalRandom.current().nextInt(200)));
-    } while (!client
-            .submitWrite(endpoints.getFirst(), writeId, operations, true)
-            .join()
-            .isEvaluated()
-        && loading);
-  }
-
   private void commitAndFindOffsets() {
     Map<Integer, Long> offsets = client.getDeliveredEndOffsets();
     if (offsets.size() == BUCKET_COUNT) {
@@ -313,6 +301,25 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /** Lets the changelog show the bucket of each owner. */
+  private void writeAllOwners() {
+    var writes =
+        LongStream.range(0, RequestGenerator.OWNER_COUNT)
+            .mapToObj(
+                owner ->
+                    new Operation(
+                        Operation.Kind.UPSERT, new Key(owner, 0), 10, Operation.Condition.NONE, 0))
+            .map(
+                operation ->
+                    client.submitWrite(
+                        longTimeoutClient, client.allocateId(), List.of(operation), false))
+            .toList();
+    if (!writes.stream().map(CompletableFuture::join).toList().stream()
+        .allMatch(Outcome::isEvaluated)) {
+      throw new UnavailableException("a write failed");
+    }
+  }
+
   private void lookUpAllKeys() {
     var lookups =
         LongStream.range(0, RequestGenerator.OWNER_COUNT * RequestGenerator.ITEMS_PER_OWNER)
@@ -334,11 +341,7 @@ public final class Recorder implements AutoCloseable {
     while (!client.tryRequest(name, request)) {
       if (log.getNanos() > deadlineNanos) {
         log.addEvent(
-            new Failure(
-                name,
-                log.getNanos(),
-                false,
-                "no success within " + RECOVERY_TIMEOUT + " after the faults ended"));
+            new Failure(name, log.getNanos(), false, "no success within " + RECOVERY_TIMEOUT));
         return;
       }
       sleepUninterruptibly(Duration.ofMillis(500));

@@ -40,7 +40,9 @@ final class Changelog {
     return buckets.get(bucket);
   }
 
-  /** An owner without changes has no rows at any offset, so any bucket can stand for its own. */
+  /**
+   * A recording starts with a write of each owner, so only one whose writes are lost is unknown.
+   */
   int getBucketOf(long owner) {
     return bucketsByOwner.getOrDefault(owner, 0);
   }

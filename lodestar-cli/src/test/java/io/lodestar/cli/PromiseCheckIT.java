@@ -1,0 +1,43 @@
+package io.lodestar.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.fault.FaultInjector;
+import io.lodestar.check.fault.LocalRun;
+import io.lodestar.check.verify.RecordingChecker;
+import io.lodestar.check.verify.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of the independent check; {@code bin/check-promises} makes longer ones. */
+class PromiseCheckIT {
+  @Test
+  void clientsOfEveryInterfaceSeeNoViolationDuringFaults(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("recording.jsonl.gz");
+    var faults = List.of(FaultInjector.Kind.PAUSE_AND_ISOLATE, FaultInjector.Kind.WIPE_DISK);
+    new LocalRun(3, Map.of(), 200, faults, Duration.ZERO, 1)
+        .recordRun(directory.resolve("cluster"), file);
+
+    Report report = RecordingChecker.checkEvents(EventLog.readEvents(file));
+
+    report.print(System.out);
+    assertThat(report.getViolations()).isEmpty();
+    assertThat(report.getStatistics())
+        .containsKeys(
+            "write attempts: java APPLIED",
+            "lookups: java",
+            "changes read: java",
+            "changes read: http",
+            "changes read: cli",
+            "scans: java",
+            "scans: http",
+            "scans: sql");
+  }
+}
