@@ -1,11 +1,11 @@
 package io.lodestar.server.stream;
 
-import io.lodestar.core.history.OffsetRange;
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,47 +17,60 @@ final class BlockCache {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A cached block. Older ones have lower sequence numbers. */
-  record Entry(Channel channel, SharedBlock block, long sequence, long creationNanos) {}
+  static final class Entry {
+    final long sequence;
+    private final long creationNanos;
+
+    /** Null once evicted, which spares eviction a visit to the index of each bucket. */
+    private @Nullable SharedBlock block;
+
+    private Entry(SharedBlock block, long sequence, long creationNanos) {
+      this.block = block;
+      this.sequence = sequence;
+      this.creationNanos = creationNanos;
+    }
+
+    SharedBlock getBlock() {
+      return requireNonNull(block);
+    }
+
+    boolean isEvicted() {
+      return block == null;
+    }
+  }
 
   private record Key(Channel channel, BucketFeed feed) {}
-
-  private record IndexedRange(long startOffset, Entry entry) {}
 
   private final EventLoop loop;
   private final long capacityBytes;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-
-  /** The cached ranges of each bucket, by end offset. */
-  private final Map<Key, TreeMap<Long, IndexedRange>> indexes = new HashMap<>();
-
+  private final Map<Key, RangeIndex> indexes = new HashMap<>();
   private long byteCount;
   private long nextSequence;
+  private long lastSweepNanos;
 
   BlockCache(EventLoop loop, long capacityBytes) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
+    lastSweepNanos = loop.getNanoTime();
   }
 
   void addBlock(Channel channel, SharedBlock block) {
-    var entry = new Entry(channel, block, nextSequence++, loop.getNanoTime());
+    var entry = new Entry(block, nextSequence++, loop.getNanoTime());
     entries.add(entry);
     byteCount += block.byteCount;
     for (int i = 0; i < block.feeds.size(); i++) {
-      OffsetRange range = block.block.getRanges().get(i);
       indexes
-          .computeIfAbsent(new Key(channel, block.feeds.get(i)), _ -> new TreeMap<>())
-          .put(range.endOffset(), new IndexedRange(range.startOffset(), entry));
+          .computeIfAbsent(new Key(channel, block.feeds.get(i)), _ -> new RangeIndex())
+          .addRange(block.block.getRanges().get(i), entry);
     }
     evictBlocks();
   }
 
   /** Returns a block that holds the reader's next change, or null. */
   @Nullable Entry findBlock(BucketReader reader) {
-    var index = indexes.get(new Key(reader.getSubscriber().getChannel(), reader.getFeed()));
-    var candidate = index == null ? null : index.higherEntry(reader.getNextOffset());
-    return candidate != null && candidate.getValue().startOffset() <= reader.getNextOffset()
-        ? candidate.getValue().entry()
-        : null;
+    RangeIndex index = indexes.get(new Key(reader.getSubscriber().getChannel(), reader.getFeed()));
+    return index == null ? null : index.findEntry(reader.getNextOffset());
   }
 
   boolean isEmpty() {
@@ -68,22 +81,14 @@ final class BlockCache {
     long nowNanos = loop.getNanoTime();
     while (!entries.isEmpty()
         && (byteCount > capacityBytes
-            || nowNanos - entries.getFirst().creationNanos() > MAX_AGE_NANOS)) {
+            || nowNanos - entries.getFirst().creationNanos > MAX_AGE_NANOS)) {
       Entry entry = entries.remove();
-      SharedBlock block = entry.block();
-      byteCount -= block.byteCount;
-      for (int i = 0; i < block.feeds.size(); i++) {
-        long endOffset = block.block.getRanges().get(i).endOffset();
-        indexes.computeIfPresent(
-            new Key(entry.channel(), block.feeds.get(i)),
-            (_, index) -> {
-              // A newer block with the same end offset may have replaced this one.
-              index.computeIfPresent(
-                  endOffset,
-                  (_, range) -> range.entry().sequence() == entry.sequence() ? null : range);
-              return index.isEmpty() ? null : index;
-            });
-      }
+      byteCount -= entry.getBlock().byteCount;
+      entry.block = null;
+    }
+    if (entries.isEmpty() || nowNanos - lastSweepNanos > MAX_AGE_NANOS) {
+      lastSweepNanos = nowNanos;
+      indexes.values().removeIf(RangeIndex::isEmpty);
     }
   }
 }

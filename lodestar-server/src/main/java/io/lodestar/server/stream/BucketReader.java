@@ -48,7 +48,12 @@ final class BucketReader {
 
   /** Returns the unsent offsets below {@code limitOffset}, which exceeds the next offset. */
   OffsetRange getUnsentRange(long limitOffset) {
-    return new OffsetRange(bucket, nextOffset, Math.min(endOffset, limitOffset));
+    return new OffsetRange(bucket, nextOffset, limitOffset(limitOffset));
+  }
+
+  /** Returns {@code offset}, or the end of the subscribed range if that is lower. */
+  long limitOffset(long offset) {
+    return Math.min(endOffset, offset);
   }
 
   /** Records that the changes below {@code offset} were sent. */

@@ -54,13 +54,18 @@ final class Publisher {
     if (update.batches.isEmpty()) {
       return;
     }
+    Channel assignedChannel = null;
     for (BucketReader reader : update.feed.getReaders()) {
       Channel channel = reader.getSubscriber().getChannel();
-      List<Inbox.Update> assigned = updatesByChannel.get(channel);
-      if ((assigned == null || assigned.getLast() != update)
+      if (channel != assignedChannel
           && (reader.getNextOffset() >= update.batches.getFirst().baseOffset()
               || cache.findBlock(reader) != null)) {
-        updatesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>()).add(update);
+        assignedChannel = channel;
+        List<Inbox.Update> assigned =
+            updatesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>());
+        if (assigned.isEmpty() || assigned.getLast() != update) {
+          assigned.add(update);
+        }
       }
     }
   }

@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** One stream loop: its subscribers, the feeds of their buckets, and the timing of publications. */
 final class StreamEndpoint {
   /**
-   * The shortest time between two publications. Each costs a system call and a wake-up per reader,
-   * so this trades delivery latency for CPU. A change after a pause is published at once.
+   * A publication costs a system call and a wake-up per subscriber, and earns this pause for each.
+   * A change after a pause is published at once.
    */
-  private static final long PUBLICATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long PAUSE_PER_SUBSCRIBER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** A shard that ignores a probe for this many heartbeats has probably lost its buckets. */
   private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
@@ -123,7 +126,10 @@ final class StreamEndpoint {
   }
 
   private void schedulePublication() {
-    long delayNanos = lastPublicationNanos + PUBLICATION_INTERVAL_NANOS - loop.getNanoTime();
+    long pauseNanos =
+        Math.clamp(
+            subscribers.size() * PAUSE_PER_SUBSCRIBER_NANOS, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    long delayNanos = lastPublicationNanos + pauseNanos - loop.getNanoTime();
     publicationTimer.cancel();
     publicationTimer = loop.schedule(Math.max(0, delayNanos), this::publish);
   }

@@ -121,24 +121,29 @@ final class Subscriber implements ConnectionListener {
     if (!canSend() || !block.hasColumns(getProjection())) {
       return false;
     }
-    List<OffsetRange> selection = new ArrayList<>();
+    List<OffsetRange> ranges = block.block.getRanges();
+    @Nullable BucketReader[] continued = new BucketReader[ranges.size()];
     long changeCount = 0;
-    for (int i = 0; i < block.feeds.size(); i++) {
-      OffsetRange range = block.block.getRanges().get(i);
+    for (int i = 0; i < continued.length; i++) {
       BucketReader reader = findReader(block.feeds.get(i));
-      if (reader != null && reader.isWithin(range)) {
-        selection.add(reader.getUnsentRange(range.endOffset()));
-        changeCount += selection.getLast().countChanges();
+      if (reader != null && reader.isWithin(ranges.get(i))) {
+        continued[i] = reader;
+        changeCount += reader.limitOffset(ranges.get(i).endOffset()) - reader.getNextOffset();
       }
     }
     if (changeCount < minChangeCount) {
       return false;
     }
     if (changeCount < block.changeCount) {
-      connection.send(StreamFrames.encodeSelection(selection));
+      sendSelection(ranges, continued);
     }
     sendBlock(block);
-    selection.forEach(range -> readers.get(range.bucket()).advance(range.endOffset()));
+    for (int i = 0; i < continued.length; i++) {
+      BucketReader reader = continued[i];
+      if (reader != null) {
+        reader.advance(reader.limitOffset(ranges.get(i).endOffset()));
+      }
+    }
     return true;
   }
 
@@ -159,7 +164,7 @@ final class Subscriber implements ConnectionListener {
     if (reader.isLagging()) {
       laggingReaders.put(reader.getBucket(), reader);
       requestCatchUp();
-    } else {
+    } else if (!laggingReaders.isEmpty()) {
       laggingReaders.remove(reader.getBucket());
     }
   }
@@ -210,11 +215,22 @@ final class Subscriber implements ConnectionListener {
     BlockCache.Entry oldest = null;
     for (BucketReader reader : laggingReaders.values()) {
       BlockCache.Entry entry = endpoint.getCache().findBlock(reader);
-      if (entry != null && (oldest == null || entry.sequence() < oldest.sequence())) {
+      if (entry != null && (oldest == null || entry.sequence < oldest.sequence)) {
         oldest = entry;
       }
     }
-    return oldest == null ? null : oldest.block();
+    return oldest == null ? null : oldest.getBlock();
+  }
+
+  private void sendSelection(List<OffsetRange> ranges, @Nullable BucketReader[] continued) {
+    List<OffsetRange> selection = new ArrayList<>();
+    for (int i = 0; i < continued.length; i++) {
+      BucketReader reader = continued[i];
+      if (reader != null) {
+        selection.add(reader.getUnsentRange(ranges.get(i).endOffset()));
+      }
+    }
+    connection.send(StreamFrames.encodeSelection(selection));
   }
 
   private void sendBlock(SharedBlock block) {
