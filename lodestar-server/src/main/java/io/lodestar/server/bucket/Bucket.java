@@ -66,6 +66,7 @@ public final class Bucket implements StateMachine, Changelog {
   private boolean diverged;
 
   private boolean awaitingIndexSpace;
+  private boolean closed;
 
   public Bucket(BucketContext context, TableInfo table, int bucket, Replica replica) {
     this.context = context;
@@ -174,6 +175,10 @@ public final class Bucket implements StateMachine, Changelog {
     return isPinned;
   }
 
+  public boolean isClosed() {
+    return closed;
+  }
+
   public void requestFlush() {
     rows.getIndex().requestFlush();
   }
@@ -183,6 +188,7 @@ public final class Bucket implements StateMachine, Changelog {
    * keeps them.
    */
   public void close() {
+    closed = true;
     onLeadershipLost();
     hotLog.close();
     rows.close();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.wal.Wal;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
@@ -19,7 +20,9 @@ final class LogRetention {
   private final Wal wal;
   private final Collection<Bucket> buckets;
   private final ShardOptions options;
+  private final ArrayDeque<Bucket> pendingBuckets = new ArrayDeque<>();
   private EventLoop.Timer timer;
+  private boolean closed;
 
   LogRetention(EventLoop loop, Wal wal, Collection<Bucket> buckets, ShardOptions options) {
     this.loop = loop;
@@ -30,27 +33,47 @@ final class LogRetention {
   }
 
   void close() {
+    closed = true;
     timer.cancel();
   }
 
   private void compactLogs() {
-    timer = loop.schedule(INTERVAL_NANOS, this::compactLogs);
-    // Neither retention nor a slow follower may be the reason that writes are refused.
-    boolean isShortOfSpace = wal.isFull() || wal.getSizeBytes() > options.maxWalBytes() / 4 * 3;
-    long retainedBytes =
-        isShortOfSpace ? 0 : Math.min(options.retainedBytes(), options.maxWalBytes() / 2);
-    if (wal.getSizeBytes() < retainedBytes) {
+    if (wal.getSizeBytes() >= getRetainedBytes()) {
+      pendingBuckets.addAll(buckets);
+    }
+    compactNextLog();
+  }
+
+  /** Takes one bucket per loop iteration, since all of them would delay lookups by milliseconds. */
+  private void compactNextLog() {
+    if (closed) {
       return;
     }
-    for (Bucket bucket : buckets) {
-      long maxIndex =
-          requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(retainedBytes);
-      if (!isShortOfSpace) {
-        maxIndex = Math.min(maxIndex, bucket.getReplica().getReplicatedIndex());
-      }
-      if (bucket.compactLog(maxIndex)) {
-        bucket.requestFlush();
-      }
+    Bucket bucket = pendingBuckets.poll();
+    if (bucket == null) {
+      timer = loop.schedule(INTERVAL_NANOS, this::compactLogs);
+      return;
     }
+    loop.execute(this::compactNextLog);
+    if (bucket.isClosed()) {
+      return;
+    }
+    long maxIndex =
+        requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(getRetainedBytes());
+    if (!isShortOfSpace()) {
+      maxIndex = Math.min(maxIndex, bucket.getReplica().getReplicatedIndex());
+    }
+    if (bucket.compactLog(maxIndex)) {
+      bucket.requestFlush();
+    }
+  }
+
+  private long getRetainedBytes() {
+    return isShortOfSpace() ? 0 : Math.min(options.retainedBytes(), options.maxWalBytes() / 2);
+  }
+
+  /** Neither retention nor a slow follower may be the reason that writes are refused. */
+  private boolean isShortOfSpace() {
+    return wal.isFull() || wal.getSizeBytes() > options.maxWalBytes() / 4 * 3;
   }
 }
