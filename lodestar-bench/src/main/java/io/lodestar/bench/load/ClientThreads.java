@@ -4,6 +4,7 @@ import io.lodestar.bench.store.ClientThread;
 import io.lodestar.bench.store.StoreAdapter;
 import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.workload.Workload;
+import io.lodestar.server.node.CpuAffinity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,7 +1,9 @@
 package io.lodestar.bench.lodestar;
 
-import io.lodestar.bench.load.CpuAffinity;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.bench.workload.ClusterLayout;
+import io.lodestar.server.node.CpuAffinity;
 import java.util.List;
 
 /** Divides the machine's cores between the nodes of a local cluster and the load generator. */
@@ -30,6 +32,8 @@ record CoreAllocation(List<Integer> cores, int nodeCount, int coresPerNode) {
 
   /** Moves all threads of this process to the cores that no node has. */
   void pinGenerator() {
-    CpuAffinity.pinProcess(cores.subList(nodeCount * coresPerNode, cores.size()));
+    checkState(
+        CpuAffinity.pinProcess(cores.subList(nodeCount * coresPerNode, cores.size())),
+        "cannot pin the generator to its cores");
   }
 }

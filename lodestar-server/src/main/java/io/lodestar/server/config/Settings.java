@@ -107,6 +107,13 @@ public final class Settings {
           config -> Math.clamp(config.getMachine().coreCount() / 2, 1, 8),
           "The number of event loops that own replicas. Fixed when the node joins.");
 
+  public static final Setting<Boolean> SHARDS_PINNED =
+      define(
+          "shards.pinned",
+          SettingType.BOOLEAN,
+          "true",
+          "Whether each shard gets a core to itself. It needs Linux, no CPU quota, and as many other cores as shards. Turn it off if several nodes share their cores.");
+
   public static final Setting<LeaseMode> LEASE =
       define(
           "lease",

@@ -40,6 +40,8 @@ final class NodeProcess implements NodeListener {
   NodeProcess(ServerConfig config, Consumer<StartupPhase> phaseConsumer) throws IOException {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
+    CoreAssignment cores = CoreAssignment.choose(config);
+    cores.pinProcess();
     TransportConfig transport = TransportSettings.load(config);
     BlobStore blobs = openBlobStore(config);
     http = openHttp(config, transport);
@@ -49,7 +51,7 @@ final class NodeProcess implements NodeListener {
         new Node(
             config,
             new NodeResources(
-                new PrioritizedEnvironment(environment),
+                new PrioritizedEnvironment(environment, cores),
                 new LocalDisk(),
                 Witness::openDefault,
                 blobs),

@@ -5,12 +5,23 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import java.util.concurrent.Executor;
 
-/** Gives each thread of a server its {@link ThreadClass}. */
-record PrioritizedEnvironment(Environment delegate) implements Environment {
+/** Gives each thread of a server its {@link ThreadClass} and its cores. */
+record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implements Environment {
+  /** Followed by the shard's index, it names the shard's event loop. */
+  static final String SHARD_LOOP_PREFIX = "shard-";
+
+  private static final ThreadLocal<Boolean> IS_CONFIGURED = ThreadLocal.withInitial(() -> false);
+
   @Override
   public EventLoop newEventLoop(String name) {
     EventLoop loop = delegate.newEventLoop(name);
-    loop.execute(ThreadClass.LATENCY_CRITICAL::assignToCurrentThread);
+    loop.execute(
+        () -> {
+          configureThread(ThreadClass.LATENCY_CRITICAL);
+          if (name.startsWith(SHARD_LOOP_PREFIX)) {
+            cores.pinShardThread(Integer.parseInt(name.substring(SHARD_LOOP_PREFIX.length())));
+          }
+        });
     return loop;
   }
 
@@ -39,8 +50,16 @@ record PrioritizedEnvironment(Environment delegate) implements Environment {
     return task ->
         executor.execute(
             () -> {
-              threadClass.assignToCurrentThread();
+              configureThread(threadClass);
               task.run();
             });
+  }
+
+  private void configureThread(ThreadClass threadClass) {
+    if (!IS_CONFIGURED.get()) {
+      IS_CONFIGURED.set(true);
+      cores.pinOtherThread();
+      threadClass.assignToCurrentThread();
+    }
   }
 }

@@ -76,7 +76,8 @@ final class StorageOpener {
   /** Starts the loop of a shard, and completes on it. */
   CompletableFuture<ShardStorage> openShard(int shardIndex) {
     int shardCount = node.self().shardCount();
-    EventLoop loop = resources.environment().newEventLoop("shard-" + shardIndex);
+    EventLoop loop =
+        resources.environment().newEventLoop(PrioritizedEnvironment.SHARD_LOOP_PREFIX + shardIndex);
     Path directory = config.get(Settings.DATA_DIRECTORY).resolve("shard-" + shardIndex);
     var options =
         new ShardOptions(

@@ -1,12 +1,9 @@
 package io.lodestar.server.node;
 
+import io.lodestar.storage.disk.SystemCalls;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +29,8 @@ enum ThreadClass {
   private static final int RUNTIME_OFFSET = 24;
   private static final int MAX_NICE = 19;
 
-  /** The number of {@code sched_setattr}, or 0. That of {@code sched_getattr} is the next. */
-  private static final long SET_ATTRIBUTES_CALL =
-      !System.getProperty("os.name").equals("Linux")
-          ? 0
-          : Map.of("amd64", 314, "aarch64", 274).getOrDefault(System.getProperty("os.arch"), 0);
-
-  private static final ThreadLocal<Boolean> IS_ASSIGNED = ThreadLocal.withInitial(() -> false);
+  private static final int SCHED_SETATTR = SystemCalls.selectConstant(314, 274);
+  private static final int SCHED_GETATTR = SystemCalls.selectConstant(315, 275);
 
   private final int policy;
   private final int niceIncrement;
@@ -50,35 +42,21 @@ enum ThreadClass {
     this.sliceNanos = sliceNanos;
   }
 
-  /** Puts the calling thread in this class, unless it already has one. */
   void assignToCurrentThread() {
-    if (SET_ATTRIBUTES_CALL == 0 || IS_ASSIGNED.get()) {
+    if (!SystemCalls.IS_SUPPORTED) {
       return;
     }
-    IS_ASSIGNED.set(true);
-    Linker linker = Linker.nativeLinker();
-    MethodHandle syscall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
-            FunctionDescriptor.of(
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.ADDRESS,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
       // Relative to the main thread, so that an operator's own nice value is kept.
       long status =
-          (long)
-              syscall.invokeExact(
-                  SET_ATTRIBUTES_CALL + 1,
-                  ProcessHandle.current().pid(),
-                  attributes,
-                  (long) ATTRIBUTES_LENGTH,
-                  0L);
+          SystemCalls.invokeCall(
+              SCHED_GETATTR,
+              ProcessHandle.current().pid(),
+              attributes.address(),
+              ATTRIBUTES_LENGTH,
+              0,
+              0);
       if (status == 0) {
         attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
         attributes.set(
@@ -86,13 +64,11 @@ enum ThreadClass {
             NICE_OFFSET,
             Math.min(attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement, MAX_NICE));
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-        status = (long) syscall.invokeExact(SET_ATTRIBUTES_CALL, 0L, attributes, 0L, 0L);
+        status = SystemCalls.invokeCall(SCHED_SETATTR, 0, attributes.address(), 0, 0, 0);
       }
       if (status != 0) {
         LOG.debug("The kernel refused the scheduling class {}", this);
       }
-    } catch (Throwable e) {
-      LOG.warn("Cannot set the scheduling class {}", this, e);
     }
   }
 }

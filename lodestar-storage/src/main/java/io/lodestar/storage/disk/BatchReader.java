@@ -46,7 +46,7 @@ final class BatchReader {
 
   /** Returns whether the platform and the kernel offer asynchronous I/O. */
   static boolean isAvailable() {
-    if (!LinuxCalls.IS_SUPPORTED) {
+    if (!SystemCalls.IS_SUPPORTED) {
       return false;
     }
     BatchReader reader = takeReader();

@@ -260,6 +260,8 @@ public final class LocalCluster {
         Settings.SEEDS.name(),
         formatAddresses(nodes.subList(0, Math.min(MAX_SEED_COUNT, nodes.size()))));
     settings.put(Settings.BLOB_LOCATION.name(), directory.resolve("blob").toString());
+    settings.put(
+        Settings.SHARDS_PINNED.name(), String.valueOf(spec.cpuLists().containsKey(node.getId())));
     settings.putAll(spec.settings());
     settings.putAll(spec.nodeSettings().getOrDefault(node.getId(), Map.of()));
     return settings;

@@ -1,13 +1,19 @@
-package io.lodestar.bench.load;
+package io.lodestar.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.storage.disk.SystemCalls;
+import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,11 +27,14 @@ public final class CpuAffinity {
   private static final Pattern ALLOWED_CORES = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
   private static final Pattern CORE_RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
 
+  private static final int SCHED_SETAFFINITY = SystemCalls.selectConstant(203, 122);
+
   private CpuAffinity() {}
 
   public static List<Integer> readAllowedCores() {
     try {
-      Matcher matcher = ALLOWED_CORES.matcher(Files.readString(Path.of("/proc/self/status")));
+      Matcher matcher =
+          ALLOWED_CORES.matcher(Files.readString(Path.of("/proc/thread-self/status")));
       return parseCoreList(matcher.find() ? matcher.group(1) : "0");
     } catch (IOException e) {
       // Without /proc there is no pinning either, which a single core expresses.
@@ -49,36 +58,36 @@ public final class CpuAffinity {
     return Joiner.on(',').join(cores);
   }
 
-  /** Moves all threads of this process to {@code cores}. */
-  public static void pinProcess(List<Integer> cores) {
-    runTaskset("-apc", cores, Path.of("/proc/self"));
+  /** Moves all threads of this process to {@code cores}, or returns false if the system refuses. */
+  @CanIgnoreReturnValue
+  public static boolean pinProcess(List<Integer> cores) {
+    String[] threadIds = new File("/proc/self/task").list();
+    if (threadIds == null || !pinCurrentThread(cores)) {
+      return false;
+    }
+    for (String threadId : threadIds) {
+      // It fails only for a thread that has exited.
+      pinThread(Long.parseLong(threadId), cores);
+    }
+    return true;
   }
 
   /** Moves the calling thread, and the threads that it starts later, to {@code cores}. */
-  static void pinCurrentThread(List<Integer> cores) {
-    runTaskset("-pc", cores, Path.of("/proc/thread-self"));
+  @CanIgnoreReturnValue
+  public static boolean pinCurrentThread(List<Integer> cores) {
+    return pinThread(0, cores);
   }
 
-  private static void runTaskset(String flags, List<Integer> cores, Path procLink) {
-    String list = formatCoreList(cores);
-    String output = "";
-    try {
-      String id = procLink.toRealPath().getFileName().toString();
-      // taskset fails if a thread exits while it goes through them.
-      for (int attempt = 0; attempt < 5; attempt++) {
-        Process taskset =
-            new ProcessBuilder("taskset", flags, list, id)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        output = new String(taskset.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (taskset.onExit().join().exitValue() == 0) {
-          return;
-        }
-      }
-    } catch (IOException e) {
-      output = e.toString();
+  @CanIgnoreReturnValue
+  private static boolean pinThread(long threadId, List<Integer> cores) {
+    var bits = new BitSet();
+    cores.forEach(bits::set);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(ValueLayout.JAVA_LONG, bits.toLongArray());
+      return SystemCalls.IS_SUPPORTED
+          && SystemCalls.invokeCall(
+                  SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address(), 0, 0)
+              == 0;
     }
-    throw new IllegalStateException(
-        "cannot pin the generator to cores " + list + ": " + output.strip());
   }
 }

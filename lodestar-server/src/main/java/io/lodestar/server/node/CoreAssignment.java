@@ -1,0 +1,58 @@
+package io.lodestar.server.node;
+
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.storage.disk.SystemCalls;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each shard a core to itself, where it keeps its CPU caches and never waits in a run queue.
+ * See journal/thread-scheduling.md.
+ */
+record CoreAssignment(List<Integer> shardCores, List<Integer> otherCores) {
+  private static final Logger LOG = LoggerFactory.getLogger(CoreAssignment.class);
+  private static final CoreAssignment UNPINNED = new CoreAssignment(List.of(), List.of());
+
+  static CoreAssignment choose(ServerConfig config) {
+    return config.get(Settings.SHARDS_PINNED)
+            && !config.get(Settings.WORKER)
+            && SystemCalls.IS_SUPPORTED
+        ? divide(
+            CpuAffinity.readAllowedCores(),
+            config.getMachine().coreCount(),
+            config.get(Settings.SHARD_COUNT))
+        : UNPINNED;
+  }
+
+  /** A {@code usableCoreCount} below the allowed cores is a quota: other processes share them. */
+  static CoreAssignment divide(List<Integer> allowedCores, int usableCoreCount, int shardCount) {
+    int otherCount = allowedCores.size() - shardCount;
+    return usableCoreCount != allowedCores.size() || otherCount < shardCount
+        ? UNPINNED
+        : new CoreAssignment(
+            allowedCores.subList(otherCount, allowedCores.size()),
+            allowedCores.subList(0, otherCount));
+  }
+
+  /** Moves the existing threads off the shards' cores. */
+  void pinProcess() {
+    if (!shardCores.isEmpty() && CpuAffinity.pinProcess(otherCores)) {
+      LOG.info("Shards run on the cores {}", shardCores);
+    }
+  }
+
+  void pinShardThread(int shardIndex) {
+    if (shardIndex < shardCores.size()) {
+      CpuAffinity.pinCurrentThread(List.of(shardCores.get(shardIndex)));
+    }
+  }
+
+  /** A thread that a shard has started would otherwise inherit its core. */
+  void pinOtherThread() {
+    if (!shardCores.isEmpty()) {
+      CpuAffinity.pinCurrentThread(otherCores);
+    }
+  }
+}
