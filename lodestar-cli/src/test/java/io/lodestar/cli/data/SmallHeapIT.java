@@ -20,9 +20,16 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +165,39 @@ class SmallHeapIT {
   }
 
   @Test
+  void largeHttpRequestsApplyOrAreRefused() {
+    createTable("http");
+    String key = "\"id\":0,\"part\":0";
+    String value = Base64.getEncoder().encodeToString(new byte[ROW_BYTES]);
+    String upsert = "{\"op\":\"upsert\",\"row\":{" + key + ",\"value\":\"" + value + "\"}}";
+    String keys = Collections.nCopies(8, "{" + key + "}").toString();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      assertThat(sendConcurrently(http, "write", upsert)).contains(200).isSubsetOf(200, 503);
+      assertThat(sendConcurrently(http, "multi-get", keys)).isSubsetOf(200, 503);
+      Polling.waitUntil(
+          "the largest result fits again",
+          Duration.ofMinutes(1),
+          () -> sendRequest(http, "multi-get", keys).join() == 200);
+    }
+  }
+
+  @Test
+  void httpStreamsAboveLimitAreRefused() throws Exception {
+    createTable("streams");
+    var request = HttpRequest.newBuilder(getTableUri("streams/changes?follow=true")).build();
+    HttpClient http = HttpClient.newHttpClient();
+    try {
+      List<Integer> statuses = new ArrayList<>();
+      for (int i = 0; i < 3; i++) {
+        statuses.add(http.send(request, HttpResponse.BodyHandlers.ofInputStream()).statusCode());
+      }
+      assertThat(statuses).containsExactly(200, 200, 503);
+    } finally {
+      http.shutdownNow();
+    }
+  }
+
+  @Test
   void replicasAboveHeapLimitAreRefusedAndThoseBelowServe() {
     TableSpec spec = TableSpec.of("many", Schema.parse("id INT", "id")).withReplicaCount(1);
     assertThatThrownBy(() -> admin.createTable(spec.withBucketCount(65_536)))
@@ -218,6 +258,24 @@ class SmallHeapIT {
                             Write.upsert(
                                 createKey(0, 0).withValue("value", new byte[ROW_BYTES]))))))
         .hasMessageContaining("the limit is 4194304");
+  }
+
+  private static List<Integer> sendConcurrently(HttpClient http, String action, String body) {
+    var responses = IntStream.range(0, 200).mapToObj(_ -> sendRequest(http, action, body)).toList();
+    return responses.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static CompletableFuture<Integer> sendRequest(
+      HttpClient http, String action, String body) {
+    var request =
+        HttpRequest.newBuilder(getTableUri("http/" + action))
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+        .thenApply(HttpResponse::statusCode);
+  }
+
+  private static URI getTableUri(String path) {
+    return URI.create("http://" + cluster.getNode(1).getHttpAddress() + "/v1/tables/" + path);
   }
 
   @CanIgnoreReturnValue

@@ -23,12 +23,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves scans and change streams as JSON Lines. */
 final class QueryRoutes {
-  private static final int MAX_QUERY_COUNT = 64;
+  private static final int MAX_QUERY_COUNT = 256;
+
+  /** A scan or stream buffers up to about 50 MiB, and a stream that keeps up almost nothing. */
+  private static final int HEAP_BYTES_PER_QUERY = 192 << 20;
 
   /** A position names every bucket, so it is not repeated after each few changes. */
   private static final long POSITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Semaphore freeQueries = new Semaphore(MAX_QUERY_COUNT);
+  private final int maxQueryCount;
+  private final Semaphore freeQueries;
+
+  QueryRoutes(long heapBytes) {
+    maxQueryCount = Math.clamp(heapBytes / HEAP_BYTES_PER_QUERY, 2, MAX_QUERY_COUNT);
+    freeQueries = new Semaphore(maxQueryCount);
+  }
 
   void scan(HttpCall call, Table table) {
     call.checkQueryParameters("as_of", "columns", "where");
@@ -58,7 +67,7 @@ final class QueryRoutes {
   private void runQuery(HttpCall call, Consumer<ResultSink> query) {
     if (!freeQueries.tryAcquire()) {
       throw new HttpException(
-          503, "the node is at its limit of " + MAX_QUERY_COUNT + " scans and streams");
+          503, "the node is at its limit of " + maxQueryCount + " scans and streams");
     }
     try {
       var sink = new ResponseSink(call);

@@ -3,7 +3,6 @@ package io.lodestar.server.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.RequestBuffer;
@@ -14,6 +13,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.server.api.ByteBudget.Reservation;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
@@ -25,21 +25,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves writes and lookups, within a bound on the memory of their bodies. */
+/** Serves writes and lookups, within bounds on the memory of their bodies and results. */
 final class RowRoutes {
   private static final int MAX_BODY_BYTES = 8 << 20;
-  private static final int MAX_TOTAL_BODY_BYTES = 64 << 20;
   private static final int MAX_KEY_COUNT = 1000;
   private static final int MAX_RESULT_BYTES = 8 << 20;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Semaphore freeBodyBytes = new Semaphore(MAX_TOTAL_BODY_BYTES);
+  /** Converting between JSON and rows takes up to about eight times their size. */
+  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 128;
+
+  private final ByteBudget bodyBudget;
+  private final ByteBudget resultBudget;
+
+  RowRoutes(long heapBytes) {
+    long budgetBytes = heapBytes / HEAP_BYTES_PER_BUDGET_BYTE;
+    bodyBudget = new ByteBudget("request bodies", Math.clamp(budgetBytes, MAX_BODY_BYTES, 1 << 30));
+    resultBudget = new ByteBudget("results", Math.clamp(budgetBytes, MAX_RESULT_BYTES, 1 << 30));
+  }
 
   void write(HttpCall call, Table table) throws IOException {
     Optional<String> key = call.getHeader("Idempotency-Key");
@@ -52,7 +61,7 @@ final class RowRoutes {
                 MAX_IDEMPOTENCY_KEY_LENGTH));
     serveBody(
         call,
-        body -> {
+        (body, _) -> {
           ByteWriter operation =
               table.applyWithSchema(
                   schema -> new JsonRequestParser(schema).parseOperation(body, 0, body.length));
@@ -73,62 +82,58 @@ final class RowRoutes {
   void lookUp(HttpCall call, Table table) throws IOException {
     serveBody(
         call,
-        body ->
-            lookUpKeys(
-                    table,
-                    List.of(
-                        new JsonRequestParser(table.getSchema())
-                            .parseKey(body, 0, body.length)
-                            .toKey()))
-                .getFirst());
+        (body, results) -> {
+          byte[] key =
+              new JsonRequestParser(table.getSchema()).parseKey(body, 0, body.length).toKey();
+          return lookUpKeys(table, List.of(key), results).getFirst();
+        });
   }
 
   void lookUpMany(HttpCall call, Table table) throws IOException {
     serveBody(
         call,
-        body ->
-            Map.of(
-                "results",
-                lookUpKeys(
-                    table,
-                    new JsonRequestParser(table.getSchema()).parseKeys(body, MAX_KEY_COUNT))));
+        (body, results) -> {
+          List<byte[]> keys =
+              new JsonRequestParser(table.getSchema()).parseKeys(body, MAX_KEY_COUNT);
+          return Map.of("results", lookUpKeys(table, keys, results));
+        });
   }
 
-  private static List<Object> lookUpKeys(Table table, List<byte[]> keys) {
+  private static List<Object> lookUpKeys(Table table, List<byte[]> keys, Reservation results) {
     RequestBuffer buffer = table.newRequestBuffer();
     var resultBytes = new AtomicLong();
     List<LookupResponse> responses = new ArrayList<>();
     for (byte[] key : keys) {
-      responses.add(new LookupResponse(new CompletableFuture<>(), resultBytes));
+      responses.add(new LookupResponse(new CompletableFuture<>(), resultBytes, results));
       buffer.addLookup(key, 0, key.length, responses.getLast());
     }
     buffer.submit();
     return responses.stream().map(response -> await(response.result())).toList();
   }
 
-  private void serveBody(HttpCall call, Function<byte[], Object> handler) throws IOException {
+  /** {@code handler} gets the body and the reservation for its result, and returns that result. */
+  private void serveBody(HttpCall call, BiFunction<byte[], Reservation, Object> handler)
+      throws IOException {
     call.checkQueryParameters();
-    int reservedBytes =
+    int maxBytes =
         Math.clamp(
             call.getHeader("Content-Length").map(Longs::tryParse).orElse((long) MAX_BODY_BYTES),
             0,
             MAX_BODY_BYTES);
-    if (!Uninterruptibles.tryAcquireUninterruptibly(
-        freeBodyBytes, reservedBytes, BODY_BUDGET_TIMEOUT)) {
-      throw new HttpException(
-          503, "the node is at its limit of " + MAX_TOTAL_BODY_BYTES + " bytes of request bodies");
+    try (Reservation results = resultBudget.new Reservation()) {
+      TableApi.sendValue(call, handleBody(call, maxBytes, body -> handler.apply(body, results)));
     }
-    Object response;
-    try {
-      byte[] body = call.readBody(reservedBytes);
+  }
+
+  private Object handleBody(HttpCall call, int maxBytes, Function<byte[], Object> handler)
+      throws IOException {
+    try (Reservation reservation = bodyBudget.new Reservation()) {
+      reservation.resize(maxBytes, BODY_BUDGET_TIMEOUT);
+      byte[] body = call.readBody(maxBytes);
       // A chunked body reserves the maximum, but only until its length is known.
-      freeBodyBytes.release(reservedBytes - body.length);
-      reservedBytes = body.length;
-      response = handler.apply(body);
-    } finally {
-      freeBodyBytes.release(reservedBytes);
+      reservation.resize(body.length, Duration.ZERO);
+      return handler.apply(body);
     }
-    TableApi.sendValue(call, response);
   }
 
   /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */
@@ -167,17 +172,23 @@ final class RowRoutes {
     }
   }
 
-  private record LookupResponse(CompletableFuture<Object> result, AtomicLong resultBytes)
+  private record LookupResponse(
+      CompletableFuture<Object> result, AtomicLong resultBytes, Reservation reservation)
       implements LookupCallback {
     @Override
     public void onRow(RowReader row, int bucket, long version) {
-      if (resultBytes.addAndGet(row.sumCellLengths()) > MAX_RESULT_BYTES) {
-        result.completeExceptionally(
-            new HttpException(
-                413,
-                "the rows exceed the limit of " + MAX_RESULT_BYTES + " bytes; ask for fewer keys"));
-      } else {
+      long totalBytes = resultBytes.addAndGet(row.sumCellLengths());
+      try {
+        if (totalBytes > MAX_RESULT_BYTES) {
+          throw new HttpException(
+              413,
+              "the rows exceed the limit of " + MAX_RESULT_BYTES + " bytes; ask for fewer keys");
+        }
+        // This is the client's event loop, which must not wait.
+        reservation.resize((int) totalBytes, Duration.ZERO);
         result.complete(newResult("row", Row.copyOf(row).toMap(), bucket, "version", version));
+      } catch (HttpException e) {
+        result.completeExceptionally(e);
       }
     }
 

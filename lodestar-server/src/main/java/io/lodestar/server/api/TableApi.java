@@ -36,11 +36,14 @@ public final class TableApi {
   private final NodeContext node;
   private final Supplier<Lodestar> client;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
-  private final RowRoutes rows = new RowRoutes();
-  private final QueryRoutes queries = new QueryRoutes();
+  private final RowRoutes rows;
+  private final QueryRoutes queries;
 
   private TableApi(NodeContext node) {
     this.node = node;
+    long heapBytes = node.config().getMachine().heapBytes();
+    rows = new RowRoutes(heapBytes);
+    queries = new QueryRoutes(heapBytes);
     ClientConfig config =
         ClientConfig.of(List.of(node.self().address()))
             .withCredentialsDirectory(node.config().get(Settings.CREDENTIALS).orElse(null));

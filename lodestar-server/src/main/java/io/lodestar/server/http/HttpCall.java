@@ -17,10 +17,12 @@ import java.util.Optional;
 /** One HTTP request and its response. */
 public final class HttpCall {
   private final HttpExchange exchange;
+  private final SendWatchdog watchdog;
   private final String rawPath;
   private final Caller caller;
 
-  HttpCall(HttpExchange exchange, String rawPath, Caller caller) {
+  HttpCall(HttpExchange exchange, SendWatchdog watchdog, String rawPath, Caller caller) {
+    this.watchdog = watchdog;
     this.exchange = exchange;
     this.rawPath = rawPath;
     this.caller = caller;
@@ -115,7 +117,7 @@ public final class HttpCall {
     boolean hasBody = body.length > 0 && !getMethod().equals("HEAD");
     exchange.sendResponseHeaders(status, hasBody ? body.length : -1);
     if (hasBody) {
-      exchange.getResponseBody().write(body);
+      watchdog.watchBody(exchange.getResponseBody()).write(body);
     }
   }
 
@@ -126,6 +128,6 @@ public final class HttpCall {
   public OutputStream openStream(int status, String contentType) throws IOException {
     setHeader("Content-Type", contentType);
     exchange.sendResponseHeaders(status, 0);
-    return exchange.getResponseBody();
+    return watchdog.watchBody(exchange.getResponseBody());
   }
 }

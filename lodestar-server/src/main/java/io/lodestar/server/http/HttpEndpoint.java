@@ -20,6 +20,7 @@ import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -46,12 +47,19 @@ public final class HttpEndpoint implements AutoCloseable {
   public static final String HEALTH_PATH = "/health";
 
   private static final int BACKLOG = 1024;
-  private static final int MAX_CONNECTION_COUNT = 4096;
+  private static final int MAX_DISCARDED_BYTES = 16 << 20;
+
+  /** A connection's buffers take up to about 100 KiB. */
+  private static final int MAX_CONNECTION_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 256, 4096);
+
   private static final int REQUEST_TIMEOUT_SECONDS = 60;
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
 
   private record Route(HttpHandler handler, boolean anonymous) {}
 
   private final HttpServer server;
+  private final SendWatchdog watchdog;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final @Nullable Authenticator authenticator;
 
@@ -64,6 +72,8 @@ public final class HttpEndpoint implements AutoCloseable {
     // The JDK's server reads its limits from system properties, once.
     Properties properties = System.getProperties();
     properties.putIfAbsent("sun.net.httpserver.nodelay", "true");
+    // Closing with an unread body would reset the connection before the client reads its refusal.
+    properties.putIfAbsent("sun.net.httpserver.drainAmount", String.valueOf(MAX_DISCARDED_BYTES));
     properties.putIfAbsent("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
     properties.putIfAbsent(
         "sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTION_COUNT));
@@ -73,11 +83,17 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Starts to listen on {@code address}. */
   public HttpEndpoint(Address address, TransportConfig transport) throws IOException {
+    this(address, transport, SEND_TIMEOUT);
+  }
+
+  HttpEndpoint(Address address, TransportConfig transport, Duration sendTimeout)
+      throws IOException {
     Credentials credentials = transport.credentials();
     authenticator =
         credentials == null ? null : new Authenticator(credentials, transport.revokedCallers());
     server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
     server.bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
+    watchdog = new SendWatchdog(sendTimeout);
     server.setExecutor(executor);
     server.createContext("/", this::serveExchange);
     server.start();
@@ -109,6 +125,7 @@ public final class HttpEndpoint implements AutoCloseable {
   public void close() {
     server.stop(0);
     executor.shutdownNow();
+    watchdog.close();
   }
 
   private void addRoute(String prefix, Route route) {
@@ -131,7 +148,7 @@ public final class HttpEndpoint implements AutoCloseable {
       if (failure.getStatus() == 500) {
         LOG.warn("Request for {} failed", exchange.getRequestURI().getRawPath(), e);
       }
-      new HttpCall(exchange, "", createAnonymousCaller())
+      new HttpCall(exchange, watchdog, "", createAnonymousCaller())
           .sendJson(failure.getStatus(), Map.of("error", String.valueOf(failure.getMessage())));
     }
     exchange.close();
@@ -147,7 +164,9 @@ public final class HttpEndpoint implements AutoCloseable {
       if (path.equals(prefix) || path.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
         Route route = entry.getValue();
         Caller caller = route.anonymous() ? createAnonymousCaller() : authenticateCaller(exchange);
-        route.handler().handle(new HttpCall(exchange, path.substring(prefix.length()), caller));
+        route
+            .handler()
+            .handle(new HttpCall(exchange, watchdog, path.substring(prefix.length()), caller));
         return;
       }
     }

@@ -17,6 +17,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,36 @@ class HttpEndpointTest {
         });
 
     assertThatThrownBy(() -> sendRequest(newRequest("/stream"))).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void disconnectsClientThatStopsReading() throws Exception {
+    endpoint.close();
+    endpoint =
+        new HttpEndpoint(
+            new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofMillis(200));
+    endpoint.markStarted();
+    var failure = new CompletableFuture<IOException>();
+    endpoint.addHandler(
+        "/stream",
+        call -> {
+          OutputStream output = call.openStream(200, "text/plain");
+          try {
+            while (true) {
+              output.write(new byte[1 << 20]);
+            }
+          } catch (IOException e) {
+            failure.complete(e);
+            throw e;
+          }
+        });
+
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.getPort())) {
+      socket
+          .getOutputStream()
+          .write("GET /stream HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+      assertThat(failure).succeedsWithin(Duration.ofMinutes(1));
+    }
   }
 
   @Test

@@ -1,0 +1,49 @@
+package io.lodestar.server.api;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.server.http.HttpException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/** Bounds the total size of the request bodies, or of the results, that the gateway holds. */
+final class ByteBudget {
+  /** The limit on connections bounds these, so a small request never waits for a large one. */
+  private static final int FREE_BYTES_PER_REQUEST = 4 << 10;
+
+  private final String description;
+  private final int totalBytes;
+  private final Semaphore availableBytes;
+
+  ByteBudget(String description, int totalBytes) {
+    this.description = description;
+    this.totalBytes = totalBytes;
+    availableBytes = new Semaphore(totalBytes);
+  }
+
+  /** One request's share. Thread-safe. */
+  final class Reservation implements AutoCloseable {
+    private int heldBytes;
+    private boolean closed;
+
+    /** Changes the share to {@code byteCount}, or throws status 503 after {@code timeout}. */
+    synchronized void resize(int byteCount, Duration timeout) {
+      int neededBytes = closed ? 0 : Math.max(0, byteCount - FREE_BYTES_PER_REQUEST);
+      if (neededBytes < heldBytes) {
+        availableBytes.release(heldBytes - neededBytes);
+      } else if (neededBytes > heldBytes
+          && !Uninterruptibles.tryAcquireUninterruptibly(
+              availableBytes, neededBytes - heldBytes, timeout)) {
+        throw new HttpException(
+            503, "the node is at its limit of " + totalBytes + " bytes of " + description);
+      }
+      heldBytes = neededBytes;
+    }
+
+    /** Releases the share. A result that arrives after its request has failed reserves nothing. */
+    @Override
+    public synchronized void close() {
+      closed = true;
+      resize(0, Duration.ZERO);
+    }
+  }
+}
