@@ -156,7 +156,7 @@ final class Leader {
     }
   }
 
-  private boolean canTakeOver(int nodeId) {
+  boolean canTakeOver(int nodeId) {
     Progress follower = replicator.findFollower(nodeId);
     return follower != null
         && follower.voter

@@ -213,6 +213,11 @@ public final class RaftReplica {
             .anyMatch(progress -> progress.voter && state.context.isReachable(progress.nodeId));
   }
 
+  /** Returns true if this replica leads and {@code nodeId} is a reachable, ready voter. */
+  public boolean canTransferLeadership(int nodeId) {
+    return leader != null && leader.canTakeOver(nodeId);
+  }
+
   /** Returns false if this replica does not lead or {@code nodeId} cannot take over. */
   public boolean transferLeadership(int nodeId) {
     return leader != null && leader.startHandover(nodeId);

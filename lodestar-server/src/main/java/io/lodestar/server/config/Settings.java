@@ -224,7 +224,7 @@ public final class Settings {
           "balance.leader-delay",
           ofDuration("0"),
           "10s",
-          "How long a replica leads in place of the preferred leader before it hands leadership back.");
+          "How long the preferred leader of a bucket must have been ready before it gets leadership back.");
 
   // WAL
 

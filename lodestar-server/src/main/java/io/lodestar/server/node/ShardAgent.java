@@ -76,7 +76,10 @@ final class ShardAgent {
     return new Report(leaders, recoveringCount, leaderlessCount);
   }
 
-  /** The delay keeps a preferred leader with a failing disk from regaining its buckets at once. */
+  /**
+   * The delay counts from when the preferred leader is ready. A restarted node uses it to compile
+   * its code and fill its caches as a follower, and a flapping one never regains its buckets.
+   */
   private void returnLeadership() {
     if (shard.isClosed()) {
       return;
@@ -94,7 +97,9 @@ final class ShardAgent {
         continue;
       }
       Substitution substitution = substitutions.get(replica.getGroupId());
-      if (substitution == null || substitution.term() != replica.getTerm()) {
+      if (substitution == null
+          || substitution.term() != replica.getTerm()
+          || !replica.canTransferLeadership(placement.replicas().getFirst())) {
         substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos);
       } else if (nowNanos - substitution.nextTransferNanos() >= 0
           && transferCount < MAX_TRANSFERS_PER_ROUND

@@ -290,6 +290,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean canTransferLeadership(int nodeId) {
+    return raft.canTransferLeadership(nodeId);
+  }
+
+  @Override
   public void markFirstIncarnation() {
     raft.markFirstIncarnation();
   }

@@ -97,6 +97,9 @@ public interface Replica {
    */
   boolean transferLeadership(int nodeId);
 
+  /** Returns true if this replica leads and {@code nodeId} is a reachable, ready voter. */
+  boolean canTransferLeadership(int nodeId);
+
   /**
    * Reports, in the task that opened this replica, that its node provably never had one of this
    * group. Such a replica has forgotten nothing, so it does not wait for members that are down.

@@ -22,11 +22,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover with writes in flight, with readers at the hot log's start, and with a rebuild. */
 class FailoverScenarioTest {
-  @Test
-  void truncatedWritesAppearNowhere() {
+  /** Other clients' failed conditions roll the overlay back, which could hide a stale one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void truncatedWritesAppearNowhere(boolean keepsLoad) {
     var scenario = new Scenario(1);
     SimulatedNode oldLeader = scenario.awaitLeader();
     List<ItemChange> changes = new ArrayList<>();
@@ -49,6 +53,10 @@ class FailoverScenarioTest {
     writers.forEach(writer -> writer.getClient().process().cutPower());
     scenario.await(scenario.otherClient.write(Scenario.addStock(1)));
     scenario.network.heal();
+    if (!keepsLoad) {
+      scenario.stopLoad();
+      scenario.runMillis(2000);
+    }
     scenario.makeLeader(oldLeader);
     for (int item = 0; item < 50; item++) {
       scenario.otherClient.write(
@@ -145,6 +153,21 @@ class FailoverScenarioTest {
 
     assertThat(scenario.workload.getHistory().countWrites(WriteRecord.Outcome.UNKNOWN)).isZero();
     assertThat(scenario.workload.getHistory().countWrites(WriteRecord.Outcome.REFUSED)).isZero();
+  }
+
+  @Test
+  void restartedNodeFollowsForTheLeaderDelayBeforeItLeads() {
+    var scenario = new Scenario(5);
+    SimulatedNode preferred = scenario.awaitLeader();
+    preferred.kill();
+    scenario.runMillis(20_000);
+    preferred.start();
+
+    scenario.runMillis(9000);
+    assertThat(scenario.awaitLeader()).isNotEqualTo(preferred);
+    scenario.runMillis(5000);
+    assertThat(scenario.awaitLeader()).isEqualTo(preferred);
+    scenario.verify();
   }
 
   /** Returns the stall after the kill. The checkers would find a lost update of either column. */
