@@ -116,7 +116,9 @@ public final class HistoryChecker {
   }
 
   private List<Integer> chooseScannedBuckets() {
-    List<Integer> numbers = new ArrayList<>(IntStream.range(0, buckets.length).boxed().toList());
+    List<Integer> numbers =
+        new ArrayList<>(
+            IntStream.range(0, buckets.length).filter(checker::isVerified).boxed().toList());
     if (maxScannedBuckets == 0) {
       return numbers;
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checker of one table in one process. Thread-safe.
@@ -42,6 +43,7 @@ public final class TableChecker {
   final int windowBits;
 
   private final Violations violations;
+  private final @Nullable BucketSlice verifiedBuckets;
 
   /** Each thread sums its own acknowledgments, so that no cache line moves between cores. */
   private final ThreadLocal<Windows> acknowledged =
@@ -53,9 +55,16 @@ public final class TableChecker {
   private final BlockingQueue<UnversionedResult> pendingResults =
       new LinkedBlockingQueue<>(MAX_PENDING_RESULTS);
 
-  /** A process without clients passes false for {@code tracksKeys}, and needs little memory. */
+  /**
+   * A process without a verifier passes null for {@code verifiedBuckets}, and needs little memory.
+   */
   public TableChecker(
-      Workload workload, TableModel table, boolean tracksKeys, Violations violations) {
+      Workload workload,
+      TableModel table,
+      @Nullable BucketSlice verifiedBuckets,
+      Violations violations) {
+    this.verifiedBuckets = verifiedBuckets;
+    boolean tracksKeys = verifiedBuckets != null;
     this.table = table;
     this.violations = violations;
     TableSpec spec = table.getSpec();
@@ -104,7 +113,7 @@ public final class TableChecker {
           Promise.P6,
           "a write of key %d got offset %d:%d, although offset %d was known before it was sent"
               .formatted(keyId, bucket, offset, knownOffset));
-    } else if (keys.isTracked(keyId)) {
+    } else if (keys.isTracked(keyId) && isVerified(bucket)) {
       keys.raiseKnownOffset(keyId, offset);
     }
   }
@@ -129,6 +138,9 @@ public final class TableChecker {
               .formatted(keyId, returnedKeyId, bucket, version, knownOffset));
       return;
     }
+    if (!isVerified(bucket)) {
+      return;
+    }
     int digest = KeyStates.shortenDigest(Digests.digestColumns(row, table.getAllColumns()));
     if (version == KeyStates.getStateOffset(streamState)) {
       if (digest != KeyStates.getStateDigest(streamState)) {
@@ -140,6 +152,11 @@ public final class TableChecker {
     if (keys.isTracked(keyId)) {
       keys.raiseKnownOffset(keyId, version);
     }
+  }
+
+  /** The keys of other buckets keep their initial state, with which any result is consistent. */
+  boolean isVerified(int bucket) {
+    return verifiedBuckets != null && verifiedBuckets.contains(bucket);
   }
 
   void compareVersion(long keyId, int bucket, long offset, int shortDigest, boolean fromStream) {

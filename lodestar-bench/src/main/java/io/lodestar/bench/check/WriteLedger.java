@@ -52,14 +52,14 @@ public final class WriteLedger {
     return Digests.bindToOffset(writeDigest, offset) << COUNT_BITS | 1;
   }
 
-  /** Compares all processes' acknowledgments with the stream that the first process verified. */
+  /** Compares all processes' acknowledgments with the stream that the verifiers read. */
   public void reconcileWrites(List<CheckState> states, long[] endOffsets)
       throws InterruptedException {
     for (CheckState state : states) {
       Arrays.stream(state.unknownWrites()).forEach(digest -> unknownWriteCounts.addTo(digest, 1));
     }
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
-      long[] surplus = states.getFirst().streamed()[bucket].clone();
+      long[] surplus = findStreamedSums(states, bucket).clone();
       for (CheckState state : states) {
         long[] acknowledged = state.acknowledged()[bucket];
         surplus = Arrays.copyOf(surplus, Math.max(surplus.length, acknowledged.length));
@@ -73,6 +73,14 @@ public final class WriteLedger {
         }
       }
     }
+  }
+
+  private static long[] findStreamedSums(List<CheckState> states, int bucket) {
+    return states.stream()
+        .map(state -> state.streamed()[bucket])
+        .filter(sums -> sums.length > 0)
+        .findFirst()
+        .orElse(new long[0]);
   }
 
   private void explainSurplus(Window window, long endOffset) throws InterruptedException {

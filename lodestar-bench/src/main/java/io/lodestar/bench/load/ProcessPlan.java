@@ -1,5 +1,6 @@
 package io.lodestar.bench.load;
 
+import io.lodestar.bench.check.BucketSlice;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.ReaderGroup;
 import io.lodestar.bench.workload.Workload.Start;
@@ -7,94 +8,102 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a workload's clients and readers among the processes of a run.
  *
- * <p>A process can check its lookups only against the whole stream. So by default clients run only
- * in processes that get one of the workload's live readers of all columns, which doubles as that
+ * <p>A process can check its lookups only against the stream. So by default clients run only in
+ * processes that get one of the workload's live readers of all columns, which doubles as that
  * process's verifier. A workload without such readers gets an extra verifier per process.
  *
- * <p>At a fleet's rate a verifier fills a machine. With {@code checks.verifiers}, only the first
- * processes verify, each with one client. The other clients still enter their writes in the ledger.
+ * <p>A fleet's stream is more than one machine can verify. With {@code checks.verifiers}, one such
+ * reader is split by bucket among the first processes, and clients run in all of them.
+ *
+ * @param verifiedBuckets null if the process has no verifier
  */
 record ProcessPlan(
     int clientProcessIndex,
     int clientProcessCount,
     int clientCount,
-    boolean verifies,
+    @Nullable BucketSlice verifiedBuckets,
+    String verifierName,
     boolean verifierIsReader,
     List<Reader> readers) {
 
-  /** A reader other than the verifier. */
-  record Reader(String name, ReaderGroup group) {}
+  /** A reader other than the verifier, or one part of it. */
+  record Reader(String name, ReaderGroup group, BucketSlice buckets) {}
 
   static ProcessPlan createPlan(
       Workload workload, boolean checksEnabled, int processIndex, int processCount) {
     List<ReaderGroup> all = new ArrayList<>();
     workload.readers().forEach(group -> all.addAll(Collections.nCopies(group.count(), group)));
     all.sort(Comparator.comparing(group -> !canVerify(group)));
-    int verifierCount =
+    int capableCount =
         checksEnabled ? (int) all.stream().filter(ProcessPlan::canVerify).count() : 0;
     int totalClientCount = workload.clients().count();
-    int dedicatedCount =
-        Math.min(workload.checks().verifiers(), Math.min(verifierCount, totalClientCount));
-    if (dedicatedCount > 0 && dedicatedCount < processCount) {
-      return planDedicatedVerifiers(
-          all, totalClientCount, dedicatedCount, processIndex, processCount);
-    }
     int clientProcessCount = Math.min(processCount, totalClientCount);
-    if (verifierCount > 0) {
-      clientProcessCount = Math.min(clientProcessCount, verifierCount);
+    int sliceCount = Math.min(workload.checks().verifiers(), processCount);
+    if (sliceCount > 0 && capableCount > 0) {
+      // Clients are assigned from the last process backwards, because the first readers cost most.
+      int rank = processCount - 1 - processIndex;
+      boolean verifies = processIndex < sliceCount;
+      return new ProcessPlan(
+          rank,
+          clientProcessCount,
+          countClients(totalClientCount, rank, clientProcessCount),
+          verifies ? new BucketSlice(processIndex, sliceCount) : null,
+          getReaderName(0),
+          verifies,
+          selectReaders(all, 1, sliceCount, processIndex, processCount));
     }
-    int clientCount =
-        processIndex < clientProcessCount
-            ? Math.ceilDiv(totalClientCount - processIndex, clientProcessCount)
-            : 0;
-    boolean verifierIsReader = clientCount > 0 && verifierCount > 0;
-    int firstIndex = processIndex + (verifierIsReader ? processCount : 0);
+    if (capableCount > 0) {
+      clientProcessCount = Math.min(clientProcessCount, capableCount);
+    }
+    int clientCount = countClients(totalClientCount, processIndex, clientProcessCount);
+    boolean verifierIsReader = clientCount > 0 && capableCount > 0;
+    int verifierCount = capableCount > 0 ? clientProcessCount : 0;
     return new ProcessPlan(
         processIndex,
         clientProcessCount,
         clientCount,
-        clientCount > 0,
+        clientCount > 0 && checksEnabled ? BucketSlice.ALL : null,
+        verifierIsReader ? getReaderName(processIndex) : "verifier-" + processIndex,
         verifierIsReader,
-        selectReaders(all, firstIndex, processCount));
+        selectReaders(all, verifierCount, verifierCount, processIndex, processCount));
   }
 
-  private static ProcessPlan planDedicatedVerifiers(
+  /** Returns whether this process compares its verifier's totals with scans of the history. */
+  boolean checksHistory(int processIndex) {
+    return verifiedBuckets != null && verifiedBuckets.index() == processIndex;
+  }
+
+  private static int countClients(int totalCount, int index, int processCount) {
+    return index < processCount ? Math.ceilDiv(totalCount - index, processCount) : 0;
+  }
+
+  /** Assigns the parts of the readers from {@code firstReader} to the processes in turn. */
+  private static List<Reader> selectReaders(
       List<ReaderGroup> all,
-      int totalClientCount,
-      int verifierCount,
+      int firstReader,
+      int firstProcess,
       int processIndex,
       int processCount) {
-    int clientProcessCount = Math.min(processCount, totalClientCount);
-    if (processIndex < verifierCount) {
-      return new ProcessPlan(processIndex, clientProcessCount, 1, true, true, List.of());
-    }
-    // Clients are assigned from the last process backwards, because the first readers cost most.
-    int otherCount = processCount - verifierCount;
-    int rank = processCount - 1 - processIndex;
-    int clientCount =
-        Math.max(0, Math.ceilDiv(totalClientCount - verifierCount - rank, otherCount));
-    return new ProcessPlan(
-        verifierCount + rank,
-        clientProcessCount,
-        clientCount,
-        false,
-        false,
-        selectReaders(all, processIndex, otherCount));
-  }
-
-  private static List<Reader> selectReaders(List<ReaderGroup> all, int firstIndex, int stride) {
     List<Reader> readers = new ArrayList<>();
-    for (int index = firstIndex; index < all.size(); index += stride) {
-      readers.add(new Reader(getReaderName(index), all.get(index)));
+    int turn = firstProcess;
+    for (int index = firstReader; index < all.size(); index++) {
+      ReaderGroup group = all.get(index);
+      for (int part = 0; part < group.parts(); part++) {
+        if (turn++ % processCount == processIndex) {
+          readers.add(
+              new Reader(getReaderName(index), group, new BucketSlice(part, group.parts())));
+        }
+      }
     }
     return readers;
   }
 
-  static String getReaderName(int index) {
+  private static String getReaderName(int index) {
     return "reader-" + index;
   }
 

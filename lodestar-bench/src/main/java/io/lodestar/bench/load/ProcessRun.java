@@ -1,5 +1,7 @@
 package io.lodestar.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.bench.check.CheckState;
 import io.lodestar.bench.check.HistoryChecker;
 import io.lodestar.bench.check.TableChecker;
@@ -51,7 +53,7 @@ final class ProcessRun implements AutoCloseable {
     plan =
         ProcessPlan.createPlan(
             workload, checksEnabled, assignment.processIndex(), assignment.processCount());
-    verifies = checksEnabled && plan.verifies();
+    verifies = plan.verifiedBuckets() != null;
     verifiesLive =
         verifies
             && (plan.verifierIsReader()
@@ -65,7 +67,7 @@ final class ProcessRun implements AutoCloseable {
               assignment.seed(),
               plan.clientProcessIndex(),
               plan.clientProcessCount());
-      var checker = new TableChecker(workload, model, verifies, violations);
+      var checker = new TableChecker(workload, model, plan.verifiedBuckets(), violations);
       tables.add(
           new RunContext.Table(
               tables.size(),
@@ -124,10 +126,8 @@ final class ProcessRun implements AutoCloseable {
   }
 
   private void startVerifier() {
-    int index = assignment.processIndex();
     readers.startVerifier(
-        plan.verifierIsReader() ? ProcessPlan.getReaderName(index) : "verifier-" + index,
-        plan.verifierIsReader());
+        plan.verifierName(), requireNonNull(plan.verifiedBuckets()), plan.verifierIsReader());
   }
 
   void waitForReaders(long[][] endOffsets) throws InterruptedException {
@@ -144,7 +144,7 @@ final class ProcessRun implements AutoCloseable {
     }
     if (verifiesLive) {
       checks.startResolver(endNanos);
-      if (assignment.processIndex() == 0) {
+      if (plan.checksHistory(assignment.processIndex())) {
         checks.startHistoryQueries(measurementStartNanos, endNanos);
       }
     }
@@ -165,7 +165,7 @@ final class ProcessRun implements AutoCloseable {
       context.tables().forEach(table -> table.checker().checkReturnedVersionsExist());
     }
     readers.stopAll(endOffsets);
-    if (verifies && assignment.processIndex() == 0 && workload.checks().finalScan()) {
+    if (plan.checksHistory(assignment.processIndex()) && workload.checks().finalScan()) {
       checks.checkAllRows();
     }
   }

@@ -1,5 +1,6 @@
 package io.lodestar.bench.load;
 
+import io.lodestar.bench.check.BucketSlice;
 import io.lodestar.bench.check.ReaderChecker;
 import io.lodestar.bench.check.StreamVerifier;
 import io.lodestar.bench.store.StoreClient;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Starts and stops the readers of one process. Each has a client of its own. */
 final class ReaderSet {
@@ -27,16 +27,16 @@ final class ReaderSet {
   }
 
   /** Starts a reader from offset 0 that verifies every change, on several threads per table. */
-  void startVerifier(String name, boolean measuresDelivery) {
+  void startVerifier(String name, BucketSlice slice, boolean measuresDelivery) {
     StoreClient client = connector.get();
     for (RunContext.Table table : context.tables()) {
       TableSpec spec = table.model().getSpec();
       double threadShare =
           context.workload().checks().threads() * context.workload().getShare(spec);
-      int threadCount = Math.min(spec.buckets(), (int) Math.ceil(threadShare));
+      int threadCount =
+          Math.min(slice.listBuckets(spec.buckets()).length, (int) Math.ceil(threadShare));
       for (int i = 0; i < threadCount; i++) {
-        int[] buckets =
-            IntStream.iterate(i, b -> b < spec.buckets(), b -> b + threadCount).toArray();
+        int[] buckets = slice.getPart(i, threadCount).listBuckets(spec.buckets());
         StreamVerifier verifier = new StreamVerifier(table.checker(), table.history(), name);
         StoreTable store = client.openTable(table.model().getDefinition());
         ReaderChecker checker = verifier.getReaderChecker();
@@ -65,7 +65,10 @@ final class ReaderSet {
             context.threads().startThread(threadName, () -> replayer.replayRepeatedly(startNanos)));
         continue;
       }
-      int[] buckets = IntStream.range(0, spec.buckets()).toArray();
+      int[] buckets = reader.buckets().listBuckets(spec.buckets());
+      if (buckets.length == 0) {
+        continue;
+      }
       for (int bucket : buckets) {
         checker.seekToWindow(
             bucket, start == Start.LATEST ? latestOffsets[table.index()][bucket] : 0);

@@ -230,7 +230,7 @@ public final class Coordinator {
       int tableIndex = i;
       List<CheckState> states =
           results.stream().map(result -> result.tables().get(tableIndex)).toList();
-      var checker = new TableChecker(workload, tables.get(i), false, violations);
+      var checker = new TableChecker(workload, tables.get(i), null, violations);
       checker.compareReaders(states);
       new WriteLedger(checker, stores.get(i), workload.checks().timeout())
           .reconcileWrites(states, endOffsets[i]);

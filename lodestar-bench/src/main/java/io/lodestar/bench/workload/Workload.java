@@ -119,9 +119,15 @@ public record Workload(
    *
    * @param projection the name of a projection in each table, or null for all columns
    * @param speed for {@link Start#HISTORY}, a multiple of the write rate, or 0 for no limit
+   * @param parts the number of processes among which each reader is split by bucket
    */
-  public record ReaderGroup(int count, @Nullable String projection, Start start, double speed) {
+  public record ReaderGroup(
+      int count, @Nullable String projection, Start start, double speed, int parts) {
     public ReaderGroup {
+      checkArgument(
+          parts == 1 || (parts > 1 && start != Start.HISTORY),
+          "parts=%s must be at least 1, and 1 for a reader of history",
+          parts);
       checkArgument(count >= 0 && speed >= 0, "count and speed must not be negative");
     }
   }
@@ -139,7 +145,8 @@ public record Workload(
   /**
    * The settings of the promise checkers.
    *
-   * @param verifiers the number of processes that verify the stream, or 0 for all that have clients
+   * @param verifiers the number of processes among which one verifier is split, or 0 for a whole
+   *     one in each process that has clients
    * @param maxScannedBuckets the size of the random sample of buckets that a history query or the
    *     final scan covers, or 0 for all
    */

@@ -22,7 +22,7 @@ tables:
     history_queries:
       - {every: 1m}
 readers:
-  - {count: 1, projection: null, start: latest, speed: 0}
+  - {count: 1, projection: null, start: latest, speed: 0, parts: 1}
 limits:
   lookup_p99: null
   lookup_p999: null

@@ -110,14 +110,24 @@ class CoordinatorTest {
   }
 
   @Test
-  void reconcilesWritesOfProcessesWithoutVerifier() throws Exception {
+  void reconcilesWritesWithSplitVerifier() throws Exception {
     WorkloadFile file = createWorkload();
-    file.setField("checks.verifiers", "1");
+    file.setField("checks.verifiers", "2");
+    file.setField("readers", "[{count: 2, parts: 3}, {projection: a}]");
     file.setField("checks.max_scanned_buckets", "2");
     JsonNode report = runWithRemoteWorkers(file, new ModelStore(null, true));
 
     assertCorrect(report);
     assertThat(report.path("writes_per_second").asDouble()).isPositive();
+  }
+
+  @Test
+  void splitVerifierFindsCorruptProjection() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("checks.verifiers", "2");
+    JsonNode report = runWithRemoteWorkers(file, new ModelStore(Defect.CORRUPT_PROJECTION, false));
+
+    assertThat(report.path("violations").toString()).contains("P3");
   }
 
   @Test
