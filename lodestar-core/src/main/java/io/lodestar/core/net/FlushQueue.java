@@ -23,6 +23,7 @@ final class FlushQueue {
   /** The earliest time of the next flush. */
   private long dueNanos;
 
+  private boolean backlogged;
   private boolean throttled;
 
   /** A {@code maxFlushesPerSecond} of 0 sets no limit. */
@@ -54,10 +55,13 @@ final class FlushQueue {
 
   private int acquireFlushes() {
     long nowNanos = loop.getNanoTime();
-    long creditNanos = Math.min(nowNanos - dueNanos, BURST_NANOS);
+    // All the time for which flushes have waited counts, or a slow loop would fall below the rate.
+    long creditNanos =
+        backlogged ? nowNanos - dueNanos : Math.min(nowNanos - dueNanos, BURST_NANOS);
     int flushCount = (int) Math.min(flushes.size(), Math.floorDiv(creditNanos, intervalNanos) + 1);
     dueNanos = nowNanos - creditNanos + flushCount * intervalNanos;
-    if (flushCount < flushes.size()) {
+    backlogged = flushCount < flushes.size();
+    if (backlogged) {
       throttled = true;
       loop.schedule(Math.max(dueNanos - nowNanos, RELEASE_PERIOD_NANOS), () -> throttled = false);
     }

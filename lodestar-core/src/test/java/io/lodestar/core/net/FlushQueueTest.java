@@ -41,6 +41,21 @@ class FlushQueueTest {
     assertThat(queue.hasDueFlushes()).isFalse();
   }
 
+  @Test
+  void keepsRateWhenIterationsAreSlow() {
+    var queue = new FlushQueue(loop, 500);
+    int[] flushCounts = new int[100];
+    for (int index = 0; index < flushCounts.length; index++) {
+      requestFlushes(queue, flushCounts, index);
+    }
+    for (int step = 0; step <= 10; step++) {
+      queue.runDueFlushes();
+      loop.advanceTime(100_000_000);
+    }
+
+    assertThat(Arrays.stream(flushCounts).sum()).isEqualTo(501);
+  }
+
   /** Runs one second in which each connection requests a flush right after its previous one. */
   private int[] runBusyConnections(FlushQueue queue, int connectionCount) {
     int[] flushCounts = new int[connectionCount];
