@@ -117,8 +117,7 @@ public final class HistoryChecker {
 
   private List<Integer> chooseScannedBuckets() {
     List<Integer> numbers =
-        new ArrayList<>(
-            IntStream.range(0, buckets.length).filter(checker::isVerified).boxed().toList());
+        new ArrayList<>(IntStream.of(checker.listVerifiedBuckets()).boxed().toList());
     if (maxScannedBuckets == 0) {
       return numbers;
     }

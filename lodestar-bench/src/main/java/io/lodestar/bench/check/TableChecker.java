@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,10 @@ public final class TableChecker {
   /** The keys of other buckets keep their initial state, with which any result is consistent. */
   boolean isVerified(int bucket) {
     return verifiedBuckets != null && verifiedBuckets.contains(bucket);
+  }
+
+  public int[] listVerifiedBuckets() {
+    return IntStream.range(0, table.getSpec().buckets()).filter(this::isVerified).toArray();
   }
 
   void compareVersion(long keyId, int bucket, long offset, int shortDigest, boolean fromStream) {

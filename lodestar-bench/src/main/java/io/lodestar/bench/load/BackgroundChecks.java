@@ -58,7 +58,14 @@ final class BackgroundChecks {
     }
     long[][] endOffsets;
     try {
-      endOffsets = fetchEndOffsets();
+      endOffsets =
+          context.tables().stream()
+              .map(
+                  table ->
+                      stores
+                          .get(table.index())
+                          .getEndOffsets(table.checker().listVerifiedBuckets()))
+              .toArray(long[][]::new);
     } catch (RuntimeException e) {
       if (isFinal) {
         throw e;

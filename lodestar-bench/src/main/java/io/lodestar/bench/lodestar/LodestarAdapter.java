@@ -9,12 +9,14 @@ import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.net.NettyEnvironment;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.units.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -49,9 +51,12 @@ public final class LodestarAdapter implements StoreAdapter {
 
   private static ClientConfig createConfig(
       String servers, int maxRowsPerRequest, Map<String, String> options) {
+    // Otherwise every client would fetch its routing from the first server.
+    List<Address> addresses = new ArrayList<>(ClientConfig.of(servers).servers());
+    Collections.shuffle(addresses);
     // An event loop cannot wait for buffer space. The workload's max_in_flight bounds the memory.
     ClientConfig config =
-        ClientConfig.of(servers)
+        ClientConfig.of(addresses)
             .withMaxRowsPerRequest(maxRowsPerRequest)
             .withBufferBytes(Integer.MAX_VALUE);
     for (Map.Entry<String, String> option : options.entrySet()) {

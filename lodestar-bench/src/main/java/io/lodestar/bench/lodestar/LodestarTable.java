@@ -3,6 +3,7 @@ package io.lodestar.bench.lodestar;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.ChangeStream;
 import io.lodestar.bench.store.LookupListener;
@@ -150,9 +151,15 @@ final class LodestarTable implements StoreTable {
 
   @Override
   public long[] getEndOffsets() {
-    return waitForResult(offsetFinder.findEndOffsets(buckets)).values().stream()
-        .mapToLong(Long::longValue)
-        .toArray();
+    return getEndOffsets(Ints.toArray(buckets));
+  }
+
+  @Override
+  public long[] getEndOffsets(int[] selectedBuckets) {
+    long[] endOffsets = new long[buckets.size()];
+    waitForResult(offsetFinder.findEndOffsets(Ints.asList(selectedBuckets)))
+        .forEach((bucket, offset) -> endOffsets[bucket] = offset);
+    return endOffsets;
   }
 
   @Override
@@ -183,11 +190,17 @@ final class LodestarTable implements StoreTable {
   @Override
   public void scanRows(
       long[] endOffsets, int[] columns, @Nullable Threshold filter, Consumer<Row> consumer) {
+    if (Arrays.stream(endOffsets).allMatch(offset -> offset == 0)) {
+      return;
+    }
     TableScan scan =
         table
             .newScan()
             .selectColumns(getNames(columns))
-            .asOfEndOffsets(buckets.stream().collect(Collectors.toMap(b -> b, b -> endOffsets[b])));
+            .asOfEndOffsets(
+                buckets.stream()
+                    .filter(b -> endOffsets[b] > 0)
+                    .collect(Collectors.toMap(b -> b, b -> endOffsets[b])));
     if (filter != null) {
       String columnName = definition.columnNames().get(filter.column());
       scan = scan.filter(columnName, Comparison.Operator.GREATER_OR_EQUAL, filter.minimum());

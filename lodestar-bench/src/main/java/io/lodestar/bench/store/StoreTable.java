@@ -33,6 +33,11 @@ public interface StoreTable {
   /** Returns each bucket's end offset, which covers every write acknowledged before the call. */
   long[] getEndOffsets();
 
+  /** Like {@link #getEndOffsets()}, but may return 0 for the buckets outside {@code buckets}. */
+  default long[] getEndOffsets(int[] buckets) {
+    return getEndOffsets();
+  }
+
   /** Follows the buckets that are keys of {@code startOffsets}. {@code columns} is ascending. */
   ChangeStream openStream(Map<Integer, Long> startOffsets, int[] columns);
 
