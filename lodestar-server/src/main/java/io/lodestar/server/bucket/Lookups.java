@@ -110,7 +110,7 @@ final class Lookups {
       switch (index.probe(key, 0, key.length, hash, row)) {
         case FOUND -> respond(row);
         case ABSENT -> respond(null);
-        case NEEDS_IO -> index.read(key, 0, key.length, hash, this);
+        case NEEDS_IO -> index.read(key, 0, key.length, hash, BucketIndex.ReadPurpose.LOOKUP, this);
       }
     }
 

@@ -18,6 +18,12 @@ public interface BucketIndex {
     NEEDS_IO
   }
 
+  /** Why a row is read. Each purpose has its own queue, so lookups never wait behind writes. */
+  enum ReadPurpose {
+    LOOKUP,
+    WRITE
+  }
+
   /** The bucket that owns an index. */
   interface Listener {
     /**
@@ -84,7 +90,7 @@ public interface BucketIndex {
    * runs, and is cached for later probes. Reads overlap and complete in any order; the caller
    * bounds their number.
    */
-  void read(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadCallback callback);
+  void read(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadPurpose purpose, ReadCallback callback);
 
   /**
    * Opens a snapshot of the rows whose key starts with the encoded bucket key {@code prefix}, from

@@ -160,13 +160,13 @@ final class CachedBucketIndex implements BucketIndex {
 
   @Override
   public void read(
-      byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadCallback callback) {
+      byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadPurpose purpose, ReadCallback callback) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     Read read =
-        new Read(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), sortKey, callback);
+        new Read(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), sortKey, shard.getReadQueue(purpose), callback);
     batch.drain();
     if (failure != null || owner.isResident() || read.findCachedRow()) {
-      shard.getReadQueue().submitCompletion(read);
+      read.queue.submitCompletion(read);
     } else {
       read.submitToDisk();
     }
@@ -312,11 +312,13 @@ final class CachedBucketIndex implements BucketIndex {
     private final IndexEngine.Partition source = partition;
     private final byte[] key;
     private final long sortKey;
-    private final ReadCallback callback;
+    private final ReadQueue queue;
+private final ReadCallback callback;
     private long flushCountAtStart = NOT_READ;
     private final RowLookup lookup;
 
-    Read(byte[] key, long sortKey, ReadCallback callback) {
+    Read(byte[] key, long sortKey, ReadQueue queue, ReadCallback callback) {
+this.queue = queue;
       this.key = key;
       this.sortKey = sortKey;
       this.callback = callback;
@@ -330,7 +332,7 @@ final class CachedBucketIndex implements BucketIndex {
     void submitToDisk() {
       flushCountAtStart = flushCount;
       shard.countMiss();
-      shard.getReadQueue().submitRead(this);
+      queue.submitRead(this);
     }
 
     @Override

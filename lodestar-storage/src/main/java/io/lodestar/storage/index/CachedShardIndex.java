@@ -30,7 +30,8 @@ final class CachedShardIndex implements ShardIndex {
 
   private final EventLoop loop;
   private final IndexEngine engine;
-  private final ReadQueue readQueue;
+  private final ReadQueue lookupReads;
+private final ReadQueue writeReads;
   private final Executor scanExecutor;
   private final Executor flushExecutor;
   private final RowCache cache;
@@ -57,13 +58,13 @@ final class CachedShardIndex implements ShardIndex {
       EventLoop loop,
       IndexEngine engine,
       IndexOptions options,
-      ReadQueue readQueue,
-      Executor scanExecutor,
+      ReadQueue lookupReads, ReadQueue writeReads, Executor scanExecutor,
       Executor flushExecutor)
       throws IOException {
     this.loop = loop;
     this.engine = engine;
-    this.readQueue = readQueue;
+    this.lookupReads = lookupReads;
+this.writeReads = writeReads;
     this.scanExecutor = scanExecutor;
     this.flushExecutor = flushExecutor;
     writeBufferBytes = options.getWriteBufferBytes();
@@ -162,7 +163,8 @@ final class CachedShardIndex implements ShardIndex {
   @Override
   public void close() {
     isClosed = true;
-    readQueue.close();
+    lookupReads.close();
+writeReads.close();
     engine.close();
   }
 
@@ -174,8 +176,7 @@ final class CachedShardIndex implements ShardIndex {
     return batch;
   }
 
-  ReadQueue getReadQueue() {
-    return readQueue;
+  ReadQueue getReadQueue(BucketIndex.ReadPurpose purpose) { return purpose == BucketIndex.ReadPurpose.LOOKUP ? lookupReads : writeReads;
   }
 
   void countMiss() {

@@ -16,19 +16,27 @@ public final class IndexFactory {
   /** The queue depth at which an SSD reaches most of its random-read rate. */
   private static final int READ_THREAD_COUNT = 32;
 
+  
+  private static final int MAX_LOOKUP_DEPTH = 64;
+
+  /** A device serves reads in order, so this bounds what a lookup waits for when writes saturate it. */
+  private static final int MAX_WRITE_READ_DEPTH = 32;
+
   private static final int SCAN_THREAD_COUNT = 4;
 
   private final Environment environment;
   private final Disk disk;
   private final IndexOptions options;
-  private final Executor readExecutor;
+  private final Executor lookupExecutor;
+private final Executor writeReadExecutor;
   private final Executor scanExecutor;
 
   public IndexFactory(Environment environment, Disk disk, IndexOptions options) {
     this.environment = environment;
     this.disk = disk;
     this.options = options;
-    readExecutor = environment.newBlockingExecutor("index-read", READ_THREAD_COUNT);
+    lookupExecutor = environment.newBlockingExecutor("index-read-lookup", READ_THREAD_COUNT);
+writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT);
     scanExecutor = environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT);
   }
 
@@ -43,7 +51,7 @@ public final class IndexFactory {
           loop,
           engine,
           options,
-          new ReadQueue(loop, engine, readExecutor, READ_THREAD_COUNT),
+          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH), new ReadQueue(loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH),
           scanExecutor,
           environment.newBackgroundExecutor("index-flush", 1));
     } catch (IOException | RuntimeException e) {

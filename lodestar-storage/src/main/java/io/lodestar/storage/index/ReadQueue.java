@@ -28,8 +28,8 @@ final class ReadQueue {
   /** Bounds a task, so that shards share the threads and the loop handles other events. */
   private static final int MAX_TASK_REQUEST_COUNT = 256;
 
-  /** More workers would split the reads into smaller batches. */
-  private static final int MAX_BATCHING_WORKER_COUNT = 2;
+  /** One worker submits while the other waits. More would split the reads into smaller batches. */
+  private static final int BATCHING_WORKER_COUNT = 2;
 
   private final EventLoop loop;
   private final IndexEngine engine;
@@ -47,12 +47,13 @@ final class ReadQueue {
 
   private volatile boolean isClosed;
 
-  ReadQueue(EventLoop loop, IndexEngine engine, Executor executor, int threadCount) {
+  /** At most {@code maxDepth} reads are in progress at once. */
+ReadQueue(EventLoop loop, IndexEngine engine, Executor executor, int maxDepth) {
     this.loop = loop;
     this.engine = engine;
     this.executor = executor;
-    maxBatchSize = engine.getMaxLookupCount();
-    maxWorkerCount = maxBatchSize > 1 ? MAX_BATCHING_WORKER_COUNT : threadCount;
+    maxBatchSize = Math.min(engine.getMaxLookupCount(), maxDepth / BATCHING_WORKER_COUNT);
+maxWorkerCount = maxDepth / maxBatchSize;
   }
 
   void submitRead(Request request) {
