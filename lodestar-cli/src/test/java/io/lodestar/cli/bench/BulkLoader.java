@@ -49,6 +49,7 @@ final class BulkLoader extends RowIterator {
         var engine =
             new RunEngine(
                 environment,
+                environment.newEventLoop("loader"),
                 new LocalDisk(),
                 directory,
                 filterBudgetBytes,

@@ -108,7 +108,9 @@ final class RowLoader implements RowSource {
             key,
             keyOffset,
             keyLength,
-            hash, BucketIndex.ReadPurpose.WRITE, new BucketIndex.ReadCallback() {
+            hash,
+            BucketIndex.ReadPurpose.WRITE,
+            new BucketIndex.ReadCallback() {
               @Override
               public void onRow(@Nullable IndexRow row) {
                 RowImage image = new RowImage();

@@ -90,7 +90,13 @@ public interface BucketIndex {
    * runs, and is cached for later probes. Reads overlap and complete in any order; the caller
    * bounds their number.
    */
-  void read(byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadPurpose purpose, ReadCallback callback);
+  void read(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      long bucketKeyHash,
+      ReadPurpose purpose,
+      ReadCallback callback);
 
   /**
    * Opens a snapshot of the rows whose key starts with the encoded bucket key {@code prefix}, from

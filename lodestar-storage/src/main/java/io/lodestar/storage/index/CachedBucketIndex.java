@@ -160,10 +160,19 @@ final class CachedBucketIndex implements BucketIndex {
 
   @Override
   public void read(
-      byte[] key, int keyOffset, int keyLength, long bucketKeyHash, ReadPurpose purpose, ReadCallback callback) {
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      long bucketKeyHash,
+      ReadPurpose purpose,
+      ReadCallback callback) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     Read read =
-        new Read(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), sortKey, shard.getReadQueue(purpose), callback);
+        new Read(
+            Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength),
+            sortKey,
+            shard.getReadQueue(purpose),
+            callback);
     batch.drain();
     if (failure != null || owner.isResident() || read.findCachedRow()) {
       read.queue.submitCompletion(read);
@@ -313,12 +322,12 @@ final class CachedBucketIndex implements BucketIndex {
     private final byte[] key;
     private final long sortKey;
     private final ReadQueue queue;
-private final ReadCallback callback;
+    private final ReadCallback callback;
     private long flushCountAtStart = NOT_READ;
     private final RowLookup lookup;
 
     Read(byte[] key, long sortKey, ReadQueue queue, ReadCallback callback) {
-this.queue = queue;
+      this.queue = queue;
       this.key = key;
       this.sortKey = sortKey;
       this.callback = callback;

@@ -31,7 +31,7 @@ final class CachedShardIndex implements ShardIndex {
   private final EventLoop loop;
   private final IndexEngine engine;
   private final ReadQueue lookupReads;
-private final ReadQueue writeReads;
+  private final ReadQueue writeReads;
   private final Executor scanExecutor;
   private final Executor flushExecutor;
   private final RowCache cache;
@@ -58,13 +58,15 @@ private final ReadQueue writeReads;
       EventLoop loop,
       IndexEngine engine,
       IndexOptions options,
-      ReadQueue lookupReads, ReadQueue writeReads, Executor scanExecutor,
+      ReadQueue lookupReads,
+      ReadQueue writeReads,
+      Executor scanExecutor,
       Executor flushExecutor)
       throws IOException {
     this.loop = loop;
     this.engine = engine;
     this.lookupReads = lookupReads;
-this.writeReads = writeReads;
+    this.writeReads = writeReads;
     this.scanExecutor = scanExecutor;
     this.flushExecutor = flushExecutor;
     writeBufferBytes = options.getWriteBufferBytes();
@@ -164,7 +166,7 @@ this.writeReads = writeReads;
   public void close() {
     isClosed = true;
     lookupReads.close();
-writeReads.close();
+    writeReads.close();
     engine.close();
   }
 
@@ -176,7 +178,8 @@ writeReads.close();
     return batch;
   }
 
-  ReadQueue getReadQueue(BucketIndex.ReadPurpose purpose) { return purpose == BucketIndex.ReadPurpose.LOOKUP ? lookupReads : writeReads;
+  ReadQueue getReadQueue(BucketIndex.ReadPurpose purpose) {
+    return purpose == BucketIndex.ReadPurpose.LOOKUP ? lookupReads : writeReads;
   }
 
   void countMiss() {

@@ -16,10 +16,11 @@ public final class IndexFactory {
   /** The queue depth at which an SSD reaches most of its random-read rate. */
   private static final int READ_THREAD_COUNT = 32;
 
-  
   private static final int MAX_LOOKUP_DEPTH = 64;
 
-  /** A device serves reads in order, so this bounds what a lookup waits for when writes saturate it. */
+  /**
+   * A device serves reads in order, so this bounds what a lookup waits for when writes saturate it.
+   */
   private static final int MAX_WRITE_READ_DEPTH = 32;
 
   private static final int SCAN_THREAD_COUNT = 4;
@@ -28,7 +29,7 @@ public final class IndexFactory {
   private final Disk disk;
   private final IndexOptions options;
   private final Executor lookupExecutor;
-private final Executor writeReadExecutor;
+  private final Executor writeReadExecutor;
   private final Executor scanExecutor;
 
   public IndexFactory(Environment environment, Disk disk, IndexOptions options) {
@@ -36,7 +37,7 @@ private final Executor writeReadExecutor;
     this.disk = disk;
     this.options = options;
     lookupExecutor = environment.newBlockingExecutor("index-read-lookup", READ_THREAD_COUNT);
-writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT);
+    writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT);
     scanExecutor = environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT);
   }
 
@@ -45,13 +46,14 @@ writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THR
    * are damaged is left out, and so opens empty and without a state.
    */
   public ShardIndex open(EventLoop loop, Path directory) throws IOException {
-    IndexEngine engine = createEngine(directory);
+    IndexEngine engine = createEngine(loop, directory);
     try {
       return new CachedShardIndex(
           loop,
           engine,
           options,
-          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH), new ReadQueue(loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH),
+          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH),
+          new ReadQueue(loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH),
           scanExecutor,
           environment.newBackgroundExecutor("index-flush", 1));
     } catch (IOException | RuntimeException e) {
@@ -60,7 +62,7 @@ writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THR
     }
   }
 
-  private IndexEngine createEngine(Path directory) throws IOException {
+  private IndexEngine createEngine(EventLoop loop, Path directory) throws IOException {
     disk.createDirectories(directory);
     String name = formatEngine(options.engine());
     for (IndexOptions.Engine other : IndexOptions.Engine.values()) {
@@ -73,7 +75,8 @@ writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THR
     Path path = directory.resolve(name);
     return switch (options.engine()) {
       case RUNS ->
-          new RunEngine(environment, disk, path, options.getEngineBytes(), options.usesDirectIo());
+          new RunEngine(
+              environment, loop, disk, path, options.getEngineBytes(), options.usesDirectIo());
       case ROCKSDB -> new RocksEngine(path, options.getEngineBytes(), options.usesDirectIo());
     };
   }

@@ -48,12 +48,12 @@ final class ReadQueue {
   private volatile boolean isClosed;
 
   /** At most {@code maxDepth} reads are in progress at once. */
-ReadQueue(EventLoop loop, IndexEngine engine, Executor executor, int maxDepth) {
+  ReadQueue(EventLoop loop, IndexEngine engine, Executor executor, int maxDepth) {
     this.loop = loop;
     this.engine = engine;
     this.executor = executor;
     maxBatchSize = Math.min(engine.getMaxLookupCount(), maxDepth / BATCHING_WORKER_COUNT);
-maxWorkerCount = maxDepth / maxBatchSize;
+    maxWorkerCount = maxDepth / maxBatchSize;
   }
 
   void submitRead(Request request) {

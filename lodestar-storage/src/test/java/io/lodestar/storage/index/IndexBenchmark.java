@@ -246,7 +246,8 @@ final class IndexBenchmark implements BucketIndex.Listener {
             0,
             KEY_LENGTH,
             hashId(id),
-            BucketIndex.ReadPurpose.LOOKUP, new BucketIndex.ReadCallback() {
+            BucketIndex.ReadPurpose.LOOKUP,
+            new BucketIndex.ReadCallback() {
               @Override
               public void onRow(IndexRow storedRow) {
                 checkRow(id, versions[(int) id], storedRow);

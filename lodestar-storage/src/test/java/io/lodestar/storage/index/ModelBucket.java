@@ -143,7 +143,8 @@ final class ModelBucket implements BucketIndex.Listener {
         0,
         8,
         key.hashBucketKey(),
-        key.id() % 2 == 0 ? BucketIndex.ReadPurpose.LOOKUP : BucketIndex.ReadPurpose.WRITE, new BucketIndex.ReadCallback() {
+        key.id() % 2 == 0 ? BucketIndex.ReadPurpose.LOOKUP : BucketIndex.ReadPurpose.WRITE,
+        new BucketIndex.ReadCallback() {
           @Override
           public void onRow(IndexRow row) {
             pendingReadCount--;

@@ -69,6 +69,20 @@ final class MergePolicy {
     return List.of();
   }
 
+  /** Returns whether the newer runs are twice as long as what starts a merge into the base. */
+  static boolean isOverdue(RunPartition partition, List<Run> newestFirst) {
+    if (newestFirst.isEmpty() || !partition.coverage.isPartial()) {
+      return false;
+    }
+    long baseLength = newestFirst.getLast().getDescriptor().getTotalLength();
+    return Merge.getLength(newestFirst) - baseLength
+        > Math.max(MIN_TIER_LENGTH, 2 * getGrowth(baseLength) * baseLength);
+  }
+
+  private static double getGrowth(long baseLength) {
+    return baseLength < LARGE_BASE_LENGTH ? SMALL_BASE_GROWTH : LARGE_BASE_GROWTH;
+  }
+
   private static boolean hasOutgrownBase(long groupId, List<Run> newestFirst) {
 
     RunDescriptor base = newestFirst.getLast().getDescriptor();
@@ -81,8 +95,7 @@ final class MergePolicy {
 
     // Buckets grow at the same rate. The jitter keeps them from all merging after the same flush.
     double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + base.fileId()) & 0xff) / 255;
-    double growth =
-        jitter * (base.dataLength() < LARGE_BASE_LENGTH ? SMALL_BASE_GROWTH : LARGE_BASE_GROWTH);
+    double growth = jitter * getGrowth(base.dataLength());
     // Tombstones are short, so the row count is what reveals mass deletion.
     return newerLength >= growth * base.dataLength() || newerRowCount >= growth * base.rowCount();
   }

@@ -1,5 +1,6 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
@@ -16,18 +17,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs merges on a single-threaded executor. Each size class has at most one job, and the jobs take
- * turns, so that small runs do not accumulate during a merge that takes minutes.
+ * turns, so that small runs do not accumulate during a merge that takes minutes. A job pauses
+ * between its steps unless runs accumulate, which leaves the device to lookups.
  */
 final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
   private static final long[] SIZE_CLASS_LIMITS = {128L << 20, 4L << 30, Long.MAX_VALUE};
-  private static final long STEP_LENGTH = 4 << 20;
+  private static final long STEP_LENGTH = 512 << 10;
+
+  /** The longest pause after a step, as a multiple of the step's duration. */
+  private static final double MAX_PAUSE_RATIO = 3;
+
+  /** Pauses shorten from the first of these run counts of a bucket, and end at the second. */
+  private static final int MAX_FULLY_PACED_RUN_COUNT = 20;
+
+  private static final int MIN_UNPACED_RUN_COUNT = 36;
 
   /** A job takes merges up to this input length, so that small ones share a manifest write. */
   private static final long JOB_LENGTH = 128 << 20;
 
   private static final int MAX_JOB_MERGE_COUNT = 256;
 
+  private final EventLoop loop;
   private final Executor executor;
   private final RunDirectory directory;
   private final RunCatalog catalog;
@@ -38,8 +49,16 @@ final class MergeScheduler {
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
   private volatile boolean isClosed;
 
+  /** Whether a bucket takes too much space. Confined to the executor. */
+  private boolean isOverdue;
+
   MergeScheduler(
-      Executor executor, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
+      EventLoop loop,
+      Executor executor,
+      RunDirectory directory,
+      RunCatalog catalog,
+      FilterCache filters) {
+    this.loop = loop;
     this.executor = executor;
     this.directory = directory;
     this.catalog = catalog;
@@ -76,6 +95,8 @@ final class MergeScheduler {
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
     catalog.getPartitions().forEach(each -> candidates.add(Map.entry(each, each.getRuns())));
     candidates.sort(Comparator.comparingInt(candidate -> -candidate.getValue().size()));
+    isOverdue =
+        candidates.stream().anyMatch(each -> MergePolicy.isOverdue(each.getKey(), each.getValue()));
     try {
       // Half of the free space stays for the WAL and for flushes.
       long availableBytes = directory.getFreeBytes() / 2;
@@ -119,6 +140,18 @@ final class MergeScheduler {
     }
   }
 
+  private void scheduleStep(Job job, long lastStepNanos) {
+    double share =
+        (double) (MIN_UNPACED_RUN_COUNT - catalog.getMaxRunCount())
+            / (MIN_UNPACED_RUN_COUNT - MAX_FULLY_PACED_RUN_COUNT);
+    long pauseNanos = (long) (MAX_PAUSE_RATIO * Math.min(1, share) * lastStepNanos);
+    if (pauseNanos > 0 && !isOverdue && !isClosed) {
+      loop.execute(() -> loop.schedule(pauseNanos, () -> executor.execute(job)));
+    } else {
+      executor.execute(job);
+    }
+  }
+
   private static int getSizeClass(long length) {
     int sizeClass = 0;
     while (length > SIZE_CLASS_LIMITS[sizeClass]) {
@@ -151,12 +184,13 @@ final class MergeScheduler {
         return;
       }
       Merge merge = merges.get(finishedCount);
+      long startNanos = loop.getNanoTime();
       try {
         if (merge.runStep(writer, filters, STEP_LENGTH)) {
           finishedCount++;
         }
         if (finishedCount < merges.size()) {
-          executor.execute(this);
+          scheduleStep(this, loop.getNanoTime() - startNanos);
           return;
         }
         commitOutputs();

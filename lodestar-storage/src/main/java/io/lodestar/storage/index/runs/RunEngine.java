@@ -2,6 +2,7 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
@@ -38,7 +39,12 @@ public final class RunEngine implements IndexEngine {
   private final LongAdder flushedBytes = new LongAdder();
 
   public RunEngine(
-      Environment environment, Disk disk, Path path, long filterBudgetBytes, boolean usesDirectIo) {
+      Environment environment,
+      EventLoop loop,
+      Disk disk,
+      Path path,
+      long filterBudgetBytes,
+      boolean usesDirectIo) {
     this.disk = disk;
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
@@ -48,7 +54,7 @@ public final class RunEngine implements IndexEngine {
     filters = new FilterCache(filterBudgetBytes);
     merges =
         new MergeScheduler(
-            environment.newBackgroundExecutor("index-merge", 1), directory, catalog, filters);
+            loop, environment.newBackgroundExecutor("index-merge", 1), directory, catalog, filters);
   }
 
   @Override
