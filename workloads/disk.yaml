@@ -7,6 +7,6 @@ tables:
   - {name: orders, keys: 6500000}
 cluster:
   # A 2.5 GiB heap leaves 0.5 GiB of the 3 GiB for native memory.
-  jvm_options: [-Xmx2560m]
+  jvm_options: [-Xms2560m, -Xmx2560m]
   # The index bypasses the page cache, which would otherwise hold all of it on a large machine.
   settings: {index.direct-io: true}

@@ -276,8 +276,13 @@ public final class Settings {
       defineComputed(
           "index.memory",
           ofSize("256KiB"),
-          "55% of the heap",
-          config -> config.getMachine().heapBytes() / 100 * 55,
+          "80% of the heap less 1GiB, from 30% to 55% of the heap",
+          config -> {
+            // Other buffers take up to 1 GiB, and the collector runs constantly without a fifth of
+            // the heap.
+            long percentBytes = config.getMachine().heapBytes() / 100;
+            return Math.clamp(80 * percentBytes - (1 << 30), 30 * percentBytes, 55 * percentBytes);
+          },
           "The node's heap budget for the index's write buffers, row caches and filters. Each shard gets at least 256KiB.");
 
   public static final Setting<Boolean> INDEX_DIRECT_IO =
