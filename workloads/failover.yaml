@@ -2,7 +2,6 @@
 # the command that adds the faults. Fixed bucket counts make --keys scale the size of each index.
 extends: faults.yaml
 name: failover
-duration: 330s
 writes: {rate: 20000}
 tables:
   - {name: inventory, keys: 90000, buckets: 18, history_queries: []}
@@ -11,5 +10,5 @@ readers: [{count: 2}]
 cluster:
   cores_per_node: 2
   jvm_options: [-Xms7g, -Xmx7g]
-  settings: {tiering.interval: 10s, wal.retained-size: 512MiB, balance.leader-delay: 2s}
+  settings: {tiering.interval: 10s, wal.retained-size: 512MiB, balance.leader-delay: 5s}
 faults: []

@@ -137,6 +137,32 @@ class FailoverScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void silentLeaderDoesNotDelayOtherBuckets(boolean isPaused) {
+    var scenario = new Scenario(6);
+    SimulatedNode leader = scenario.awaitLeader();
+    SimulatedNode silent = scenario.listFollowers().getFirst();
+    if (isPaused) {
+      silent.getProcess().pause();
+    } else {
+      scenario.cluster.partitionFromNodes(silent);
+    }
+    // The same client has writes waiting for the bucket of the silent node.
+    for (int shop = 1; shop <= 30; shop++) {
+      scenario.client.write(Scenario.setStock(new ItemKey(KEY.shop() + shop, 0), 1));
+    }
+    scenario.runMillis(500);
+    assertThat(scenario.client.getPendingCount()).isPositive();
+
+    for (int step = 0; step < 200; step++) {
+      assertThat(scenario.measureWrite()).isLessThan(Duration.ofMillis(50));
+      scenario.runMillis(10);
+    }
+    assertThat(scenario.awaitLeader()).isEqualTo(leader);
+    scenario.verify();
+  }
+
   @Test
   void gracefulRestartFailsNoRequest() {
     var scenario = new Scenario(3);

@@ -1,0 +1,34 @@
+# Telling a new replica from a wiped one
+
+An empty disk is normal when a bucket or a cluster is created, and dangerous at any other time.
+
+## A new bucket with a dead replica
+
+A new replica waited for all others, like a wiped one. A node that died between the creation of a
+table and its first elections blocked those buckets until it returned or was declared lost.
+
+| Option | Result |
+|---|---|
+| Let a majority start while the placement is `NEW` | Unsafe. The controller may never hear of the first leader. With A and B acknowledging and B wiped, B and C would start again empty. `BootstrapTest` fails with this rule. |
+| Serve only once the controller has recorded a leader | Safe, but the first write would depend on the controller. Not built. |
+| Record each node's process in the table's metadata | Safe, but adds to metadata that every node holds. Not built. |
+| **Prove that the process is older than the table** | Chosen. A node reads the metadata linearizably once, before its first heartbeat. Tables with later ids cannot have had a replica in an earlier process. |
+
+Such a replica still starts the recovery round, and leaves it only after an election timeout. The
+round is what keeps the other replicas from electing before the preferred leader has opened.
+
+What remains: if one replica is down and a second restarts before the first election, the bucket
+waits, as it does whenever one replica is down and another is recovering.
+
+## A sole seed
+
+A cluster that was grown from one node has one seed. With an empty disk that seed found no other
+seed to ask, and created a second cluster at the old address. Objects are named by table UUID, so it
+damaged no history, but clients saw no tables and the old nodes lost a member.
+
+Listening for a few seconds for the old nodes' connections would fail during a partition. Refusing
+any blob location that is in use would break the restore into a new cluster. Instead each node
+records its address in the blob store, and a sole seed asks its former peers. Clusters with several
+seeds never read these records, so their creation still needs no blob store.
+
+What remains: a peer is unknown until its record is written, which a blob outage delays.
