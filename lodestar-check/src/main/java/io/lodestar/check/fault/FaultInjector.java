@@ -1,10 +1,15 @@
 package io.lodestar.check.fault;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Fault;
 import io.lodestar.check.event.EventLog;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.NodeProxies;
 import io.lodestar.testkit.process.Polling;
@@ -55,6 +60,8 @@ public final class FaultInjector {
     RESTORE_BESIDE_STALE_NODE,
     /** A bit is flipped in a WAL or index file, or the file is shortened. */
     DAMAGE_FILE,
+    /** Replicas move off a node while another is killed. It needs more than three nodes. */
+    DRAIN,
     STOP_BLOB_STORE
   }
 
@@ -82,6 +89,8 @@ public final class FaultInjector {
   public void injectFaults(List<Kind> kinds, Duration duration) {
     long deadlineNanos = log.getNanos() + duration.toNanos();
     List<Kind> order = new ArrayList<>(kinds);
+    order.removeIf(kind -> kind == Kind.DRAIN && cluster.getNodes().size() <= 3);
+    checkArgument(!order.isEmpty(), "none of %s fits a cluster of this size", kinds);
     for (int index = 0; index < order.size() || log.getNanos() < deadlineNanos; index++) {
       if (index % order.size() == 0) {
         Collections.shuffle(order, random);
@@ -99,9 +108,14 @@ public final class FaultInjector {
     Collections.shuffle(nodeIds, random);
     int nodeId = nodeIds.getFirst();
     NodeProxies proxies = cluster.getProxies();
-    if (Set.of(Kind.DAMAGE_FILE, Kind.WIPE_DISK, Kind.RESTORE_DISK, Kind.RESTORE_BESIDE_STALE_NODE)
+    if (Set.of(
+            Kind.DRAIN,
+            Kind.DAMAGE_FILE,
+            Kind.WIPE_DISK,
+            Kind.RESTORE_DISK,
+            Kind.RESTORE_BESIDE_STALE_NODE)
         .contains(kind)) {
-      // At most one replica may have lost data.
+      // At most one replica may have lost data, and a drain needs running majorities.
       waitUntilReady();
     }
     log.addEvent(new Fault(log.getNanos(), kind + " " + nodeIds + " at " + Instant.now()));
@@ -145,6 +159,7 @@ public final class FaultInjector {
       case RESTORE_BESIDE_STALE_NODE ->
           restoreBesideStaleNode(nodeId, nodeIds.get(1), nodeIds.get(2));
       case DAMAGE_FILE -> restartNodes(List.of(nodeId), this::damageFile);
+      case DRAIN -> drainNode(nodeId, nodeIds.get(1));
       case STOP_BLOB_STORE -> {
         cluster.stopBlobStore();
         sleepRandomly(8000);
@@ -214,6 +229,29 @@ public final class FaultInjector {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void drainNode(int drainedId, int killedId) {
+    try (var client =
+        Lodestar.connectToCluster(
+            ClientConfig.of(cluster.getServers()).withRequestTimeout(READY_TIMEOUT))) {
+      try {
+        client.getAdmin().drainNode(drainedId);
+      } catch (LodestarException e) {
+        // The controller may not have heard yet that a node is back.
+        log.addEvent(
+            new Failure(
+                "drain",
+                log.getNanos(),
+                e.getCode() == ErrorCode.FAILED_PRECONDITION,
+                e.getMessage()));
+        return;
+      }
+      sleepRandomly(2000);
+      restartNodes(List.of(killedId), _ -> {});
+      sleepRandomly(6000);
+      client.getAdmin().cancelDrain(drainedId);
     }
   }
 
