@@ -1,0 +1,58 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator's and the benchmark's checkers were written with the system, and drive only the Java client. They could
+share its blind spots, and neither sees HTTP, the command line, SQL, or a real loss of power.
+
+## The promises
+
+| Source | Promise | Checked |
+|---|---|---|
+| guarantees.md | P1 to P6; one change per applied operation; client order; atomic batches; an unknown outcome is in all views or none | Yes |
+| client.md, http.md, cli.md | `UNAVAILABLE`, 503 and `rejected` mean no effect; an idempotency key gets its original result on any node | Yes |
+| streams.md | Starts at offsets, times and the end; `CURRENT` covers earlier acknowledgments; projections; resuming; a snapshot continues without a gap; named readers | Yes |
+| scans.md, sql.md | The default position covers earlier acknowledgments; as of offsets; as of a time is repeatable; filters; scans outlast compaction | Yes |
+| fault-model.md, audit.md | Recovery without an operator; indexes, stream and history agree afterwards | Yes |
+| fault-model.md | Failover times, `node remove --lost`, a full disk | No |
+| history.md, iceberg.md, flink.md, security.md | Retention, restore, outside readers, Flink's exactly-once, permissions | No; retention runs in the soak |
+
+## Options for linearizability
+
+- **A search over orders,** as in Knossos. It needs no trust in offsets, but its cost is exponential in the number of
+  concurrent and unknown writes, and a run has thousands of unknown ones. Not built.
+- **The changelog as the order.** Each write stores its id in the row, so the final changelog says which unknown writes
+  took effect, and where. What remains is to give each read and each failed condition a position, and taking the lowest
+  feasible one in order of submission is exact. Chosen. A recording of 190,000 write attempts is verified in 11 s.
+
+The changelog is not trusted either: each change must be one write's effect under a model of the documented semantics.
+
+## What it found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A write with an idempotency key was applied twice, 3 s apart, after a clock jump of an hour. | Sessions expired by the leader's wall clock. | Idle time is monotonic ([sessions](sessions.md)). |
+| A named reader's offsets went back by three acknowledged commits, with five nodes and a partition. | The client repeats a slow control call on another node, and the first copy was applied after the heal. Drains had the same defect. | A commit names the version that it is based on; drains have a request id. |
+| A node that was starting answered 404, which means "no such table". | The HTTP port opened before the handlers were added. | 503 until the node has started. |
+| The documented minimum of `index.memory` stopped a node with two shards. | The minimum applied per shard. | Each shard gets at least the minimum. |
+
+For reader commits, a window of recent request ids was rejected: 10,000 readers that commit each second would overrun any
+small window within a partition's length. The version costs one more call per commit, and 8 bytes per offset.
+
+The first run with clock jumps did not show the duplicate. It was found by reading the expiry code and reproduced with
+`curl`. Keyed writes had been repeated within 200 ms only; they are now also repeated up to half a minute later.
+
+## Mistakes in the checker
+
+Each reported a violation that was none.
+
+- A delete stores no id. One with an unknown outcome was matched to a change that an earlier unknown delete had made,
+  which put the change after reads that had seen it. Such a change now counts as submitted with the earliest that fits.
+- A failed write has no change, so an owner with only failed writes had no known bucket, and its writes were ordered against
+  the wrong one. Treating its bucket as empty was wrong too: a batch's version condition depends on the real offset.
+  A recording now starts with one write per owner.
+
+## Can it fail?
+
+`RecordingCheckerTest` breaks each rule in an otherwise correct recording. With the leadership confirmation of lookups
+removed from the server, a run with three faults reported 5 stale lookups.
