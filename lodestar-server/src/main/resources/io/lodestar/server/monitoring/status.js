@@ -24,7 +24,7 @@ function createElement(tag, className, ...children) {
 
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
@@ -33,7 +33,10 @@ function createSvgElement(tag, attributes, ...children) {
 function computeP99(counts, boundsMicros) {
   let remaining = sum(counts) * 0.99;
   if (remaining === 0) return null;
-  const index = counts.findIndex((count) => (remaining -= count) <= 0);
+  const index = counts.findIndex((count) => {
+    remaining -= count;
+    return remaining <= 0;
+  });
   return boundsMicros[Math.min(index, boundsMicros.length - 1)] / 1000;
 }
 
@@ -50,7 +53,9 @@ function computeActivity(previous, current) {
     const rates = {};
     for (const kind of ["writes", "lookups"]) {
       rates[kind] = (load[kind].count - before[kind].count) / seconds;
-      load[kind].latencyCounts.forEach((count, index) => (activity[kind][index] += count - before[kind].latencyCounts[index]));
+      for (const [index, count] of load[kind].latencyCounts.entries()) {
+        activity[kind][index] += count - before[kind].latencyCounts[index];
+      }
     }
     activity.nodes.set(load.nodeId, rates);
     const offsets = new Map(before.leaders.map((leader) => [getBucketKey(leader.tableId, leader.bucket), leader.endOffset]));
