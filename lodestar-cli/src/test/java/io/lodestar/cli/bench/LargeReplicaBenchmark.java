@@ -124,7 +124,7 @@ class LargeReplicaBenchmark {
               "%s: first lookup after %.1f s%n",
               round == 0 ? "start" : "restart after SIGKILL",
               (System.nanoTime() - startNanos) / 1e9);
-          runLoad("first 15 s", table, 15);
+          runLoad("first " + SECONDS + " s", table, SECONDS);
           runLoad("next " + SECONDS + " s", table, SECONDS);
           fillWal(table);
         }

@@ -229,7 +229,8 @@ final class Lookups {
       return;
     }
     if (afterKey == null) {
-      index.prefetch(key, 0, key.length, hash);
+      // A disk read then overlaps the confirmation of leadership.
+      index.preload(key, hash);
       new KeyLookup(responder, tag, hash, key).start();
     } else {
       new PrefixLookup(responder, tag, hash, key, afterKey).start();

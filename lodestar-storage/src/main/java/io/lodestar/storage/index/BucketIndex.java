@@ -80,6 +80,12 @@ public interface BucketIndex {
   void prefetch(byte[] key, int keyOffset, int keyLength, long bucketKeyHash);
 
   /**
+   * Like {@link #prefetch}, and also starts reading the row from disk if it is not cached. A later
+   * {@link #read} of the key takes over that read. {@code key} must not change afterwards.
+   */
+  void preload(byte[] key, long bucketKeyHash);
+
+  /**
    * Looks up a key without blocking. On {@code FOUND}, {@code row} points into the index's memory,
    * and stays valid until the current loop task ends or any bucket of the shard is modified.
    */

@@ -7,6 +7,8 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,12 +19,26 @@ import org.jspecify.annotations.Nullable;
 /** One bucket's view of the shard's row cache, over its partition of the engine. */
 final class CachedBucketIndex implements BucketIndex {
   private static final byte[] NO_BYTES = new byte[0];
+  private static final int MAX_PRELOAD_COUNT = 64;
+
+  private static final ReadCallback IGNORING_CALLBACK =
+      new ReadCallback() {
+        @Override
+        public void onRow(@Nullable IndexRow row) {}
+
+        @Override
+        public void onFailure(Throwable cause) {}
+      };
 
   private final CachedShardIndex shard;
   private final RowCache cache;
   private final AccessBatch batch;
   private final long groupId;
   private final IndexRow scratchRow = new IndexRow();
+
+  /** By sort key, the unfinished reads that have no callback yet. */
+  private final Long2ObjectMap<Read> preloads = new Long2ObjectOpenHashMap<>(0);
+
   private @Nullable Listener listener;
   private IndexEngine.Partition partition;
   private byte @Nullable [] durableState;
@@ -145,6 +161,20 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public void preload(byte[] key, long bucketKeyHash) {
+    long sortKey = RowLayout.computeSortKey(key, 0, key.length, bucketKeyHash);
+    if (owner.isResident()) {
+      batch.addProbe(owner.id, sortKey);
+    } else if (preloads.size() < MAX_PRELOAD_COUNT
+        && !preloads.containsKey(sortKey)
+        && probe(key, 0, key.length, bucketKeyHash, scratchRow) == ProbeResult.NEEDS_IO) {
+      Read read = new Read(key, sortKey, shard.getReadQueue(ReadPurpose.LOOKUP), null);
+      preloads.put(sortKey, read);
+      read.submitToDisk();
+    }
+  }
+
+  @Override
   public ProbeResult probe(
       byte[] key, int keyOffset, int keyLength, long bucketKeyHash, IndexRow row) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
@@ -167,6 +197,14 @@ final class CachedBucketIndex implements BucketIndex {
       ReadPurpose purpose,
       ReadCallback callback) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
+    Read preload = preloads.get(sortKey);
+    if (preload != null
+        && Arrays.equals(
+            preload.key, 0, preload.key.length, key, keyOffset, keyOffset + keyLength)) {
+      preloads.remove(sortKey);
+      preload.callback = callback;
+      return;
+    }
     Read read =
         new Read(
             Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength),
@@ -280,6 +318,7 @@ final class CachedBucketIndex implements BucketIndex {
     cache.unregisterOwner(owner);
     owner = cache.registerOwner(RecordOwner.Residency.RESIDENT);
     partition = shard.replacePartition(groupId, partition);
+    preloads.clear();
     flushingRows = null;
     durableState = null;
     failure = newFailure;
@@ -322,11 +361,14 @@ final class CachedBucketIndex implements BucketIndex {
     private final byte[] key;
     private final long sortKey;
     private final ReadQueue queue;
-    private final ReadCallback callback;
+
+    /** Null during a preload. */
+    private @Nullable ReadCallback callback;
+
     private long flushCountAtStart = NOT_READ;
     private final RowLookup lookup;
 
-    Read(byte[] key, long sortKey, ReadQueue queue, ReadCallback callback) {
+    Read(byte[] key, long sortKey, ReadQueue queue, @Nullable ReadCallback callback) {
       this.queue = queue;
       this.key = key;
       this.sortKey = sortKey;
@@ -355,15 +397,20 @@ final class CachedBucketIndex implements BucketIndex {
       if (error != null) {
         reportCorruption(source, error);
       }
+      ReadCallback receiver = callback;
+      if (receiver == null) {
+        preloads.remove(sortKey, this);
+        receiver = IGNORING_CALLBACK;
+      }
       Throwable cause = findFailure(source);
       if (cause != null) {
-        callback.onFailure(cause);
+        receiver.onFailure(cause);
         return;
       }
       batch.drain();
       if (!findCachedRow()) {
         if (owner.isResident()) {
-          callback.onRow(null);
+          receiver.onRow(null);
           return;
         }
         if (flushCountAtStart != flushCount) {
@@ -375,7 +422,7 @@ final class CachedBucketIndex implements BucketIndex {
         cache.putCleanRowIfAbsent(owner, row, 0);
         scratchRow.wrap(row, 0);
       }
-      callback.onRow(scratchRow.isTombstone() ? null : scratchRow);
+      receiver.onRow(scratchRow.isTombstone() ? null : scratchRow);
     }
 
     private byte[] createTombstone() {

@@ -68,6 +68,8 @@ abstract class IndexContract {
       bucket.putRow(key, random.nextInt(300) == 0 ? random.nextInt(30_000) : random.nextInt(300));
     } else if (choice < 5800) {
       bucket.deleteRow(key);
+    } else if (choice < 6400) {
+      bucket.index.preload(key.encode(), key.hashBucketKey());
     } else if (choice < 9500) {
       bucket.checkKey(key);
     } else if (choice < 9900) {
@@ -251,6 +253,25 @@ abstract class IndexContract {
       harness.flush();
       checkAllRows(harness, buckets);
       assertThat(harness.getIndex().getStatistics().missCount()).isZero();
+    }
+  }
+
+  @Test
+  void sharesDiskReadBetweenPreloadAndLookup() throws IOException {
+    try (IndexHarness harness = openHarness(MEMORY_BYTES, new SplittableRandom(1))) {
+      List<ModelBucket> buckets = openBuckets(harness, 1);
+      fillBuckets(harness, buckets, 3000);
+      ModelBucket bucket = buckets.getFirst();
+      for (int id = 0; id < 3; id++) {
+        bucket.index.preload(new RowKey(id, id).encode(), new RowKey(id, id).hashBucketKey());
+      }
+      bucket.checkKey(new RowKey(0, 0));
+      bucket.checkKey(new RowKey(1, 1));
+      bucket.putRow(new RowKey(1, 1), 10);
+      harness.getEnvironment().runUntilIdle();
+      bucket.checkKey(new RowKey(2, 2));
+      assertThat(bucket.pendingReadCount).isZero();
+      assertThat(harness.getIndex().getStatistics().missCount()).isEqualTo(3);
     }
   }
 
