@@ -27,11 +27,13 @@ final class FakeChangelog implements Changelog {
   private final int bucket;
   private final ChangelogListener listener;
   private final List<ChangeBatch> batches = new ArrayList<>();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
 
   FakeChangelog(TableInfo table, int bucket, ChangelogListener listener) {
     this.table = table;
     this.bucket = bucket;
+    // Equal data in all buckets would compress, and the tests count on incompressible rows.
+    random = new SplittableRandom(bucket);
     this.listener = listener;
     listener.onOpen(this);
   }
