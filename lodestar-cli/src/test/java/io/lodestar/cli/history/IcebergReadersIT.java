@@ -56,7 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reads through the REST catalog with Spark and PyIceberg, which share no code with the project.
- * {@code .ci/install-tools} installs them.
+ * {@code .ci/install-iceberg-readers} installs them.
  */
 @Tag("integration")
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -83,6 +83,8 @@ class IcebergReadersIT {
     // Only the large write gives the buckets a base, so the view is read with and without one.
     ClusterSpec spec =
         ProcessCluster.createTestSpec(3)
+            // Small pages, so that tiering joins encoded ones as it does under load.
+            .withSetting("tiering.size", "64KiB")
             .withSetting("history.compaction-interval", "5s")
             .withSetting("history.base-min-changes", "400");
     try (ProcessCluster started = ProcessCluster.start(directory.resolve("cluster"), spec);
@@ -103,6 +105,7 @@ class IcebergReadersIT {
         verifyView(spark);
 
         writeRandomRows(2000, inspector);
+        verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
         inspector.awaitHead(
             "every bucket has a base",
             head -> head.baseSummaries().stream().allMatch(base -> base.endOffset() > 0));
