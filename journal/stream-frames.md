@@ -1,0 +1,48 @@
+# Stream frames: rows or columns, and the codec
+
+## Problem
+
+Every change goes to 36 live readers in five projections. The server pays for encoding once per distinct frame and for every byte
+that it sends, and each reader pays for decoding. All three count.
+
+## Options
+
+- **Rows:** the log's own encoding, with one projected and separately compressed copy per projection. Readers of all columns get
+  the log's bytes unchanged. This design exists only in `FrameEncodingBenchmark`.
+- **Columns:** one transposition per block, integers bit-packed, other sections compressed one by one. A projection is a
+  concatenation of finished sections, so a further projection costs the server no encoding.
+
+```sh
+bin/maven -Dquick -pl lodestar-core test -Dtest=FrameEncodingBenchmark -Dmaven.test.redirectTestOutputToFile=false
+```
+
+Thread CPU time per change of the `inventory` table, in blocks of 3,600 changes, without sockets. Readers locate both images of every
+value. Three alternating rounds, in ascending order, on a shared machine with a load average near 40.
+
+| Design | Server | 36 readers | Bytes to 36 readers |
+|---|---|---|---|
+| Rows, uncompressed | 0.67, 1.06, 1.14 µs | 5.8, 7.3, 8.0 µs | 5,152 |
+| Rows, LZ4 | 1.94, 2.22, 2.68 µs | 6.8, 7.2, 8.6 µs | 3,773 |
+| Columns, LZ4, read by row | 1.19, 1.36, 1.63 µs | 4.2, 5.3, 7.1 µs | 2,714 |
+| Columns, LZ4, read by column | 1.15, 1.63, 1.68 µs | 2.0, 3.1, 3.3 µs | 2,714 |
+| Columns, zstd level 1, read by column | 1.73, 1.98, 2.05 µs | 4.7, 5.6, 6.1 µs | 2,079 |
+
+## Choice
+
+Columns with LZ4. Uncompressed rows are about 0.5 µs cheaper to encode, but send 2,400 more bytes per change, which at 0.2 to 0.45 s
+of CPU per GB on loopback costs at least as much again, and far more on a real network. zstd saves another 23% of the bytes for
+twice the readers' CPU, so it is the setting `stream.compression=zstd`, for readers that the network limits.
+
+## Tried without gain
+
+Single runs of the same benchmark, by column, in which LZ4 took 1.09 µs on the server and 2.6 µs in the readers:
+
+| Variant | Server | 36 readers | Bytes |
+|---|---|---|---|
+| Bit packing alone | 0.98 µs | 2.6 µs | 4,338 |
+| LZ4 with acceleration 4 | 0.99 µs | 2.7 µs | 3,103 |
+| LZ4 with acceleration 16 | 1.08 µs | 2.4 µs | 4,092 |
+
+The guess was that the transposition's per-cell calls dominate the server's share, and that transposing one column at a time would
+halve it. A node's profile showed the first read of each change instead, a cache miss on bytes that a shard's core had written. The
+encoder was not rewritten.
