@@ -49,13 +49,14 @@ digest a block one column at a time.
 | 4 columns | 264, 273, 267 ns | 119, 125, 126 ns |
 | 12 columns | 843, 744, 653 ns | 425, 386, 367 ns |
 
-The machine had a load average near 70, so only the ratio is reliable. A cold reader costs about 2 µs per
-change over all of its threads, mostly to turn Parquet columns into rows. Four of them are now the largest
-cost, and handing out Parquet's columns directly is the next step.
+The machine had a load average near 70, so only the ratio is reliable. A cold reader then cost about 2 µs per
+change over all of its threads, mostly to turn Parquet columns into rows. `load-generator.md` has the later
+changes.
 
 ## Wrong guesses
 
 - The generator first ran on G1. Its pauses were 7 to 43 ms every two to three seconds at 75,000
-  writes/s, and counted as server latency against a 3 ms limit. It now runs on ZGC.
+  writes/s, and counted as server latency against a 3 ms limit. It moved to ZGC, and then to
+  Shenandoah (`load-generator.md`).
 - Dispatch lag at first included batches that had waited for room among the requests in flight, so a
   stalled server was reported as a saturated generator. Only batches that were free to go count now.

@@ -43,18 +43,20 @@ final class ClientThreads implements AutoCloseable {
   /**
    * Gives each thread a core to itself, if that leaves one for the rest of the process. Otherwise
    * requests wait in the run queue whenever a block of changes wakes all readers at once.
+   *
+   * @return whether it did
    */
-  void reserveCores() {
+  boolean reserveCores() {
     List<Integer> cores = CpuAffinity.readAllowedCores();
     int otherCount = cores.size() - threads.size();
-    if (otherCount < 1) {
-      return;
+    if (otherCount < 1 || !CpuAffinity.pinProcess(cores.subList(0, otherCount))) {
+      return false;
     }
-    CpuAffinity.pinProcess(cores.subList(0, otherCount));
     for (int i = 0; i < threads.size(); i++) {
       List<Integer> core = List.of(cores.get(otherCount + i));
       CompletableFuture.runAsync(() -> CpuAffinity.pinCurrentThread(core), threads.get(i)).join();
     }
+    return true;
   }
 
   @Override

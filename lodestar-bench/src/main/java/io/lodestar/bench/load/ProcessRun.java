@@ -21,7 +21,7 @@ import java.util.SplittableRandom;
 /** This process's part of one run. Each phase method blocks until the phase has ended. */
 final class ProcessRun implements AutoCloseable {
   /** The senders' share of the cores, with and without readers in the workload. */
-  private static final double SENDER_CORE_SHARE = 0.35;
+  private static final double SENDER_CORE_SHARE = 0.5;
 
   private static final double SENDER_CORE_SHARE_ALONE = 0.75;
 
@@ -95,10 +95,16 @@ final class ProcessRun implements AutoCloseable {
                 plan.readers().size() + 1,
                 Math.max(MIN_RECEIVER_COUNT, threads.getCoreCount() / CORES_PER_RECEIVER)),
             adapter);
-    if (assignment.hasExclusiveCores() && workload.clients().pinned()) {
-      senderThreads.reserveCores();
-    }
-    clients = new ClientGroup(context, senderThreads, plan.clientCount(), random);
+    boolean pinned =
+        assignment.hasExclusiveCores()
+            && workload.clients().pinned()
+            && senderThreads.reserveCores();
+    boolean polls =
+        pinned
+            && workload.clients().busyPoll()
+            && !workload.writes().closedLoop()
+            && !workload.lookups().closedLoop();
+    clients = new ClientGroup(context, senderThreads, plan.clientCount(), random, polls);
     readers = new ReaderSet(context, readerThreads::connectClient);
     StoreClient checkClient = readerThreads.connectClient();
     List<StoreTable> stores =

@@ -45,6 +45,7 @@ final class RequestSender {
 
   private final RunContext context;
   private final ClientThread thread;
+  private final boolean polls;
   private final Runnable sendTask = this::sendDueBatches;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private final long startNanos;
@@ -53,7 +54,12 @@ final class RequestSender {
   private final Queue<Source> sources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.dueNanos));
 
-  RequestSender(RunContext context, ClientThread thread, long startNanos, long endNanos) {
+  /**
+   * With {@code polls}, the thread never sleeps, so neither a timer nor a response must wake it.
+   */
+  RequestSender(
+      RunContext context, ClientThread thread, boolean polls, long startNanos, long endNanos) {
+    this.polls = polls;
     this.context = context;
     this.thread = thread;
     this.startNanos = startNanos;
@@ -85,7 +91,7 @@ final class RequestSender {
       }
       if (sources.isEmpty() || completion.isDone()) {
         completion.complete(null);
-      } else if (getDueNanos() <= nowNanos) {
+      } else if (polls || getDueNanos() <= nowNanos) {
         thread.execute(sendTask);
       } else {
         thread.schedule(getDueNanos() - nowNanos, sendTask);
