@@ -231,7 +231,7 @@ final class AuditIT {
             .resolve("shard-" + GroupIds.getShard(groupId, 2) + "/index");
     try (NettyEnvironment environment = NettyEnvironment.forClient(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("editor");
-      var options = new IndexOptions(IndexOptions.Engine.RUNS, 16 << 20);
+      var options = new IndexOptions(16 << 20);
       ShardIndex shard = new IndexFactory(environment, new LocalDisk(), options).open(loop, path);
       var flushed = new CompletableFuture<Void>();
       var listener =

@@ -10,7 +10,6 @@ import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.server.replication.LeaseMode;
-import io.lodestar.storage.index.IndexOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -247,13 +246,6 @@ public final class Settings {
           "The node's WAL size above which writes are refused.");
 
   // Index
-
-  public static final Setting<IndexOptions.Engine> INDEX_ENGINE =
-      define(
-          "index.engine",
-          SettingType.ofEnum(IndexOptions.Engine.class),
-          "runs",
-          "The on-disk engine of the key index. After a change, delete the index directories; the node then rebuilds them.");
 
   // zstd sends fewer bytes, but takes more CPU on the server and in every reader. Turn it on where
   // the network limits the readers; see journal/fleet-runs.md.

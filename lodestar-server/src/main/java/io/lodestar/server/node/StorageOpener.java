@@ -58,10 +58,7 @@ final class StorageOpener {
         new IndexFactory(
             resources.environment(),
             resources.disk(),
-            new IndexOptions(
-                config.get(Settings.INDEX_ENGINE),
-                indexBytes,
-                config.get(Settings.INDEX_DIRECT_IO)));
+            new IndexOptions(indexBytes, config.get(Settings.INDEX_DIRECT_IO)));
   }
 
   /** Completes on the control loop. */

@@ -182,8 +182,7 @@ final class CachedBucketIndex implements BucketIndex {
     if (cache.findRow(owner.id, sortKey, key, keyOffset, keyLength, row)) {
       return row.isTombstone() ? ProbeResult.ABSENT : ProbeResult.FOUND;
     }
-    return failure != null
-            || (!owner.isResident() && partition.mayContain(sortKey, key, keyOffset, keyLength))
+    return failure != null || (!owner.isResident() && partition.mayContain(sortKey))
         ? ProbeResult.NEEDS_IO
         : ProbeResult.ABSENT;
   }

@@ -4,11 +4,9 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.index.engine.IndexEngine;
-import io.lodestar.storage.index.rocks.RocksEngine;
 import io.lodestar.storage.index.runs.RunEngine;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.concurrent.Executor;
 
 /** Opens the indexes of a node's shards, which share the threads that read from disk. */
@@ -46,7 +44,14 @@ public final class IndexFactory {
    * are damaged is left out, and so opens empty and without a state.
    */
   public ShardIndex open(EventLoop loop, Path directory) throws IOException {
-    IndexEngine engine = createEngine(loop, directory);
+    IndexEngine engine =
+        new RunEngine(
+            environment,
+            loop,
+            disk,
+            directory.resolve("runs"),
+            options.getEngineBytes(),
+            options.usesDirectIo());
     try {
       return new CachedShardIndex(
           loop,
@@ -60,28 +65,5 @@ public final class IndexFactory {
       engine.close();
       throw e;
     }
-  }
-
-  private IndexEngine createEngine(EventLoop loop, Path directory) throws IOException {
-    disk.createDirectories(directory);
-    String name = formatEngine(options.engine());
-    for (IndexOptions.Engine other : IndexOptions.Engine.values()) {
-      if (other != options.engine() && disk.exists(directory.resolve(formatEngine(other)))) {
-        throw new IOException(
-            "index.engine is '%s', but %s was written by '%s'; delete that directory to rebuild the index"
-                .formatted(name, directory, formatEngine(other)));
-      }
-    }
-    Path path = directory.resolve(name);
-    return switch (options.engine()) {
-      case RUNS ->
-          new RunEngine(
-              environment, loop, disk, path, options.getEngineBytes(), options.usesDirectIo());
-      case ROCKSDB -> new RocksEngine(path, options.getEngineBytes(), options.usesDirectIo());
-    };
-  }
-
-  private static String formatEngine(IndexOptions.Engine engine) {
-    return engine.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -8,7 +8,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param memoryBytes the budget for the write buffer, the row cache and the filters
  * @param usesDirectIo whether the engine's files bypass the page cache
  */
-public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo) {
+public record IndexOptions(long memoryBytes, boolean usesDirectIo) {
   public static final long MIN_MEMORY_BYTES = 256 << 10;
 
   private static final long MAX_WRITE_BUFFER_BYTES = 1 << 30;
@@ -19,18 +19,6 @@ public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo
   /** The row cache addresses 64 GiB, part of which is slack for writes beyond the budget. */
   private static final long MAX_CACHE_BYTES = 48L << 30;
 
-  /** The on-disk engine. */
-  public enum Engine {
-    /** Immutable hash-ordered runs with tiered merging. */
-    RUNS,
-    /**
-     * RocksDB, which bypasses the disk interface and so cannot be simulated. It is not the default
-     * because flushes, merges and misses cost more CPU; use it where disk space matters more. See
-     * journal/index-engine.md.
-     */
-    ROCKSDB
-  }
-
   public IndexOptions {
     checkArgument(
         memoryBytes >= MIN_MEMORY_BYTES,
@@ -39,8 +27,8 @@ public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo
         MIN_MEMORY_BYTES);
   }
 
-  public IndexOptions(Engine engine, long memoryBytes) {
-    this(engine, memoryBytes, false);
+  public IndexOptions(long memoryBytes) {
+    this(memoryBytes, false);
   }
 
   /** Returns the memory for the write buffers and the row cache. */
@@ -48,7 +36,7 @@ public record IndexOptions(Engine engine, long memoryBytes, boolean usesDirectIo
     return Math.min(memoryBytes - memoryBytes / 8, MAX_CACHE_BYTES);
   }
 
-  /** Returns the memory for the engine's filters or block cache. */
+  /** Returns the memory for the engine's filters. */
   long getEngineBytes() {
     return memoryBytes - getCacheBytes();
   }

@@ -89,7 +89,7 @@ final class SnapshotCursor implements IndexCursor {
     if (!isClosed) {
       isClosed = true;
       if (!isTaskRunning) {
-        releaseRows();
+        rows.close();
       }
     }
   }
@@ -104,16 +104,11 @@ final class SnapshotCursor implements IndexCursor {
               () -> {
                 isTaskRunning = false;
                 if (isClosed) {
-                  releaseRows();
+                  rows.close();
                 }
                 continuation.run();
               });
         });
-  }
-
-  private void releaseRows() {
-    // Closing an iterator may block.
-    shard.executeScan(rows::close);
   }
 
   private void startRead() {

@@ -17,7 +17,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -75,10 +74,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
   static void main() throws IOException {
     var options =
         new IndexOptions(
-            IndexOptions.Engine.valueOf(
-                System.getProperty("engine", "runs").toUpperCase(Locale.ROOT)),
-            Units.parseSize(System.getProperty("memory", "4GiB")),
-            Boolean.getBoolean("direct"));
+            Units.parseSize(System.getProperty("memory", "4GiB")), Boolean.getBoolean("direct"));
     try (NettyEnvironment environment = NettyEnvironment.forServer(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("shard");
       long startNanos = System.nanoTime();

@@ -20,13 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The model-based, crash and corruption tests that every engine must pass. */
+/** The model-based, crash and corruption tests that do not depend on the engine's formats. */
 abstract class IndexContract {
   static final long MEMORY_BYTES = IndexOptions.MIN_MEMORY_BYTES;
 
   @TempDir Path directory;
-
-  abstract IndexOptions.Engine getEngine();
 
   abstract Disk getDisk();
 
@@ -37,8 +35,7 @@ abstract class IndexContract {
   abstract List<Path> listDataFiles() throws IOException;
 
   IndexHarness openHarness(long memoryBytes, RandomGenerator random) throws IOException {
-    return new IndexHarness(
-        getDisk(), directory, new IndexOptions(getEngine(), memoryBytes), random);
+    return new IndexHarness(getDisk(), directory, new IndexOptions(memoryBytes), random);
   }
 
   static List<ModelBucket> openBuckets(IndexHarness harness, int count) {

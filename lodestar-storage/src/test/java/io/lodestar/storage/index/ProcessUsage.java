@@ -33,9 +33,7 @@ record ProcessUsage(
               Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
           if (name.startsWith("index-flush")) {
             flushNanos += nanos;
-          } else if (name.startsWith("index-merge")
-              || name.startsWith("index-delete")
-              || name.startsWith("rocksdb")) {
+          } else if (name.startsWith("index-merge") || name.startsWith("index-delete")) {
             mergeNanos += nanos;
           } else if (name.startsWith("index-read")) {
             readNanos += nanos;

@@ -24,11 +24,6 @@ final class RunIndexTest extends IndexContract {
   private final MemoryDisk disk = new MemoryDisk();
 
   @Override
-  IndexOptions.Engine getEngine() {
-    return IndexOptions.Engine.RUNS;
-  }
-
-  @Override
   Disk getDisk() {
     return disk;
   }
@@ -87,7 +82,7 @@ final class RunIndexTest extends IndexContract {
       for (int position = 0; position < disk.readFile(file).length; position++) {
         MemoryDisk damagedDisk = disk.copy();
         damagedDisk.flipBit(file, 8L * position + position % 8);
-        IndexOptions options = new IndexOptions(getEngine(), MEMORY_BYTES);
+        IndexOptions options = new IndexOptions(MEMORY_BYTES);
         IndexHarness damaged =
             new IndexHarness(damagedDisk, directory, options, new SplittableRandom(1));
         ModelBucket bucket = openBuckets(damaged, 1).getFirst();
@@ -128,7 +123,7 @@ final class RunIndexTest extends IndexContract {
   void matchesModelWithDirectIo() throws IOException {
     Assumptions.assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
     RandomGenerator random = new SplittableRandom(1);
-    IndexOptions options = new IndexOptions(getEngine(), MEMORY_BYTES, true);
+    IndexOptions options = new IndexOptions(MEMORY_BYTES, true);
     try (IndexHarness harness = new IndexHarness(new LocalDisk(), directory, options, random)) {
       List<ModelBucket> buckets = openBuckets(harness, 4);
       for (int i = 0; i < 15_000; i++) {

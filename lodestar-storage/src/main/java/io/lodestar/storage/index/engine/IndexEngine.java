@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 public interface IndexEngine extends AutoCloseable {
   /** The rows of one bucket, from its creation or last clearing on. */
   interface Partition {
-    /** Returns the number of stored rows, replaced ones included, or 0 if that is unknown. */
+    /** Returns the number of stored rows, replaced ones included. */
     long estimateRowCount();
 
-    /** Returns false only if the key has no row. Does not block. */
-    boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength);
+    /** Returns false only if no row has this sort key. Does not block. */
+    boolean mayContain(long sortKey);
 
     /**
      * Returns the rows and tombstones in an inclusive range of sort keys, as of now. This call does

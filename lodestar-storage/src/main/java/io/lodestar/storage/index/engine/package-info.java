@@ -1,2 +1,2 @@
-/** The interface between the row cache and the engines that store rows on disk. */
+/** The interface between the row cache and the engine that stores rows on disk. */
 package io.lodestar.storage.index.engine;

@@ -44,7 +44,7 @@ final class RunPartition implements IndexEngine.Partition {
   }
 
   @Override
-  public boolean mayContain(long sortKey, byte[] key, int keyOffset, int keyLength) {
+  public boolean mayContain(long sortKey) {
     long filterHash = BloomFilter.hashSortKey(sortKey);
     List<Run> currentRuns = runs;
     boolean mayContain = false;

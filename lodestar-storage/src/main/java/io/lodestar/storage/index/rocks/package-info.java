@@ -1,2 +1,0 @@
-/** The alternative index engine, on RocksDB. */
-package io.lodestar.storage.index.rocks;
