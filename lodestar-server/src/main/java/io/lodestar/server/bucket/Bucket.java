@@ -120,6 +120,7 @@ public final class Bucket implements StateMachine, Changelog {
   /** Tells the index which keys {@code run} will read, before any run of its frame is submitted. */
   public void announceWrites(WriteRun run) {
     if (leader != null) {
+      state.getSessions().prefetch(run.sessionId());
       announcer.announce(run);
     }
   }

@@ -76,6 +76,7 @@ final class LogState {
       return applyEpoch(Epoch.read(records), records.readBoolean());
     }
     if (index > sessionIndex) {
+      prefetchSessions(Entries.getRecords(payload));
       applyRecords(records, Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
@@ -142,6 +143,29 @@ final class LogState {
               position.byteCount());
     }
     return keepsLog;
+  }
+
+  /** Stops at the first record of a rare kind. */
+  private void prefetchSessions(ByteReader input) {
+    while (input.hasRemaining()) {
+      int kind = input.readByte();
+      if (kind == Entries.SESSION) {
+        sessions.prefetch(input.readLong());
+        input.skip(Long.BYTES);
+        input.readVarLong();
+        input.readVarLong();
+        input.readVarLong();
+      } else if (kind != Entries.RESULT) {
+        return;
+      } else {
+        WriteStatus status = WriteStatus.fromCode(input.readByte());
+        if (status == WriteStatus.APPLIED) {
+          input.readVarLong();
+        } else if (status == WriteStatus.REJECTED) {
+          return;
+        }
+      }
+    }
   }
 
   private void applyRecords(ByteReader input, long baseOffset, long nowNanos) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The committed state of one client's session: the results that the client has not confirmed. */
 final class Session {
   private static final int STATUS_BITS = 2;
-  private static final int INITIAL_CAPACITY = 2;
+  private static final int INLINE_CAPACITY = 4;
 
   private final long id;
   private final long stamp;
@@ -23,8 +23,13 @@ final class Session {
 
   private long nextSequence;
 
-  /** A ring indexed by sequence: {@code offset << STATUS_BITS | status}. */
-  private long[] results = new long[INITIAL_CAPACITY];
+  // A ring indexed by sequence, of offset << STATUS_BITS | status. While it is small it is held in
+  // fields, which saves each write a CPU cache miss on every replica.
+  private long result0;
+  private long result1;
+  private long result2;
+  private long result3;
+  private long @Nullable [] results;
 
   /** The messages of the retained rejections. Most sessions never have one. */
   private @Nullable TreeMap<Long, String> errors;
@@ -68,15 +73,23 @@ final class Session {
     if (errors != null) {
       errors.headMap(confirmedSequence).clear();
     }
-    if (results.length > 256 && nextSequence - confirmedSequence < results.length / 8) {
+    if (results != null
+        && results.length > 256
+        && nextSequence - confirmedSequence < results.length / 8) {
       resize(results.length / 4);
     }
   }
 
   /** Stores the result of the next sequence. */
   void addResult(WriteStatus status, long offset, String error) {
-    if (nextSequence - confirmedSequence == results.length) {
-      resize(results.length * 2);
+    if (results != null
+        && nextSequence == confirmedSequence
+        && results.length <= 4 * INLINE_CAPACITY) {
+      results = null;
+    }
+    int capacity = results == null ? INLINE_CAPACITY : results.length;
+    if (nextSequence - confirmedSequence == capacity) {
+      resize(capacity * 2);
     }
     if (status == WriteStatus.REJECTED) {
       if (errors == null) {
@@ -84,16 +97,15 @@ final class Session {
       }
       errors.put(nextSequence, error);
     }
-    results[getRingIndex(nextSequence++, results)] = (offset << STATUS_BITS) | status.getCode();
+    setResult(nextSequence++, (offset << STATUS_BITS) | status.getCode());
   }
 
   WriteStatus getStatus(long sequence) {
-    return WriteStatus.fromCode(
-        (int) results[getRingIndex(sequence, results)] & ((1 << STATUS_BITS) - 1));
+    return WriteStatus.fromCode((int) getResult(sequence) & ((1 << STATUS_BITS) - 1));
   }
 
   long getOffset(long sequence) {
-    return results[getRingIndex(sequence, results)] >> STATUS_BITS;
+    return getResult(sequence) >> STATUS_BITS;
   }
 
   String getError(long sequence) {
@@ -123,10 +135,40 @@ final class Session {
     return session;
   }
 
+  /** Returns a value that depends on the first and the last field, and so on all cache lines. */
+  long readCacheLines() {
+    return id + result3;
+  }
+
+  private long getResult(long sequence) {
+    if (results != null) {
+      return results[getRingIndex(sequence, results)];
+    }
+    return switch ((int) sequence & (INLINE_CAPACITY - 1)) {
+      case 0 -> result0;
+      case 1 -> result1;
+      case 2 -> result2;
+      default -> result3;
+    };
+  }
+
+  private void setResult(long sequence, long result) {
+    if (results != null) {
+      results[getRingIndex(sequence, results)] = result;
+      return;
+    }
+    switch ((int) sequence & (INLINE_CAPACITY - 1)) {
+      case 0 -> result0 = result;
+      case 1 -> result1 = result;
+      case 2 -> result2 = result;
+      default -> result3 = result;
+    }
+  }
+
   private void resize(int capacity) {
     long[] resized = new long[capacity];
     for (long sequence = confirmedSequence; sequence < nextSequence; sequence++) {
-      resized[getRingIndex(sequence, resized)] = results[getRingIndex(sequence, results)];
+      resized[getRingIndex(sequence, resized)] = getResult(sequence);
     }
     results = resized;
   }

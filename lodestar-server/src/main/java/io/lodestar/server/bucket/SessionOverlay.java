@@ -42,7 +42,7 @@ final class SessionOverlay {
 
   /** Returns why {@code run} cannot be evaluated now, or null if it can. */
   @Nullable Refusal check(WriteRun run, long nowMicros) {
-    if (expiringIds.contains(run.sessionId())) {
+    if (!expiringIds.isEmpty() && expiringIds.contains(run.sessionId())) {
       return Refusal.NOT_READY;
     }
     ActiveSession active = activeSessions.get(run.sessionId());

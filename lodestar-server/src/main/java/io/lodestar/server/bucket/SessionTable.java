@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,39 @@ import org.jspecify.annotations.Nullable;
  * The committed sessions of a bucket, least recently active first. It changes only through the log.
  */
 final class SessionTable {
+  /** The order is exact to about a second, because relinking a session misses the CPU cache. */
+  private static final int ORDER_RESOLUTION_BITS = 30;
+
+  private static final int RECENT_SLOT_COUNT = 128;
+
+  /** A direct-mapped cache of {@link #sessions}. It needs no probing, so misses can overlap. */
+  private final @Nullable Session[] recentSessions = new Session[RECENT_SLOT_COUNT];
+
   private final Long2ObjectLinkedOpenHashMap<Session> sessions =
       new Long2ObjectLinkedOpenHashMap<>(4);
 
   /** The greatest stamp of any expired session. No session with this or a lower stamp can open. */
   private long stampFloor = Long.MIN_VALUE;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long prefetchSum;
+
   @Nullable Session find(long id) {
-    return sessions.get(id);
+    Session session = recentSessions[getRecentSlot(id)];
+    if (session == null || session.getId() != id) {
+      session = sessions.get(id);
+      recentSessions[getRecentSlot(id)] = session;
+    }
+    return session;
+  }
+
+  /** Starts to load a session into the CPU cache. */
+  void prefetch(long id) {
+    Session session = recentSessions[getRecentSlot(id)];
+    if (session != null) {
+      prefetchSum += session.readCacheLines();
+    }
   }
 
   Collection<Session> getSessions() {
@@ -32,10 +58,13 @@ final class SessionTable {
 
   /** Opens the session if needed, and applies {@link Session#touch}. */
   Session touch(long id, long stamp, long fingerprint, long confirmedSequence, long nowNanos) {
-    Session session = sessions.getAndMoveToLast(id);
+    Session session = find(id);
     if (session == null) {
       session = new Session(id, stamp, fingerprint);
       sessions.put(id, session);
+    } else if (session.getLastActiveNanos() >> ORDER_RESOLUTION_BITS
+        != nowNanos >> ORDER_RESOLUTION_BITS) {
+      sessions.getAndMoveToLast(id);
     }
     session.touch(confirmedSequence, nowNanos);
     return session;
@@ -47,6 +76,7 @@ final class SessionTable {
   }
 
   void expire(long id) {
+    recentSessions[getRecentSlot(id)] = null;
     Session session = sessions.remove(id);
     checkState(session != null, "the log expires the unknown session %s", id);
     stampFloor = Math.max(stampFloor, session.getStamp());
@@ -76,5 +106,9 @@ final class SessionTable {
       table.sessions.put(session.getId(), session);
     }
     return table;
+  }
+
+  private static int getRecentSlot(long id) {
+    return (int) HashCommon.mix(id) & (RECENT_SLOT_COUNT - 1);
   }
 }
