@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread whose iteration reads the sockets, runs the timers, runs the tasks that were queued
- * before it began running tasks, and then flushes each connection once.
+ * One thread whose iteration reads the sockets, runs the timers, flushes, runs the tasks that were
+ * queued before it began running tasks, and then flushes again.
  *
  * <p>Tasks have their own queue because Netty drains its queue until it is empty: a task that
  * resubmits itself would keep the sockets waiting.
@@ -147,6 +147,8 @@ final class NettyEventLoop implements EventLoop {
     @Override
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
+      // What was answered while reading, such as a heartbeat, must not wait for the tasks.
+      otherFlushes.runDueFlushes();
       for (int remaining = tasks.size(); remaining > 0; remaining--) {
         // Unqualified, this would be Netty's static runTask, through which a failure ends the
         // thread.

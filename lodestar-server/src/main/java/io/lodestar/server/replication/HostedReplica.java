@@ -100,6 +100,11 @@ final class HostedReplica implements Replica {
 
   /** Brings the state machine, the announcements and the waiting reads up to date with the core. */
   void process() {
+    process(/* applies= */ raft.isLeader());
+  }
+
+  /** Unless it {@code applies} committed entries, it queues them for a later call. */
+  void process(boolean applies) {
     StateMachine machine = getStateMachine();
     updateAnnouncement();
     if (servingTerm != 0 && !isServingTermCurrent()) {
@@ -110,7 +115,11 @@ final class HostedReplica implements Replica {
     if (snapshot != null && !closed) {
       machine.installSnapshot(snapshot.index(), snapshot.payload());
     }
-    if (applier.applyBatch(canApply, commandConsumer)) {
+    if (!applies) {
+      if (raft.getAppliedIndex() < raft.getApplicableIndex()) {
+        host.scheduleApplying(this);
+      }
+    } else if (applier.applyBatch(canApply, commandConsumer)) {
       wake();
     }
     Configuration configuration = raft.getCommittedConfiguration();
@@ -134,6 +143,15 @@ final class HostedReplica implements Replica {
     deliverReads();
     if (raft.needsFlush() || raft.needsSync()) {
       host.scheduleFlush(this);
+    }
+  }
+
+  /** Answers reads ahead of the entries that other replicas have yet to apply. */
+  void processReads() {
+    if (isServingTermCurrent()) {
+      deliverReads();
+    } else {
+      wake();
     }
   }
 
@@ -202,7 +220,7 @@ final class HostedReplica implements Replica {
     if (!isServingTermCurrent() || !lease.tryAdmitRead(listener)) {
       raft.requestRead(listener);
     }
-    wake();
+    host.scheduleReads(this);
   }
 
   @Override
@@ -346,6 +364,7 @@ final class HostedReplica implements Replica {
     if (servingTerm != 0) {
       addBacklog(-payload.length);
     }
+    host.countAppliedBytes(payload.length);
     getStateMachine().apply(index, payload);
   }
 

@@ -34,6 +34,12 @@ public final class RaftReplicaHost implements ReplicaHost {
   /** One write on an idle shard takes this many flushes at most: its entry and acknowledgments. */
   private static final int FLUSH_BURST = 4;
 
+  /** Nothing waits for followers to apply, so they take turns and let lookups pass in between. */
+  private static final int APPLY_SLICE_BYTES = 32 << 10;
+
+  /** A slice also covers this share of the waiting followers, so that none falls far behind. */
+  private static final int APPLY_SLICE_DIVISOR = 8;
+
   /** How many election timeouts a graceful stop waits for its handovers. */
   private static final int HANDOVER_TIMEOUTS = 3;
 
@@ -53,10 +59,15 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ReplicaQueue currentSyncQueue = new ReplicaQueue(3);
   private final ReplicaQueue tickQueue = new ReplicaQueue(4);
   private final ReplicaQueue sealQueue = new ReplicaQueue(5);
+  private final ReplicaQueue readQueue = new ReplicaQueue(6);
+  private final ReplicaQueue applyQueue = new ReplicaQueue(7);
+  private final PacedTask applyTask;
   private final SealPacer sealPacer;
+  private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private long backlogBytes;
+  private long sliceBytes;
   private long electionCount;
   private boolean flushing;
   private boolean syncing;
@@ -86,6 +97,8 @@ public final class RaftReplicaHost implements ReplicaHost {
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
     disk = new DiskMonitor(wal, options.stallTicks());
     processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
+    applyTask = new PacedTask(loop, 0, 1, this::applySlice);
+    readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
     sealPacer = new SealPacer(loop, options.sealIntervalNanos(), this::requestFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
@@ -206,6 +219,22 @@ public final class RaftReplicaHost implements ReplicaHost {
     processTask.request();
   }
 
+  /** Waiting reads need ticks, for their retries and their deadline. */
+  void scheduleReads(HostedReplica replica) {
+    readQueue.add(replica);
+    tickQueue.add(replica);
+    readTask.request();
+  }
+
+  void scheduleApplying(HostedReplica replica) {
+    applyQueue.add(replica);
+    applyTask.request();
+  }
+
+  void countAppliedBytes(int byteCount) {
+    sliceBytes += byteCount;
+  }
+
   void scheduleFlush(HostedReplica replica) {
     flushQueue.add(replica);
     tickQueue.add(replica);
@@ -216,6 +245,17 @@ public final class RaftReplicaHost implements ReplicaHost {
     sealQueue.add(replica);
     if (sealPacer.isDue()) {
       requestFlush();
+    }
+  }
+
+  private void applySlice() {
+    sliceBytes = 0;
+    int maxRemainingCount = applyQueue.size() - applyQueue.size() / APPLY_SLICE_DIVISOR;
+    applyQueue.drainWhile(
+        () -> sliceBytes < APPLY_SLICE_BYTES || applyQueue.size() > maxRemainingCount,
+        replica -> replica.process(/* applies= */ true));
+    if (!applyQueue.isEmpty()) {
+      applyTask.request();
     }
   }
 
@@ -365,7 +405,7 @@ public final class RaftReplicaHost implements ReplicaHost {
       HostedReplica replica = replicas.get(groupId);
       if (replica != null) {
         replica.getRaft().onLeadershipConfirmed(senderId, term, round);
-        replica.wake();
+        scheduleReads(replica);
       }
     }
 

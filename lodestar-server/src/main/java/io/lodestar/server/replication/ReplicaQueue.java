@@ -1,14 +1,13 @@
 package io.lodestar.server.replication;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Replicas that wait for one step of the host, each at most once, in order of arrival. */
 final class ReplicaQueue {
   private final int flag;
-  private List<HostedReplica> waiting = new ArrayList<>();
-  private List<HostedReplica> spare = new ArrayList<>();
+  private final ArrayDeque<HostedReplica> waiting = new ArrayDeque<>();
 
   /** {@code bit} is this queue's own bit in {@link HostedReplica#queueFlags}. */
   ReplicaQueue(int bit) {
@@ -34,15 +33,17 @@ final class ReplicaQueue {
    * Removes and visits the open replicas. Those that the action adds again wait for the next call.
    */
   void drain(Consumer<HostedReplica> action) {
-    List<HostedReplica> batch = waiting;
-    waiting = spare;
-    spare = batch;
-    for (HostedReplica replica : batch) {
+    drainWhile(() -> true, action);
+  }
+
+  /** Like {@link #drain}, but leaves the rest waiting once {@code condition} is false. */
+  void drainWhile(BooleanSupplier condition, Consumer<HostedReplica> action) {
+    for (int remaining = waiting.size(); remaining > 0 && condition.getAsBoolean(); remaining--) {
+      HostedReplica replica = waiting.remove();
       replica.queueFlags &= ~flag;
       if (!replica.isClosed()) {
         action.accept(replica);
       }
     }
-    batch.clear();
   }
 }
