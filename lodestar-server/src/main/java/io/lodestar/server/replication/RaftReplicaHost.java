@@ -243,6 +243,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   void scheduleSeal(HostedReplica replica) {
     sealQueue.add(replica);
+    sealPacer.recordRequest();
     if (sealPacer.isDue()) {
       requestFlush();
     }

@@ -29,9 +29,9 @@ public record ReplicationOptions(
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(
           50_000_000,
-          4_000_000,
+          8_000_000,
           1_000_000,
-          250_000,
+          500_000,
           30,
           64 << 20,
           LeaseMode.OFF,

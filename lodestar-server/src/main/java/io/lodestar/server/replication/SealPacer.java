@@ -10,6 +10,11 @@ import io.lodestar.core.runtime.EventLoop;
  */
 final class SealPacer {
   private static final long MIN_DELAY_PER_GROUP_NANOS = 100_000;
+
+  /** For writes that keep arriving. Those of one waiting client come at once, and gain nothing. */
+  private static final long STEADY_DELAY_PER_GROUP_NANOS = 250_000;
+
+  private static final long STEADY_ARRIVAL_NANOS = 1_000_000;
   private static final long MAX_DELAY_NANOS = 10_000_000;
 
   private final EventLoop loop;
@@ -17,6 +22,9 @@ final class SealPacer {
   private final Runnable onDue;
   private long dueNanos;
   private boolean timerSet;
+  private boolean hasRequest;
+  private long firstRequestNanos;
+  private long lastRequestNanos;
 
   /** Runs {@code onDue} when a pause that {@link #isDue} has reported ends. */
   SealPacer(EventLoop loop, long loadedDelayNanos, Runnable onDue) {
@@ -24,6 +32,15 @@ final class SealPacer {
     this.loadedDelayNanos = loadedDelayNanos;
     this.onDue = onDue;
     dueNanos = loop.getNanoTime();
+  }
+
+  /** Notes that one more group has changes to seal. */
+  void recordRequest() {
+    lastRequestNanos = loop.getNanoTime();
+    if (!hasRequest) {
+      hasRequest = true;
+      firstRequestNanos = lastRequestNanos;
+    }
   }
 
   boolean isDue() {
@@ -46,7 +63,12 @@ final class SealPacer {
    */
   void recordRound(int groupCount, long roundTripNanos) {
     long limitNanos = Math.min(Math.max(loadedDelayNanos, 2 * roundTripNanos), MAX_DELAY_NANOS);
-    long delayNanos = (groupCount - 1) * Math.max(MIN_DELAY_PER_GROUP_NANOS, roundTripNanos / 4);
+    long groupDelayNanos =
+        lastRequestNanos - firstRequestNanos > STEADY_ARRIVAL_NANOS
+            ? STEADY_DELAY_PER_GROUP_NANOS
+            : MIN_DELAY_PER_GROUP_NANOS;
+    long delayNanos = (groupCount - 1) * Math.max(groupDelayNanos, roundTripNanos / 4);
+    hasRequest = false;
     dueNanos = loop.getNanoTime() + Math.min(delayNanos, limitNanos);
   }
 }
