@@ -33,6 +33,9 @@ Instead the connection stays open and is marked suspect, its buckets try the oth
 arrives first counts. Silence is counted in timer ticks, so a pause of the client itself is not blamed on the server.
 With one node of three paused, the longest request took 1.08 to 1.10 s; killed, 76 to 325 ms.
 
+At first, a suspect connection's lookups were retried and their late answers dropped. Under an overload in which every answer took
+more than a second, writes still completed and lookups never did. The first answer to any transmission now completes a lookup.
+
 ## Rejected or unknown
 
 Each write counts its transmissions that were not refused without effect. At its deadline, zero means rejected. Two rules came from

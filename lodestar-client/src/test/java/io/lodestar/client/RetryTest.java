@@ -73,6 +73,19 @@ class RetryTest {
   }
 
   @Test
+  void lateAnswerCompletesALookupThatWasRetriedElsewhere() {
+    await(table.lookupRowAsync(Row.of("id", 1)));
+    cluster.setNodeState(1, NodeState.PAUSED);
+    var lookup = table.lookupRowAsync(Row.of("id", 4));
+    cluster.runFor(Duration.ofMillis(1500));
+    // The leader answers what it has received, and is silent again before any retry arrives.
+    cluster.setNodeState(1, NodeState.UP);
+    cluster.setNodeState(1, NodeState.PAUSED);
+    assertThat(cluster.runUntil(lookup::isDone)).isLessThan(Duration.ofMillis(100));
+    assertThat(lookup.join().orElseThrow().version()).isEqualTo(4);
+  }
+
+  @Test
   void timeoutIsUnknownOnlyIfWriteMayHaveApplied() {
     await(write(0));
     cluster.writeRefusals = () -> Refusal.OVERLOADED;

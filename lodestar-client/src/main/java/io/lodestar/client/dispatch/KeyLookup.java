@@ -24,6 +24,9 @@ public final class KeyLookup extends Lookup {
 
   /** {@code row} is null if the key is absent. */
   void complete(@Nullable RowReader row, long version) {
+    if (!markCompleted()) {
+      return;
+    }
     try {
       if (row == null) {
         callback.onNoRow(bucket);

@@ -11,12 +11,22 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
   /** The queue that sent this lookup. */
   @Nullable LookupQueue queue;
 
+  /** The answer to an earlier transmission can complete a lookup that is queued or in flight. */
+  boolean completed;
+
   Lookup(TableContext table, byte[] key) {
     super(table, table.getInfo().getBucket(key, 0, key.length), key);
   }
 
   final LookupQueue getQueue() {
     return requireNonNull(queue);
+  }
+
+  /** Returns false if the lookup was completed already. */
+  final boolean markCompleted() {
+    boolean isFirst = !completed;
+    completed = true;
+    return isFirst;
   }
 
   abstract void encode(ByteWriter frame, long tag, long groupId);

@@ -46,6 +46,10 @@ final class LookupQueue extends BucketQueue {
   void encodeRequests(ShardLink target, RequestFrames frames) {
     while (canSend() && frames.hasLookupSpace()) {
       Lookup lookup = unsent.removeFirst();
+      if (lookup.completed) {
+        dispatcher.release(lookup);
+        continue;
+      }
       inFlightCount++;
       lookup.queue = this;
       lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId);
@@ -53,31 +57,34 @@ final class LookupQueue extends BucketQueue {
     }
   }
 
-  void handleRow(KeyLookup lookup, long version, byte[] frame, int valueOffset) {
+  /** Completes the lookup, unless the row has a column that the client does not know yet. */
+  void deliverRow(KeyLookup lookup, long version, byte[] frame, int valueOffset) {
     RowReader reader = owner.getReader();
-    if (hasUnknownColumns(reader, frame, valueOffset)) {
+    if (!hasUnknownColumns(reader, frame, valueOffset)) {
+      reader.wrapKey(lookup.payload, 0, lookup.payload.length);
+      reader.wrapValue(frame, valueOffset);
+      lookup.complete(reader, version);
+    }
+  }
+
+  void deliverPage(PageLookup lookup, List<Responses.VersionedRow> rows, boolean hasMore) {
+    RowReader reader = owner.getReader();
+    if (rows.stream().noneMatch(row -> hasUnknownColumns(reader, row.value(), 0))) {
+      lookup.complete(reader, rows, hasMore);
+    }
+  }
+
+  /** Follows the delivery of the answer to a lookup's latest transmission. */
+  void finishTransmission(Lookup lookup) {
+    if (!lookup.completed) {
       retryWithNewSchema(lookup);
       return;
     }
-    reader.wrapKey(lookup.payload, 0, lookup.payload.length);
-    reader.wrapValue(frame, valueOffset);
-    lookup.complete(reader, version);
-    finishAnswered(lookup);
-  }
-
-  void handleNoRow(KeyLookup lookup) {
-    lookup.complete(null, -1);
-    finishAnswered(lookup);
-  }
-
-  void handlePage(PageLookup lookup, List<Responses.VersionedRow> rows, boolean hasMore) {
-    RowReader reader = owner.getReader();
-    if (rows.stream().anyMatch(row -> hasUnknownColumns(reader, row.value(), 0))) {
-      retryWithNewSchema(lookup);
-      return;
-    }
-    lookup.complete(reader, rows, hasMore);
-    finishAnswered(lookup);
+    inFlightCount--;
+    window = Math.min(MAX_WINDOW, window + 2);
+    recordSuccess();
+    dispatcher.release(lookup);
+    requestSend();
   }
 
   void handleRefusal(
@@ -118,7 +125,9 @@ final class LookupQueue extends BucketQueue {
     // Retried lookups are out of deadline order, so the whole queue is checked.
     for (int remaining = unsent.size(); remaining > 0; remaining--) {
       Lookup lookup = unsent.removeFirst();
-      if (lookup.isExpired(nowNanos)) {
+      if (lookup.completed) {
+        dispatcher.release(lookup);
+      } else if (lookup.isExpired(nowNanos)) {
         timeout = timeout == null ? newTimeoutException() : timeout;
         fail(lookup, timeout);
       } else {
@@ -135,16 +144,10 @@ final class LookupQueue extends BucketQueue {
   }
 
   private void fail(Lookup lookup, LodestarException failure) {
-    lookup.fail(failure);
+    if (lookup.markCompleted()) {
+      lookup.fail(failure);
+    }
     dispatcher.release(lookup);
-  }
-
-  private void finishAnswered(Lookup lookup) {
-    inFlightCount--;
-    window = Math.min(MAX_WINDOW, window + 2);
-    recordSuccess();
-    dispatcher.release(lookup);
-    requestSend();
   }
 
   private void retryWithNewSchema(Lookup lookup) {

@@ -34,6 +34,9 @@ public final class PageLookup extends Lookup {
   }
 
   void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {
+    if (!markCompleted()) {
+      return;
+    }
     try {
       future.complete(decodePage(reader, rows, hasMore));
     } catch (RuntimeException e) {

@@ -4,6 +4,8 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.runtime.LatencyEstimate;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 
 /** Matches the responses of one link to the requests that were sent on it. */
@@ -12,6 +14,12 @@ final class ResponseHandler implements Responses.Handler {
   private final ShardLink link;
 
   private final TagTable<Lookup> lookups = new TagTable<>();
+
+  /**
+   * The lookups that were retried elsewhere while the connection stayed open. A late answer is as
+   * valid as any other, and the only kind that a shard gives while it is slower than the retries.
+   */
+  private final Long2ObjectMap<Lookup> retriedLookups = new Long2ObjectOpenHashMap<>(0);
 
   /** An estimate that only decides whether writes are coalesced. */
   private int awaitedWriteCount;
@@ -56,14 +64,21 @@ final class ResponseHandler implements Responses.Handler {
   }
 
   /** Returns the unanswered lookups to their queues. */
-  void abandonRequests() {
+  void abandonRequests(boolean isConnected) {
     awaitedWriteCount = 0;
     sampledWriteCount = 0;
-    lookups.removeIf(lookup -> true).forEach(lookup -> lookup.getQueue().requeue(lookup));
+    Long2ObjectMap<Lookup> unanswered = lookups.removeIf(lookup -> true);
+    unanswered.values().forEach(lookup -> lookup.getQueue().requeue(lookup));
+    if (isConnected) {
+      retriedLookups.putAll(unanswered);
+    } else {
+      retriedLookups.clear();
+    }
   }
 
   void failExpiredLookups(long nowNanos) {
-    for (Lookup expired : lookups.removeIf(lookup -> lookup.isExpired(nowNanos))) {
+    retriedLookups.values().removeIf(lookup -> lookup.completed);
+    for (Lookup expired : lookups.removeIf(lookup -> lookup.isExpired(nowNanos)).values()) {
       expired.getQueue().failInFlight(expired, expired.getQueue().newTimeoutException());
     }
   }
@@ -95,21 +110,30 @@ final class ResponseHandler implements Responses.Handler {
   @Override
   public void onRow(long tag, long version, byte[] frame, int valueOffset, int valueLength) {
     if (lookups.remove(tag) instanceof KeyLookup lookup) {
-      lookup.getQueue().handleRow(lookup, version, frame, valueOffset);
+      lookup.getQueue().deliverRow(lookup, version, frame, valueOffset);
+      lookup.getQueue().finishTransmission(lookup);
+    } else if (retriedLookups.remove(tag) instanceof KeyLookup lookup) {
+      lookup.getQueue().deliverRow(lookup, version, frame, valueOffset);
     }
   }
 
   @Override
   public void onNoRow(long tag) {
     if (lookups.remove(tag) instanceof KeyLookup lookup) {
-      lookup.getQueue().handleNoRow(lookup);
+      lookup.complete(null, -1);
+      lookup.getQueue().finishTransmission(lookup);
+    } else if (retriedLookups.remove(tag) instanceof KeyLookup lookup) {
+      lookup.complete(null, -1);
     }
   }
 
   @Override
   public void onPage(long tag, List<Responses.VersionedRow> rows, boolean hasMore) {
     if (lookups.remove(tag) instanceof PageLookup lookup) {
-      lookup.getQueue().handlePage(lookup, rows, hasMore);
+      lookup.getQueue().deliverPage(lookup, rows, hasMore);
+      lookup.getQueue().finishTransmission(lookup);
+    } else if (retriedLookups.remove(tag) instanceof PageLookup lookup) {
+      lookup.getQueue().deliverPage(lookup, rows, hasMore);
     }
   }
 

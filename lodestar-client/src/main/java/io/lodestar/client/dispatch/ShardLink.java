@@ -188,7 +188,7 @@ final class ShardLink implements ConnectionListener {
     state = newState;
     failureReason = reason;
     sendableQueues.clear();
-    responses.abandonRequests();
+    responses.abandonRequests(connection != null);
     dispatcher.handleLinkFailure(this, reason);
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.client.dispatch;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,13 +47,15 @@ final class TagTable<T> {
     return request;
   }
 
-  /** Removes and returns the requests that match. If none is left, it frees the slots. */
-  List<T> removeIf(Predicate<T> condition) {
-    List<T> removed = new ArrayList<>();
+  /**
+   * Removes the requests that match, and returns them by tag. If none is left, it frees the slots.
+   */
+  Long2ObjectMap<T> removeIf(Predicate<T> condition) {
+    Long2ObjectMap<T> removed = new Long2ObjectAVLTreeMap<>();
     for (int slot = 0; count > 0 && slot < tags.length; slot++) {
       T request = requests.get(slot);
       if (request != null && condition.test(request)) {
-        removed.add(request);
+        removed.put(tags[slot], request);
         requests.set(slot, null);
         count--;
       }

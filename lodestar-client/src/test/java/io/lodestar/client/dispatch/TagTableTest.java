@@ -25,7 +25,7 @@ class TagTableTest {
         int divisor = random.nextInt(1, 3);
         List<Integer> matches = expected.values().stream().filter(id -> id % divisor == 0).toList();
         expected.values().removeAll(matches);
-        assertThat(table.removeIf(id -> id % divisor == 0))
+        assertThat(table.removeIf(id -> id % divisor == 0).values())
             .containsExactlyInAnyOrderElementsOf(matches);
       } else {
         // Most of these tags were answered already, or share a slot with an unanswered request.
