@@ -23,7 +23,7 @@ share its blind spots, and neither sees HTTP, the command line, SQL, or a real l
   concurrent and unknown writes, and a run has thousands of unknown ones. Not built.
 - **The changelog as the order.** Each write stores its id in the row, so the final changelog says which unknown writes
   took effect, and where. What remains is to give each read and each failed condition a position, and taking the lowest
-  feasible one in order of submission is exact. Chosen. A recording of 190,000 write attempts is verified in 11 s.
+  feasible one in order of submission is exact. Chosen. A recording of 205,000 write attempts is verified in 11 s.
 
 The changelog is not trusted either: each change must be one write's effect under a model of the documented semantics.
 
