@@ -8,5 +8,6 @@ writes: {rate: 75000}
 tables:
   - {name: inventory, keys: 4500000, options: {retention: 2m}}
   - {name: orders, keys: 500000, options: {retention: 2m}}
+checks: {keep_tables: true} # For lodestar audit.
 # Requests stall during a failover, but none may fail.
 limits: {lookup_p99: null, lookup_p999: null, write_p99: null, delivery_p99: null}

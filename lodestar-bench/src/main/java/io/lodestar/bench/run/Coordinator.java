@@ -96,7 +96,7 @@ public final class Coordinator {
                 tables.stream().map(table -> client.openTable(table.getDefinition())).toList());
       }
       // The tables of an incorrect run stay, for inspection.
-      if (!servers.isDedicated() && report.isCorrect()) {
+      if (!servers.isDedicated() && report.isCorrect() && !workload.checks().keepTables()) {
         tables.forEach(table -> client.dropTable(table.getDefinition()));
       }
       return report;

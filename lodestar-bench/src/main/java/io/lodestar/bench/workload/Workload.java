@@ -154,6 +154,7 @@ public record Workload(
    *     one in each process that has clients
    * @param maxScannedBuckets the size of the random sample of buckets that a history query or the
    *     final scan covers, or 0 for all
+   * @param keepTables whether a correct run leaves its tables on a cluster that it did not start
    */
   public record Checks(
       boolean enabled,
@@ -163,6 +164,7 @@ public record Workload(
       int maxTrackedKeys,
       int finalLookups,
       boolean finalScan,
+      boolean keepTables,
       Duration timeout) {
     public Checks {
       checkArgument(

@@ -39,6 +39,7 @@ checks:
   max_tracked_keys: 100000000
   final_lookups: 100000
   final_scan: true
+  keep_tables: false
   timeout: 2m
 cluster:
   nodes: 3
