@@ -47,9 +47,13 @@ final class RunPartition implements IndexEngine.Partition {
   public boolean mayContain(long sortKey) {
     long filterHash = BloomFilter.hashSortKey(sortKey);
     List<Run> currentRuns = runs;
+    // Most keys that miss the cache are in the oldest run.
+    if (!currentRuns.isEmpty() && currentRuns.getLast().mayContain(filterHash)) {
+      return true;
+    }
     boolean mayContain = false;
     // No early exit: without a branch on each probe, their cache misses overlap.
-    for (int i = 0; i < currentRuns.size(); i++) {
+    for (int i = 0; i < currentRuns.size() - 1; i++) {
       mayContain |= currentRuns.get(i).mayContain(filterHash);
     }
     return mayContain;
