@@ -16,7 +16,13 @@ nested VMs a first touch costs 2 to 3 ms per MB, and a dependent cache miss 750 
 500 ns with them. The baseline shows the first effect: its p99 fell from seconds to 30 ms when its heaps stopped
 growing. The two collectors were not compared in alternating runs at equal commits.
 
-Shenandoah is the default. Its costs:
+Generational Shenandoah with compact object headers was the default for a while. In a fleet run, one of 50 load
+generators with those options (Temurin 25.0.3) died of a segmentation fault in compiled code, on a stale reference,
+right after its first old-generation phase. The cause was not established, but a collector that corrupts the heap
+could corrupt rows, so both options, which are new in JDK 25, were dropped. Most of a server's heap is a few large
+arrays without references, which a single generation marks cheaply.
+
+Single-generation Shenandoah is the default. Its costs:
 
 - Only the initial heap gets huge pages, so production sets `-Xms` to the heap's size. Touching half of a
   developer's memory at each start would be worse than the default's page faults.
