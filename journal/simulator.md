@@ -1,0 +1,91 @@
+# The simulator
+
+## Problem
+
+Most ways to break a promise need two or three faults within milliseconds of each other. Tests on
+real processes reach few of those schedules and cannot repeat one.
+
+## Choices
+
+- **The whole node and the whole client run in it,** not a model of them. Of the bugs below, only
+  three were in Raft, and the models of Raft alone had missed all three.
+- **The network behaves like TCP.** A partition delays frames and only a reset loses them. Dropping
+  single frames would test recovery from something that cannot happen. `RandomizedRaftTest` does
+  lose, duplicate and reorder messages.
+- **A process can die between two disk operations of one task.** A task is otherwise atomic, so a
+  write followed by its fsync would never leave unsynced data.
+- **Each seed uses a few kinds of fault.** With all kinds at once the cluster is mostly down.
+- **Linearizability needs no search.** Offsets give each key's order of writes, so each other
+  operation takes the earliest state that explains it.
+- **Line coverage of a batch of seeds chose the next faults.** Epochs with real loss, controller
+  snapshots and page lookups had never run. The first of them produced most of the later bugs.
+
+A seed costs about 0.2 s of one core and covers about 18 simulated seconds, 750 writes, 820 lookups
+and 20 faults. The profile is flat: the largest item is JSON for the control plane, at 11%.
+
+## Bugs that it found
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 1269 | A reader never resumed | A control call tried a second node only after 1 s, so with a shorter request timeout it waited on the same silent node for ever. |
+| 768 | Two readers got different changes at one offset | After a failed fsync the unwritten pages stay cached and clean. The restart read them and took them for durable, and a later power loss left a hole. The WAL now rewrites its last flush. |
+| 768 | The same | That hole and a damaged file were two lost disks, which recovery did not notice ([replication](replication.md)). |
+| 13212, 13784, 21340 | A second leader, with an almost empty log | A survivor whose configuration named only lost nodes led alone. |
+| 100101 | History ended below the start of the hot log | After a forced recovery the controller overwrote a commit marker with its own unpublished commit of the same sequence. |
+| 102968 | A move never ended | All new replicas were empty and knew only each other, so none learned whom to ask. |
+| 200016 | Writes were refused after a forced recovery | The controller had forgotten an added column. The client's refusal is correct, but published files could hold that column too, and its id would have been reused. It is now restored from history. |
+| 403601 | After a forced recovery, an index disagreed with history | The survivor cut an uncommitted tail that had the length of published history, before the new epoch had compared the two. The log is now kept until then. |
+
+Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
+power was never reset, and the administration client knew only nodes that had been destroyed.
+
+A seed repeats a run only on the same commit, because any change of timing changes the schedule.
+The seeds stay in `RandomRunTest`, but what keeps the bugs from returning is the scripted scenarios
+added with the fixes.
+
+## Seeds run
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `6ae0fa2` | 1,000,000 to 1,099,999 | 0 |
+
+That batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
+514 simulated hours. It took 4 minutes on 80 cores.
+
+## Can the checks fail?
+
+Each bug below was introduced alone, without being committed. Against it ran 67 tests (the
+scripted scenarios and `RandomizedRaftTest`, the "model") and simulator seeds 0 to 99. All of them
+passed without a bug.
+
+| Bug | Tests that failed | Seeds of 100 that failed |
+|---|---|---|
+| A follower acknowledges before its fsync | Model; `writeWaitsForTheSyncsOfTheLeaderAndOfOneFollower` and 1 more | 0 |
+| The leader commits past its own fsync | `leaderDoesNotCommitPastItsOwnSync` | 0 |
+| The leader commits without a follower | Model; `truncatedWritesAppearNowhere` and 9 more | 19 (P1, P3, invariants) |
+| The overlay is kept across terms | `concurrentReservationsNeverOversell` and 4 more | 6 (P4) |
+| Lookups skip ReadIndex | `deposedLeaderAnswersNoLookup` and 2 more (P2, P6) | 1 (P2) |
+| The WAL is deleted before it is published | `blobOutageRefusesWritesAndLosesNothing` and 5 more | 46 (liveness) |
+| Retries are not deduplicated | `retryAfterLostReplyGetsTheOriginalResult` and 10 more | 37 (P1) |
+| An old disk is trusted | `oldOrEmptyDiskKeepsBucketUnavailableUntilCurrentReplicaReturns` and 2 more | 1 (P3) |
+| A recovering replica votes below its bound | Model; `lossOfTwoDisksIsReportedInsteadOfServingOldData` | 0 |
+| Votes ignore the candidate's log | Model; `groupMovesToReplicaThatKnowsNoMember` | 12 (P1, invariants) |
+| A wiped replica of a new bucket counts as new | `wipedReplicaOfNewBucketWaitsForTheReplicaThatHasItsData` | 0 |
+| The log is cut while an epoch is pending | `uncommittedTailGivesWayToHistoryOfTheSameLength` | 0 |
+
+Five of the 12 survive 100 random seeds, so the scenarios and the model are not redundant.
+
+The experiment also found weak tests. `truncatedWritesAppearNowhere`, written for the overlay, did
+not catch that bug: a failed condition of the background load rolled the stale overlay back. It now
+also runs without that load. In an earlier round, "recovery does not ask learners" had passed every
+test, which led to `wipedLeaderWaitsForLearnerThatItMayHavePromoted`.
+
+## Fuzzing inside the simulator
+
+A decoder that is called alone never sees the state in which it runs, so `WireFuzzTest` damages the
+frames of a live cluster. No damaged request stopped a node. The findings were elsewhere:
+
+- A stream threw at an undecodable block, and skipped that block if it was polled again.
+- An undecodable row threw on the client's loop, so its lookup never completed.
+- A node with no shards or address, a routing without its nodes, and an entry shorter than its header
+  were accepted, and failed later with an index or a null.
