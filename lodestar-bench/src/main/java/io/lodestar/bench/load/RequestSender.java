@@ -23,7 +23,9 @@ final class RequestSender {
   private static final long RETRY_DELAY_NANOS = 200_000;
 
   /** After this long, the thread's sockets get a turn although more batches are due. */
-  private static final long MAX_TURN_NANOS = 200_000;
+  private static final long MIN_TURN_NANOS = 200_000;
+
+private static final long MAX_TURN_NANOS = 10_000_000;
 
   private static final class Source {
     final LoadClient client;
@@ -85,7 +87,9 @@ final class RequestSender {
     try {
       long wakeNanos = context.clock().getNanos();
       long nowNanos = wakeNanos;
-      while (getDueNanos() <= wakeNanos && nowNanos - wakeNanos < MAX_TURN_NANOS) {
+      // With hundreds of connections the sockets' turn is long, so a late sender needs a longer one.
+long turnNanos = Math.max(MIN_TURN_NANOS, Math.min(wakeNanos - getDueNanos(), MAX_TURN_NANOS));
+while (getDueNanos() <= wakeNanos && nowNanos - wakeNanos < turnNanos) {
         serveSource(sources.remove(), nowNanos);
         nowNanos = context.clock().getNanos();
       }
