@@ -25,7 +25,7 @@ final class RequestSender {
   /** After this long, the thread's sockets get a turn although more batches are due. */
   private static final long MIN_TURN_NANOS = 200_000;
 
-private static final long MAX_TURN_NANOS = 10_000_000;
+  private static final long MAX_TURN_NANOS = 10_000_000;
 
   private static final class Source {
     final LoadClient client;
@@ -87,9 +87,11 @@ private static final long MAX_TURN_NANOS = 10_000_000;
     try {
       long wakeNanos = context.clock().getNanos();
       long nowNanos = wakeNanos;
-      // With hundreds of connections the sockets' turn is long, so a late sender needs a longer one.
-long turnNanos = Math.max(MIN_TURN_NANOS, Math.min(wakeNanos - getDueNanos(), MAX_TURN_NANOS));
-while (getDueNanos() <= wakeNanos && nowNanos - wakeNanos < turnNanos) {
+      // With hundreds of connections the sockets' turn is long, so a late sender needs a longer
+      // one.
+      long turnNanos =
+          Math.max(MIN_TURN_NANOS, Math.min(wakeNanos - getDueNanos(), MAX_TURN_NANOS));
+      while (getDueNanos() <= wakeNanos && nowNanos - wakeNanos < turnNanos) {
         serveSource(sources.remove(), nowNanos);
         nowNanos = context.clock().getNanos();
       }

@@ -41,6 +41,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final FrameDecoder decoder;
   private final SendQueue output;
+  private final FlushQueue flushQueue;
   private final ArrayDeque<ByteBuf> inputChunks = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private final Runnable writtenTask = this::handleWritten;
@@ -55,7 +56,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean flushRequested;
   private boolean closed;
 
-  NettyConnection(NettyEventLoop loop, Caller caller, @Nullable ClientMemory memory) {
+  NettyConnection(NettyEventLoop loop, int endpoint, Caller caller, @Nullable ClientMemory memory) {
+    flushQueue = loop.getFlushQueue(endpoint, /* toClient= */ memory != null);
     this.loop = loop;
     this.caller = caller;
     this.memory = memory;
@@ -278,7 +280,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
-      loop.requestFlush(flushTask, /* toClient= */ memory != null);
+      flushQueue.add(flushTask);
     }
   }
 

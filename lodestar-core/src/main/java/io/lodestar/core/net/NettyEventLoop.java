@@ -1,6 +1,7 @@
 package io.lodestar.core.net;
 
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.Network;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,6 +29,7 @@ final class NettyEventLoop implements EventLoop {
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
+  private final FlushQueue controlFlushes;
   private final FlushQueue responseFlushes;
   private final FlushQueue otherFlushes;
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
@@ -43,6 +45,7 @@ final class NettyEventLoop implements EventLoop {
       Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     random = new SplittableRandom(seed);
+    controlFlushes = new FlushQueue(this, 0);
     responseFlushes = new FlushQueue(this, config.maxResponseFlushRate());
     otherFlushes = new FlushQueue(this, config.maxFlushRate());
     ioLoop = new IoLoop(name, handlerFactory);
@@ -99,9 +102,16 @@ final class NettyEventLoop implements EventLoop {
     connections.remove(connection);
   }
 
-  /** Clients have a queue of their own, so that replication never waits for its turn among them. */
-  void requestFlush(Runnable flush, boolean toClient) {
-    (toClient ? responseFlushes : otherFlushes).add(flush);
+  /**
+   * Clients have a queue of their own, so that replication never waits for its turn among them. The
+   * control endpoint has no limit: the controller's replicas would wait among all nodes'
+   * heartbeats.
+   */
+  FlushQueue getFlushQueue(int endpoint, boolean toClient) {
+    if (endpoint == Network.CONTROL_ENDPOINT) {
+      return controlFlushes;
+    }
+    return toClient ? responseFlushes : otherFlushes;
   }
 
   void runTask(Runnable task) {
@@ -140,6 +150,7 @@ final class NettyEventLoop implements EventLoop {
     protected boolean hasTasks() {
       return super.hasTasks()
           || !tasks.isEmpty()
+          || controlFlushes.hasDueFlushes()
           || otherFlushes.hasDueFlushes()
           || responseFlushes.hasDueFlushes();
     }
@@ -154,6 +165,7 @@ final class NettyEventLoop implements EventLoop {
         // thread.
         NettyEventLoop.this.runTask(tasks.remove());
       }
+      controlFlushes.runDueFlushes();
       otherFlushes.runDueFlushes();
       responseFlushes.runDueFlushes();
     }

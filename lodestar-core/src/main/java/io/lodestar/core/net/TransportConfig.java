@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxConnections the limit on inbound connections of clients
  * @param maxResponseFlushRate the limit on the socket writes per second of one event loop to the
  *     inbound connections of clients, or 0
- * @param maxFlushRate the same for all its other connections
+ * @param maxFlushRate the same for its other connections. Neither limits the control endpoint.
  */
 public record TransportConfig(
     @Nullable Credentials credentials,
