@@ -47,6 +47,23 @@ class NodeLifecycleIT {
   }
 
   @Test
+  void nodesRestartAndServeDuringBlobOutage() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      Table table = cluster.client.createTable(createSpec("stock", 4));
+      writeRows(table, 1);
+
+      cluster.processes.stopBlobStore();
+      IntStream.rangeClosed(1, 3).forEach(cluster.processes::killNode);
+      cluster.processes.startAll();
+
+      assertRows(table, 1);
+      writeRows(table, 2);
+      cluster.processes.startBlobStore();
+      assertRows(table, 2);
+    }
+  }
+
+  @Test
   void restartedNodeServesBucketsWithoutController() {
     var spec =
         ProcessCluster.createTestSpec(4)

@@ -46,6 +46,11 @@ public final class BlobStore implements AutoCloseable {
 
   /** Opens {@code s3://BUCKET/PREFIX}, or a directory, which is created if it is missing. */
   public static BlobStore open(String location, S3Options s3Options) {
+    return open(location, s3Options, /* createsDirectory= */ true);
+  }
+
+  /** Without {@code createsDirectory}, a missing directory is an outage, and fails each access. */
+  public static BlobStore open(String location, S3Options s3Options, boolean createsDirectory) {
     if (location.startsWith("s3://")) {
       return S3BlobStores.open(location, s3Options);
     }
@@ -53,12 +58,20 @@ public final class BlobStore implements AutoCloseable {
         !location.isEmpty() && !location.contains("://"),
         "invalid blob location '%s'; expected s3://BUCKET/PREFIX or a directory",
         location);
-    return openDirectory(Path.of(location));
+    return openDirectory(Path.of(location), createsDirectory);
   }
 
   public static BlobStore openDirectory(Path directory) {
+    return openDirectory(directory, /* createsDirectory= */ true);
+  }
+
+  private static BlobStore openDirectory(Path directory, boolean createsDirectory) {
     Path root = directory.toAbsolutePath().normalize();
-    return new BlobStore(new LocalFileIO(root), root.toString(), Signer.NONE);
+    var io = new LocalFileIO(root);
+    if (createsDirectory) {
+      io.createRoot();
+    }
+    return new BlobStore(io, root.toString(), Signer.NONE);
   }
 
   public FileIO getFileIO() {

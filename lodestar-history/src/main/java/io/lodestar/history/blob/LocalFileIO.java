@@ -31,8 +31,11 @@ final class LocalFileIO extends SimpleFileIO {
 
   LocalFileIO(Path root) {
     this.root = root.toString();
+  }
+
+  void createRoot() {
     try {
-      createDirectoriesDurably(root);
+      createDirectoriesDurably(Path.of(root));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create the blob directory " + root, e);
     }

@@ -65,14 +65,15 @@ public final class HistoryService {
   }
 
   /** Opens the blob store that {@code config} names. Blocks. */
-  public static BlobStore openBlobStore(ServerConfig config) {
+  public static BlobStore openBlobStore(ServerConfig config, boolean createsDirectory) {
     return BlobStore.open(
         config.get(Settings.BLOB_LOCATION),
         new S3Options(
             config.get(Settings.S3_ENDPOINT),
             config.get(Settings.S3_REGION),
             config.get(Settings.S3_ACCESS_KEY),
-            config.get(Settings.S3_SECRET_KEY)));
+            config.get(Settings.S3_SECRET_KEY)),
+        createsDirectory);
   }
 
   public ControllerModule getControllerModule() {

@@ -12,6 +12,7 @@ import io.lodestar.server.monitoring.Monitor;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +119,11 @@ final class NodeProcess implements NodeListener {
 
   private static BlobStore openBlobStore(ServerConfig config) throws IOException {
     try {
-      return HistoryService.openBlobStore(config);
+      // A member must restart during an outage, and must not mistake an unmounted volume for an
+      // empty store.
+      boolean isNewNode =
+          !Files.exists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
+      return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode);
     } catch (RuntimeException e) {
       throw new IOException(
           "cannot open the blob store (setting 'blob.location'): " + e.getMessage(), e);

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * seen, and the nodes that were declared lost. Blocking, and used by one thread at a time.
  */
 final class NodeStore {
+  static final String IDENTITY_FILE = "identity";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
   private static final int FORMAT_VERSION = 1;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
@@ -47,7 +49,7 @@ final class NodeStore {
   NodeStore(Disk disk, Path directory) {
     this.disk = disk;
     this.directory = directory;
-    identityFile = directory.resolve("identity");
+    identityFile = directory.resolve(IDENTITY_FILE);
     metadataFile = directory.resolve("metadata");
     lostNodesFile = directory.resolve("lost-nodes");
   }
