@@ -6,12 +6,12 @@ import com.google.common.collect.Lists;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * The range index of a {@link Segment}: for each bucket, its contiguous ranges and their files.
@@ -203,8 +203,6 @@ public final class SegmentIndex {
   }
 
   private static int computeChecksum(byte[] bytes, int start, int end) {
-    var checksum = new CRC32C();
-    checksum.update(bytes, start, end - start);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(bytes, start, end - start);
   }
 }

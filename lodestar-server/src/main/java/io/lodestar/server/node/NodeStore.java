@@ -4,6 +4,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.MetadataDelta;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.runtime.Address;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +129,7 @@ final class NodeStore {
     var output = new ByteWriter();
     output.writeInt(FORMAT_VERSION);
     output.writeSizedBytes(payload);
-    output.writeInt(computeChecksum(output.getArray(), 0, output.getLength()));
+    output.writeInt(Checksums.computeCrc32c(output.getArray(), 0, output.getLength()));
     return output.toByteArray();
   }
 
@@ -142,7 +142,7 @@ final class NodeStore {
         int start = input.getPosition();
         int formatVersion = input.readInt();
         byte[] payload = input.readSizedBytes();
-        if (computeChecksum(input.getArray(), start, input.getPosition() - start)
+        if (Checksums.computeCrc32c(input.getArray(), start, input.getPosition() - start)
             != input.readInt()) {
           throw new MalformedDataException("checksum mismatch");
         }
@@ -156,11 +156,5 @@ final class NodeStore {
       LOG.warn("Ignoring {} from record {} on: {}", file, payloads.size(), e.getMessage());
     }
     return payloads;
-  }
-
-  private static int computeChecksum(byte[] array, int offset, int length) {
-    var checksum = new CRC32C();
-    checksum.update(array, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -1,7 +1,7 @@
 package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.Bytes;
-import java.util.zip.CRC32C;
+import io.lodestar.core.bytes.Checksums;
 
 /**
  * The layout of a record, little-endian.
@@ -122,8 +122,7 @@ final class RecordFormat {
   }
 
   private static int computeChecksum(byte[] array, int start, long salt) {
-    var checksum = new CRC32C();
-    checksum.update(array, start + LENGTH_OFFSET, getLength(array, start) - LENGTH_OFFSET);
-    return (int) checksum.getValue() ^ (int) (salt >>> 32);
+    int length = getLength(array, start) - LENGTH_OFFSET;
+    return Checksums.computeCrc32c(array, start + LENGTH_OFFSET, length) ^ (int) (salt >>> 32);
   }
 }

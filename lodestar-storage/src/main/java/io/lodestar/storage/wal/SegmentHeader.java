@@ -2,9 +2,9 @@ package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Checksums;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +54,6 @@ record SegmentHeader(int sequence, int previousLength, long startId, long proven
   }
 
   private static int computeChecksum(byte[] bytes) {
-    var checksum = new CRC32C();
-    checksum.update(bytes, 0, SIZE - Integer.BYTES);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(bytes, 0, SIZE - Integer.BYTES);
   }
 }
