@@ -1,5 +1,6 @@
 package io.lodestar.cli;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.bench.BenchCommand;
@@ -27,8 +28,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -144,11 +143,8 @@ public final class Main {
     return ExitCodes.INVALID_INPUT;
   }
 
-  private static int reportFailure(Throwable failure, PrintWriter err) {
-    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
-        && failure.getCause() != null) {
-      return reportFailure(failure.getCause(), err);
-    }
+  private static int reportFailure(Throwable wrappedFailure, PrintWriter err) {
+    Throwable failure = unwrapFailure(wrappedFailure);
     if (failure instanceof OutputClosedException) {
       return ExitCodes.SUCCESS;
     }

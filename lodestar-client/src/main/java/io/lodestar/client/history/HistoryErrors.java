@@ -1,5 +1,7 @@
 package io.lodestar.client.history;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
+
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.history.HistoryPlan;
@@ -7,7 +9,6 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.parquet.CorruptFileException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,11 +57,5 @@ final class HistoryErrors {
             + "': "
             + (cause instanceof IOException ? cause.getMessage() : cause),
         cause);
-  }
-
-  private static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 }

@@ -1,6 +1,7 @@
 package io.lodestar.client.routing;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -67,10 +67,7 @@ public final class ClientContext {
 
   /** Converts the failure of a future, or of a call that must not be retried. */
   public static LodestarException convertFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = unwrapFailure(failure);
     if (cause instanceof LodestarException known) {
       return known;
     }

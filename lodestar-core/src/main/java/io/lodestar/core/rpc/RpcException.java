@@ -1,8 +1,8 @@
 package io.lodestar.core.rpc;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
+
 import io.lodestar.core.metadata.NodeInfo;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /** A failed call. A handler throws it to choose the error code that the caller receives. */
 public final class RpcException extends RuntimeException {
@@ -25,11 +25,8 @@ public final class RpcException extends RuntimeException {
    * Unwraps the failure of a future. {@link IllegalArgumentException} becomes {@link
    * RpcError#INVALID_ARGUMENT}, and any other foreign exception {@link RpcError#INTERNAL}.
    */
-  public static RpcException from(Throwable failure) {
-    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
-        && failure.getCause() != null) {
-      return from(failure.getCause());
-    }
+  public static RpcException from(Throwable wrappedFailure) {
+    Throwable failure = unwrapFailure(wrappedFailure);
     if (failure instanceof RpcException rpcException) {
       return rpcException;
     }

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -104,10 +104,7 @@ public final class Node {
                 .whenCompleteAsync(
                     (_, failure) -> {
                       if (failure != null) {
-                        listener.onFailure(
-                            failure instanceof CompletionException
-                                ? requireNonNull(failure.getCause())
-                                : failure);
+                        listener.onFailure(unwrapFailure(failure));
                       }
                     },
                     loop));

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +138,7 @@ public final class RecordingClient {
   @CanIgnoreReturnValue
   static @Nullable ErrorCode checkFailure(
       Simulation simulation, Throwable failure, Set<ErrorCode> expected) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = unwrapFailure(failure);
     if (cause instanceof LodestarException error && expected.contains(error.getCode())) {
       return error.getCode();
     }
