@@ -9,8 +9,6 @@ import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.runtime.Connection;
-import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
@@ -81,21 +79,7 @@ public final class StartupTraining {
     var rpc = new RpcServer(loop);
     rpc.registerImmediate(AdminRpcs.GET_ROUTING, (_, _) -> routing);
     rpc.registerImmediate(AdminRpcs.CREATE_TABLE, (_, _) -> table);
-    environment
-        .getNetwork()
-        .listen(
-            address,
-            new Network.Acceptor() {
-              @Override
-              public EventLoop getEventLoop(int endpoint) {
-                return loop;
-              }
-
-              @Override
-              public ConnectionListener accept(int endpoint, Connection connection) {
-                return rpc;
-              }
-            });
+    environment.getNetwork().listen(address, Network.Acceptor.ofListener(loop, rpc));
     return address;
   }
 }

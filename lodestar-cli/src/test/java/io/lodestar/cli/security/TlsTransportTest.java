@@ -12,8 +12,6 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.runtime.Connection;
-import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Credentials;
@@ -177,21 +175,7 @@ class TlsTransportTest {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       free = new Address("127.0.0.1", socket.getLocalPort());
     }
-    environment
-        .getNetwork()
-        .listen(
-            free,
-            new Network.Acceptor() {
-              @Override
-              public EventLoop getEventLoop(int endpoint) {
-                return loop;
-              }
-
-              @Override
-              public ConnectionListener accept(int endpoint, Connection connection) {
-                return rpc;
-              }
-            });
+    environment.getNetwork().listen(free, Network.Acceptor.ofListener(loop, rpc));
     return free;
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.core.runtime;
 
+import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,21 @@ public interface Network {
 
     /** Returns the listener of a new connection. Called on the endpoint's loop. */
     ConnectionListener accept(int endpoint, Connection connection);
+
+    /** Returns an acceptor that gives the connections of every endpoint to one listener. */
+    static Acceptor ofListener(EventLoop loop, ConnectionListener listener) {
+      return new Acceptor() {
+        @Override
+        public EventLoop getEventLoop(int endpoint) {
+          return loop;
+        }
+
+        @Override
+        public ConnectionListener accept(int endpoint, Connection connection) {
+          return listener;
+        }
+      };
+    }
   }
 
   /**
@@ -33,5 +49,5 @@ public interface Network {
   Connection connect(EventLoop loop, Address address, int endpoint, ConnectionListener listener);
 
   /** Accepts connections on {@code address} until the result is closed. */
-  java.io.Closeable listen(Address address, Acceptor acceptor) throws IOException;
+  Closeable listen(Address address, Acceptor acceptor) throws IOException;
 }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.core.runtime.Connection;
-import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Caller;
@@ -113,21 +111,7 @@ class RpcTest {
 
   private void listen(RpcHandler<Text, Text> handler) throws IOException {
     server.register(ECHO, handler);
-    environment
-        .getNetwork()
-        .listen(
-            address,
-            new Network.Acceptor() {
-              @Override
-              public EventLoop getEventLoop(int endpoint) {
-                return loop;
-              }
-
-              @Override
-              public ConnectionListener accept(int endpoint, Connection connection) {
-                return server;
-              }
-            });
+    environment.getNetwork().listen(address, Network.Acceptor.ofListener(loop, server));
   }
 
   private CompletableFuture<Text> call(String value) {
