@@ -231,12 +231,5 @@ public final class Controller {
     public boolean isNodeLive(int nodeId) {
       return leader != null && leader.leadership().getTracker().isLive(nodeId);
     }
-
-    @Override
-    public int getBucketLeader(long groupId) {
-      return leader == null
-          ? NodeInfo.NO_NODE
-          : leader.leadership().getTracker().getLeader(groupId);
-    }
   }
 }

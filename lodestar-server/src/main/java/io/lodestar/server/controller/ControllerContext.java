@@ -51,7 +51,4 @@ public interface ControllerContext {
 
   /** Returns whether the leader receives the heartbeats of a node. */
   boolean isNodeLive(int nodeId);
-
-  /** Returns the reported leader of a bucket, or {@link NodeInfo#NO_NODE}. Known to the leader. */
-  int getBucketLeader(long groupId);
 }

@@ -71,11 +71,6 @@ public final class Monitor {
     http.addHandler("/metrics", this::sendMetrics);
   }
 
-  /** Returns the registry of {@code /metrics}. Its collectors run on an HTTP thread. */
-  public PrometheusRegistry getRegistry() {
-    return registry;
-  }
-
   /** Makes {@code /ready} fail from now on. */
   public void markStopping() {
     stopping = true;

@@ -53,7 +53,6 @@ public final class Simulation {
     }
   }
 
-  private final long seed;
   private final SplittableRandom random;
   private final SimulatedNetwork network;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -64,13 +63,8 @@ public final class Simulation {
   private @Nullable AssertionError failure;
 
   public Simulation(long seed) {
-    this.seed = seed;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(this, random.split());
-  }
-
-  public long getSeed() {
-    return seed;
   }
 
   public SplittableRandom getRandom() {

@@ -53,7 +53,6 @@ public final class SimulatedNode {
   private boolean haltAllowed;
   private boolean powerLossPending;
   private boolean removed;
-  private int startCount;
 
   SimulatedNode(int id, Simulation simulation, MemoryFileIO blobs, Map<String, String> settings) {
     this.id = id;
@@ -95,10 +94,6 @@ public final class SimulatedNode {
     return removed;
   }
 
-  public int getStartCount() {
-    return startCount;
-  }
-
   public MemoryDisk getDisk() {
     applyPowerLoss();
     return disk;
@@ -110,7 +105,6 @@ public final class SimulatedNode {
       return;
     }
     applyPowerLoss();
-    startCount++;
     SimulatedProcess started = simulation.startProcess(getHostName());
     process = started;
     started.setHaltHandler(this::onHalt);
