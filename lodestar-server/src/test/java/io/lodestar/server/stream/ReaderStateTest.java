@@ -6,8 +6,8 @@ import io.lodestar.core.stream.ReaderRpcs;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class ReaderRegistryTest {
-  private ReaderRegistry registry = new ReaderRegistry();
+class ReaderStateTest {
+  private ReaderState state = new ReaderState();
 
   @Test
   void commitsOfDifferentBucketsDoNotConflict() {
@@ -19,10 +19,10 @@ class ReaderRegistryTest {
   void lateCopyOfACommitDoesNotUndoALaterOne() {
     assertThat(commitOffset(0, 5, 0)).isTrue();
     assertThat(commitOffset(0, 9, 1)).isTrue();
-    byte[] expected = registry.createSnapshot();
+    byte[] expected = state.createSnapshot();
 
     assertThat(commitOffset(0, 5, 0)).isFalse();
-    assertThat(registry.createSnapshot()).isEqualTo(expected);
+    assertThat(state.createSnapshot()).isEqualTo(expected);
   }
 
   @Test
@@ -38,20 +38,20 @@ class ReaderRegistryTest {
 
   private boolean commitOffset(int bucket, long offset, long baseVersion) {
     var reader = new ReaderRpcs.ReaderOffsets("job", Map.of(bucket, offset), 1);
-    return applyAndRestart(ReaderRegistry.encodeCommit(7, 3, reader, baseVersion));
+    return applyAndRestart(ReaderState.encodeCommit(7, 3, reader, baseVersion));
   }
 
   private boolean deleteReader(long baseVersion) {
-    return applyAndRestart(ReaderRegistry.encodeDeletion(7, "job", baseVersion));
+    return applyAndRestart(ReaderState.encodeDeletion(7, "job", baseVersion));
   }
 
   /** Continues from a snapshot, so that each test also checks what the snapshot keeps. */
   private boolean applyAndRestart(byte[] command) {
-    boolean applied = registry.applyEdit(command, _ -> true);
-    byte[] snapshot = registry.createSnapshot();
-    registry = new ReaderRegistry();
-    registry.installSnapshot(snapshot);
-    assertThat(registry.createSnapshot()).isEqualTo(snapshot);
+    boolean applied = state.applyEdit(command, _ -> true);
+    byte[] snapshot = state.createSnapshot();
+    state = new ReaderState();
+    state.installSnapshot(snapshot);
+    assertThat(state.createSnapshot()).isEqualTo(snapshot);
     return applied;
   }
 }

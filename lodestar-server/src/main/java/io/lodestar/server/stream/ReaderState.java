@@ -1,0 +1,243 @@
+package io.lodestar.server.stream;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated offsets of named readers, with the commands that edit them. docs/formats/stream.md
+ * has the encoding.
+ */
+final class ReaderState {
+  /** Bounds the snapshot, which the controller holds in memory and in its log. */
+  static final int MAX_OFFSET_COUNT = 1_000_000;
+
+  static final int MAX_READER_COUNT = 10_000;
+
+  private static final int FORMAT_VERSION = 2;
+  private static final int COMMIT = 1;
+  private static final int DELETE = 2;
+  private static final long NO_OFFSET = -1;
+
+  /** By bucket: the offset, and the registry's version at its last change. */
+  private record Reader(long[] offsets, long[] versions, long commitTimeMicros) {
+    long countLag(Map<Integer, Long> endOffsets) {
+      return endOffsets.entrySet().stream()
+          .filter(end -> offsets[end.getKey()] != NO_OFFSET)
+          .mapToLong(end -> Math.max(0, end.getValue() - offsets[end.getKey()]))
+          .sum();
+    }
+  }
+
+  private final TreeMap<Integer, TreeMap<String, Reader>> readersByTable = new TreeMap<>();
+  private long version;
+  private long lastDeletionVersion;
+
+  long getVersion() {
+    return version;
+  }
+
+  /**
+   * Lists a table's readers: all of them, or only the one called {@code name} if that is not null.
+   */
+  List<ReaderOffsets> listReaders(int tableId, @Nullable String name) {
+    return readersByTable.getOrDefault(tableId, new TreeMap<>()).entrySet().stream()
+        .filter(entry -> name == null || name.equals(entry.getKey()))
+        .map(entry -> describeReader(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  List<ReaderRpcs.Lag> computeLags(ReaderRpcs.EndOffsets request, IntFunction<String> tableNames) {
+    List<ReaderRpcs.Lag> lags = new ArrayList<>();
+    readersByTable.forEach(
+        (tableId, readers) -> {
+          String tableName = tableNames.apply(tableId);
+          Map<Integer, Long> endOffsets = request.tables().getOrDefault(tableId, Map.of());
+          readers.forEach(
+              (name, reader) ->
+                  lags.add(new ReaderRpcs.Lag(tableName, name, reader.countLag(endOffsets))));
+        });
+    return lags;
+  }
+
+  void removeTablesIf(IntPredicate isDropped) {
+    readersByTable.keySet().removeIf(isDropped::test);
+  }
+
+  byte[] createSnapshot() {
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarLong(version);
+    output.writeVarLong(lastDeletionVersion);
+    readersByTable.forEach(
+        (tableId, readers) ->
+            readers.forEach(
+                (name, reader) -> {
+                  output.writeVarInt(tableId);
+                  output.writeString(name);
+                  output.writeVarInt(reader.offsets().length);
+                  output.writeLong(reader.commitTimeMicros());
+                  for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
+                    output.writeVarLong(reader.offsets()[bucket] - NO_OFFSET);
+                    output.writeVarLong(reader.versions()[bucket]);
+                  }
+                }));
+    return output.toByteArray();
+  }
+
+  void installSnapshot(byte[] snapshot) {
+    readersByTable.clear();
+    version = 0;
+    lastDeletionVersion = 0;
+    if (snapshot.length == 0) {
+      return;
+    }
+    var input = new ByteReader(snapshot);
+    checkFormatVersion(input);
+    version = input.readVarLong();
+    lastDeletionVersion = input.readVarLong();
+    while (input.hasRemaining()) {
+      var readers = readersByTable.computeIfAbsent(input.readVarInt(), _ -> new TreeMap<>());
+      String name = input.readString();
+      int bucketCount = input.readCount();
+      var reader = new Reader(new long[bucketCount], new long[bucketCount], input.readLong());
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        reader.offsets()[bucket] = input.readVarLong() + NO_OFFSET;
+        reader.versions()[bucket] = input.readVarLong();
+      }
+      readers.put(name, reader);
+    }
+  }
+
+  /** Returns false if the command conflicts with one that was applied after its base version. */
+  boolean applyEdit(byte[] command, IntPredicate tableExists) {
+    var input = new ByteReader(command);
+    checkFormatVersion(input);
+    int type = input.readByte();
+    int tableId = input.readVarInt();
+    String name = input.readString();
+    long baseVersion = input.readVarLong();
+    if (!tableExists.test(tableId)) {
+      throw new RpcException(RpcError.NOT_FOUND, "the table of reader '" + name + "' was dropped");
+    }
+    TreeMap<String, Reader> readers = readersByTable.computeIfAbsent(tableId, _ -> new TreeMap<>());
+    Reader reader = readers.get(name);
+    if (type == DELETE) {
+      if (reader != null && Arrays.stream(reader.versions()).anyMatch(last -> last > baseVersion)) {
+        return false;
+      }
+      readers.remove(name);
+      lastDeletionVersion = ++version;
+      return true;
+    }
+    int bucketCount = input.readVarInt();
+    long commitTimeMicros = input.readLong();
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
+      offsets.put(input.readVarInt(), input.readVarLong());
+    }
+    Reader target = reader != null ? reader : createReader(bucketCount);
+    if (offsets.keySet().stream().anyMatch(bucket -> target.versions()[bucket] > baseVersion)) {
+      return false;
+    }
+    version++;
+    offsets.forEach(
+        (bucket, offset) -> {
+          target.offsets()[bucket] = offset;
+          target.versions()[bucket] = version;
+        });
+    readers.put(name, new Reader(target.offsets(), target.versions(), commitTimeMicros));
+    return true;
+  }
+
+  static byte[] encodeCommit(int tableId, int bucketCount, ReaderOffsets reader, long baseVersion) {
+    ByteWriter output = startCommand(COMMIT, tableId, reader.name(), baseVersion);
+    output.writeVarInt(bucketCount);
+    output.writeLong(reader.commitTimeMicros());
+    output.writeVarInt(reader.offsets().size());
+    reader
+        .offsets()
+        .forEach(
+            (bucket, offset) -> {
+              output.writeVarInt(bucket);
+              output.writeVarLong(offset);
+            });
+    return output.toByteArray();
+  }
+
+  static byte[] encodeDeletion(int tableId, String name, long baseVersion) {
+    return startCommand(DELETE, tableId, name, baseVersion).toByteArray();
+  }
+
+  /** A deleted reader leaves no record, so the last deletion may have been of this name. */
+  private Reader createReader(int bucketCount) {
+    checkCapacity(bucketCount);
+    var reader = new Reader(new long[bucketCount], new long[bucketCount], 0);
+    Arrays.fill(reader.offsets(), NO_OFFSET);
+    Arrays.fill(reader.versions(), lastDeletionVersion);
+    return reader;
+  }
+
+  private void checkCapacity(int addedOffsetCount) {
+    var offsetCounts =
+        readersByTable.values().stream()
+            .flatMap(readers -> readers.values().stream())
+            .mapToInt(reader -> reader.offsets().length)
+            .summaryStatistics();
+    if (offsetCounts.getCount() >= MAX_READER_COUNT
+        || offsetCounts.getSum() + addedOffsetCount > MAX_OFFSET_COUNT) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "the cluster has %d named readers with %d offsets; the limits are %d and %d"
+              .formatted(
+                  offsetCounts.getCount(),
+                  offsetCounts.getSum(),
+                  MAX_READER_COUNT,
+                  MAX_OFFSET_COUNT));
+    }
+  }
+
+  private static ReaderOffsets describeReader(String name, Reader reader) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
+      if (reader.offsets()[bucket] != NO_OFFSET) {
+        offsets.put(bucket, reader.offsets()[bucket]);
+      }
+    }
+    return new ReaderOffsets(name, offsets, reader.commitTimeMicros());
+  }
+
+  private static void checkFormatVersion(ByteReader input) {
+    int found = input.readByte();
+    checkState(
+        found == FORMAT_VERSION,
+        "reader record version %s is not the supported %s",
+        found,
+        FORMAT_VERSION);
+  }
+
+  private static ByteWriter startCommand(int type, int tableId, String name, long baseVersion) {
+    checkArgument(baseVersion >= 0, "baseVersion=%s is negative", baseVersion);
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    output.writeByte(type);
+    output.writeVarInt(tableId);
+    output.writeString(name);
+    output.writeVarLong(baseVersion);
+    return output;
+  }
+}
