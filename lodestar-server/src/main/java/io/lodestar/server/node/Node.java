@@ -9,8 +9,6 @@ import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
-import io.lodestar.core.rpc.RpcError;
-import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Environment;
@@ -26,13 +24,11 @@ import io.lodestar.server.shard.Shard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +43,6 @@ public final class Node {
   static final String CONTROLLER_DIRECTORY = "controller";
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final long SEED_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record StoredState(
       NodeStore.@Nullable Identity identity,
@@ -218,7 +213,14 @@ public final class Node {
     var newCache =
         new MetadataCache(loop, storeExecutor, store, metadata, lostNodes, this::onMetadataChanged);
     cache = newCache;
-    checkSeeds(metadata.clusterId());
+    new SeedVerifier(
+            config,
+            metadata.clusterId(),
+            loop,
+            rpcClient,
+            () -> ready || stopping != null,
+            listener::onFailure)
+        .verifySeeds();
     registry.registerMember(metadata.clusterId(), self.address());
     var leaderClient =
         new LeaderClient(self.id(), loop, rpcServer, rpcClient, newCache::getMetadata);
@@ -246,39 +248,6 @@ public final class Node {
     LOG.info(
         "Started node {} of cluster {} with {} shards", self.id(), clusterId, self.shardCount());
     listener.onStarted();
-  }
-
-  /** Until the node is ready, fails it if most seeds belong to another cluster and so refuse it. */
-  private void checkSeeds(UUID ownClusterId) {
-    List<Address> seeds = config.get(Settings.SEEDS);
-    var checks =
-        seeds.stream()
-            .map(
-                seed ->
-                    NodeRpcs.describeNode(rpcClient, seed, Long.MAX_VALUE)
-                        .handle(
-                            (description, failure) ->
-                                failure != null
-                                    ? RpcException.from(failure).getError()
-                                        == RpcError.UNAUTHENTICATED
-                                    : description.clusterId() != null
-                                        && !description.clusterId().equals(ownClusterId)))
-            .toList();
-    Futures.collectAll(checks)
-        .thenAccept(
-            refusals -> {
-              if (ready || stopping != null) {
-                return;
-              }
-              if (Collections.frequency(refusals, true) <= seeds.size() / 2) {
-                loop.schedule(SEED_CHECK_INTERVAL_NANOS, () -> checkSeeds(ownClusterId));
-              } else {
-                listener.onFailure(
-                    new ConfigException(
-                        "%s belongs to cluster %s, but the seeds %s belong to another cluster or refuse this node's credentials"
-                            .formatted(config.get(Settings.DATA_DIRECTORY), ownClusterId, seeds)));
-              }
-            });
   }
 
   private void onMetadataChanged() {

@@ -1,0 +1,77 @@
+package io.lodestar.server.node;
+
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.config.ConfigException;
+import io.lodestar.server.config.ServerConfig;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.Futures;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Detects a data directory of the wrong cluster: most seeds belong to another, and so refuse it.
+ */
+final class SeedVerifier {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ServerConfig config;
+  private final UUID clusterId;
+  private final EventLoop loop;
+  private final RpcClient rpcClient;
+  private final BooleanSupplier isDone;
+  private final Consumer<Throwable> onFailure;
+
+  SeedVerifier(
+      ServerConfig config,
+      UUID clusterId,
+      EventLoop loop,
+      RpcClient rpcClient,
+      BooleanSupplier isDone,
+      Consumer<Throwable> onFailure) {
+    this.config = config;
+    this.clusterId = clusterId;
+    this.loop = loop;
+    this.rpcClient = rpcClient;
+    this.isDone = isDone;
+    this.onFailure = onFailure;
+  }
+
+  /** Queries the seeds at intervals, until {@code isDone} holds or most of them refuse the node. */
+  void verifySeeds() {
+    List<Address> seeds = config.get(Settings.SEEDS);
+    Futures.collectAll(seeds.stream().map(this::checkRefusal).toList())
+        .thenAccept(
+            refusals -> {
+              if (isDone.getAsBoolean()) {
+                return;
+              }
+              if (Collections.frequency(refusals, true) <= seeds.size() / 2) {
+                loop.schedule(INTERVAL_NANOS, this::verifySeeds);
+              } else {
+                onFailure.accept(
+                    new ConfigException(
+                        "%s belongs to cluster %s, but the seeds %s belong to another cluster or refuse this node's credentials"
+                            .formatted(config.get(Settings.DATA_DIRECTORY), clusterId, seeds)));
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> checkRefusal(Address seed) {
+    return NodeRpcs.describeNode(rpcClient, seed, Long.MAX_VALUE)
+        .handle(
+            (description, failure) ->
+                failure != null
+                    ? RpcException.from(failure).getError() == RpcError.UNAUTHENTICATED
+                    : description.clusterId() != null
+                        && !description.clusterId().equals(clusterId));
+  }
+}
