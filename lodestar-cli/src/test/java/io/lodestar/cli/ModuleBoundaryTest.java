@@ -9,6 +9,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 class ModuleBoundaryTest {
@@ -106,8 +108,7 @@ class ModuleBoundaryTest {
         .callMethod(UUID.class, "randomUUID")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(
-            java.util.concurrent.ThreadLocalRandom.class, java.util.concurrent.Executors.class)
+        .belongToAnyOf(ThreadLocalRandom.class, Executors.class)
         .orShould()
         .callConstructor(Thread.class, Runnable.class)
         .orShould()

@@ -79,10 +79,10 @@ final class Leader {
     }
   }
 
-  void forgetProgress(int nodeId) {
+  void resetProgress(int nodeId) {
     Progress follower = replicator.findFollower(nodeId);
     if (follower != null) {
-      follower.forget(state.log.getLastIndex());
+      follower.resetAcknowledgments(state.log.getLastIndex());
       state.flushNeeded = true;
     }
   }

@@ -72,8 +72,8 @@ final class Progress {
     inflightBytes = 0;
   }
 
-  /** Forgets what the follower acknowledged, since it may have come back with another disk. */
-  void forget(long lastIndex) {
+  /** Discards the follower's acknowledgments, since it may have restarted with another disk. */
+  void resetAcknowledgments(long lastIndex) {
     matchIndex = 0;
     acknowledgedCommitIndex = 0;
     ready = false;

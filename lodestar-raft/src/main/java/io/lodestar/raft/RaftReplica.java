@@ -155,7 +155,7 @@ public final class RaftReplica {
   /** Reports that {@code nodeId} has reconnected, so it may have restarted or missed messages. */
   public void onPeerReset(int nodeId) {
     if (leader != null) {
-      leader.forgetProgress(nodeId);
+      leader.resetProgress(nodeId);
     }
   }
 

@@ -87,7 +87,7 @@ final class Recovery {
     answers.clear();
     contactedNodes.clear();
     roundOpen = true;
-    askAllNodes();
+    sendRequests();
     completeRoundIfAnswered();
   }
 
@@ -101,14 +101,14 @@ final class Recovery {
         clearMarkIfCaughtUp();
       } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
-        askAllNodes();
+        sendRequests();
         completeRoundIfAnswered();
       } else if (state.leaderId == NodeInfo.NO_NODE) {
         // The bound may have come from a replica that has since lost its own disk.
         startRound();
       }
     } else if (roundOpen && elapsedTicks % state.options.retryTicks() == 0) {
-      listAwaitedNodes().forEach(this::ask);
+      listAwaitedNodes().forEach(this::sendRequest);
     }
   }
 
@@ -122,7 +122,7 @@ final class Recovery {
    */
   void onContact(int nodeId) {
     if (roundOpen && !answers.containsKey(nodeId) && contactedNodes.add(nodeId)) {
-      ask(nodeId);
+      sendRequest(nodeId);
     }
   }
 
@@ -134,7 +134,7 @@ final class Recovery {
     answers.put(nodeId, response);
     for (int knownNodeId : listKnownNodes()) {
       if (!askedNodes.contains(knownNodeId)) {
-        ask(knownNodeId);
+        sendRequest(knownNodeId);
       }
     }
     completeRoundIfAnswered();
@@ -256,11 +256,11 @@ final class Recovery {
     return nodeIds;
   }
 
-  private void askAllNodes() {
-    listKnownNodes().forEach(this::ask);
+  private void sendRequests() {
+    listKnownNodes().forEach(this::sendRequest);
   }
 
-  private void ask(int nodeId) {
+  private void sendRequest(int nodeId) {
     if (nodeId != state.selfId) {
       state.send(nodeId, new RecoveryRequest(state.term, nonce, bound == null));
     }

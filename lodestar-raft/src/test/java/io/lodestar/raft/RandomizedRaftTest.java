@@ -102,13 +102,13 @@ class RandomizedRaftTest {
         case 9 -> changePlacement();
         default -> {
           if (node.isUp()) {
-            disturb(node, otherId);
+            injectRandomFault(node, otherId);
           }
         }
       }
     }
 
-    private void disturb(ModelNode node, int otherId) {
+    private void injectRandomFault(ModelNode node, int otherId) {
       switch (random.nextInt(5)) {
         case 0 -> backups.put(node.id, node.log.getDurableImage());
         case 1 -> node.compactLog();

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -37,8 +38,7 @@ final class WorkerGroup implements AutoCloseable {
   }
 
   /** Gives each worker its assignment, built from its index and its zero of {@code clock}. */
-  void prepareWorkers(
-      RunClock clock, java.util.function.BiFunction<Integer, Long, Assignment> assign) {
+  void prepareWorkers(RunClock clock, BiFunction<Integer, Long, Assignment> assign) {
     callAll(
         index -> {
           Worker worker = workers.get(index);

@@ -58,8 +58,8 @@ final class ColumnMatcher {
   }
 
   /**
-   * Resolves a header, in which a blank name has no column. {@code notes} hears of columns that
-   * will be null.
+   * Resolves a header, in which a blank name has no column. {@code notes} is notified of columns
+   * that will be null.
    */
   int[] resolveHeader(List<String> names, Consumer<String> notes) {
     int[] resolved =

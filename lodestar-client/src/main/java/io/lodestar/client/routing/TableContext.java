@@ -18,7 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's view of a table: its definition, its replicas, and a guess at each bucket's leader,
+ * One client's view of a table: its definition, its replicas, and each bucket's presumed leader,
  * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getInfo} and
  * {@link #refreshInfo} may be called off the event loop.
  */
@@ -77,8 +77,8 @@ public final class TableContext {
   }
 
   /**
-   * Records that {@code nodeId} refused as a non-leader or was unreachable. Unless the guess has
-   * moved on already, it becomes {@code leaderHint}, or the next replica for {@link
+   * Records that {@code nodeId} refused as a non-leader or was unreachable. Unless the presumed
+   * leader has moved on already, it becomes {@code leaderHint}, or the next replica for {@link
    * NodeInfo#NO_NODE}.
    */
   public void reportNotLeader(int bucket, int nodeId, int leaderHint) {

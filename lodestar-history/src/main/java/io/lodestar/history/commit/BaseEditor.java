@@ -72,7 +72,7 @@ final class BaseEditor {
       if (base.endOffset() > summaries.get(bucket).endOffset()) {
         List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
         bases.add(base.withSequence(parent.sequence() + 1));
-        thinBases(bases, earliestOffsets[bucket]);
+        pruneBases(bases, earliestOffsets[bucket]);
         summaries.set(bucket, summarizeBases(bases, context.nowMicros()));
       }
     }
@@ -97,7 +97,7 @@ final class BaseEditor {
   }
 
   /** Removes redundant bases, but never the newest nor the one at {@code earliestOffset}. */
-  private void thinBases(List<Base> bases, long earliestOffset) {
+  private void pruneBases(List<Base> bases, long earliestOffset) {
     Retention retention = Retention.of(context.table());
     while (true) {
       int cheapest = -1;

@@ -94,7 +94,7 @@ final class Joiner {
   }
 
   private void startAttempt() {
-    (seeds.equals(List.of(candidate.address())) ? askFormerPeers() : askSeeds())
+    (seeds.equals(List.of(candidate.address())) ? queryFormerPeers() : querySeeds())
         .whenComplete(
             (metadata, failure) -> {
               if (failure == null) {
@@ -107,7 +107,7 @@ final class Joiner {
             });
   }
 
-  private CompletableFuture<ClusterMetadata> askSeeds() {
+  private CompletableFuture<ClusterMetadata> querySeeds() {
     var calls = describeNodes(seeds);
     return Futures.collectSuccessful(calls)
         .thenCompose(descriptions -> chooseCluster(descriptions, calls));
@@ -117,7 +117,7 @@ final class Joiner {
     return addresses.stream().map(address -> NodeRpcs.describeNode(client, address, 0)).toList();
   }
 
-  private CompletableFuture<ClusterMetadata> askFormerPeers() {
+  private CompletableFuture<ClusterMetadata> queryFormerPeers() {
     return registry
         .findFormerPeers(candidate.address())
         .exceptionally(
@@ -166,7 +166,7 @@ final class Joiner {
           "No node of the former clusters {} at this address has its data directory. Their history stays in 'blob.location'; 'lodestar table restore' recovers their tables",
           clusterIds);
     }
-    return askSeeds();
+    return querySeeds();
   }
 
   private void scheduleRetry(String cause) {

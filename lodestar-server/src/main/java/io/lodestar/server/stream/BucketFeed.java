@@ -127,7 +127,7 @@ final class BucketFeed {
       if (reader.getNextOffset() > endOffset) {
         checkStartOffset(reader);
       }
-      subscriber.noteLag(reader);
+      subscriber.updateLag(reader);
     }
   }
 

@@ -62,7 +62,7 @@ final class BucketReader {
     if (nextOffset == endOffset) {
       remove();
     } else {
-      subscriber.noteLag(this);
+      subscriber.updateLag(this);
     }
   }
 

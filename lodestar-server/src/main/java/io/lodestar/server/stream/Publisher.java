@@ -41,7 +41,7 @@ final class Publisher {
     updatesByChannel.forEach(this::publishToChannel);
     for (Inbox.Update update : updates) {
       for (BucketReader reader : update.feed.getReaders()) {
-        reader.getSubscriber().noteLag(reader);
+        reader.getSubscriber().updateLag(reader);
       }
     }
   }

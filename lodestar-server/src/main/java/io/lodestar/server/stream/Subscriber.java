@@ -160,7 +160,7 @@ final class Subscriber implements ConnectionListener {
   }
 
   /** Schedules a catch-up if {@code reader} is behind what was published. */
-  void noteLag(BucketReader reader) {
+  void updateLag(BucketReader reader) {
     if (reader.isLagging()) {
       laggingReaders.put(reader.getBucket(), reader);
       requestCatchUp();

@@ -30,7 +30,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The led buckets with changes to write, and the tables whose replicas await a marker. */
-  record Survey(List<Backlog> backlogs, Set<Integer> untieredTableIds) {}
+  record BacklogReport(List<Backlog> backlogs, Set<Integer> untieredTableIds) {}
 
   private final EventLoop loop;
   private final ControllerClient controller;
@@ -106,8 +106,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   /** Calls {@code callback} on the shard's loop. */
-  void surveyReplicas(Consumer<Survey> callback) {
-    loop.execute(() -> callback.accept(createSurvey()));
+  void reportBacklogs(Consumer<BacklogReport> callback) {
+    loop.execute(() -> callback.accept(createReport()));
   }
 
   /**
@@ -143,7 +143,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         });
   }
 
-  void noteAcceptedOffset(long groupId, long offset) {
+  void recordAcceptedOffset(long groupId, long offset) {
     loop.execute(
         () -> {
           if (changelogs.containsKey(groupId)) {
@@ -166,19 +166,19 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         });
   }
 
-  private Survey createSurvey() {
-    var survey = new Survey(new ArrayList<>(), new TreeSet<>());
+  private BacklogReport createReport() {
+    var report = new BacklogReport(new ArrayList<>(), new TreeSet<>());
     for (Changelog changelog : changelogs.values()) {
       long endOffset = changelog.getEndOffset();
       if (endOffset > changelog.getTieredOffset()) {
-        survey.untieredTableIds().add(changelog.getTable().id());
+        report.untieredTableIds().add(changelog.getTable().id());
       }
       // An accepted offset is asked for again until it is tiered: a forced recovery can revoke it.
       if (changelog.isLeader() && endOffset > changelog.getTieredOffset()) {
-        survey.backlogs().add(createBacklog(changelog));
+        report.backlogs().add(createBacklog(changelog));
       }
     }
-    return survey;
+    return report;
   }
 
   private Backlog createBacklog(Changelog changelog) {

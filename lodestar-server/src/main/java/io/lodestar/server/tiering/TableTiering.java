@@ -130,7 +130,7 @@ final class TableTiering {
     for (int index = 0; index < backlogs.size(); index++) {
       Backlog backlog = backlogs.get(index);
       long acceptedOffset = terms.acceptedOffsets()[index];
-      backlog.shard().noteAcceptedOffset(backlog.groupId(), acceptedOffset);
+      backlog.shard().recordAcceptedOffset(backlog.groupId(), acceptedOffset);
       if (acceptedOffset < backlog.endOffset() && backlog.epoch() >= terms.epochs()[index]) {
         inputs.add(new FileJob.Input(backlog, acceptedOffset));
       }
@@ -158,7 +158,7 @@ final class TableTiering {
                 for (int index = 0; index < written.size(); index++) {
                   Backlog backlog = written.get(index);
                   long endOffset = file.ranges().get(index).endOffset();
-                  backlog.shard().noteAcceptedOffset(backlog.groupId(), endOffset);
+                  backlog.shard().recordAcceptedOffset(backlog.groupId(), endOffset);
                 }
                 return result.remaining();
               }

@@ -44,8 +44,8 @@ public final class TieringService {
   private final long tickNanos;
   private final List<ShardTiering> shards = new CopyOnWriteArrayList<>();
   private final SortedMap<Integer, TableTiering> tables = new TreeMap<>();
-  private final List<ShardTiering.Survey> surveys = new ArrayList<>();
-  private int expectedSurveyCount;
+  private final List<ShardTiering.BacklogReport> reports = new ArrayList<>();
+  private int expectedReportCount;
   private boolean closed;
 
   public TieringService(NodeContext node, HistoryService history) {
@@ -83,7 +83,7 @@ public final class TieringService {
   }
 
   public void start() {
-    node.controlLoop().schedule(tickNanos, this::surveyShards);
+    node.controlLoop().schedule(tickNanos, this::collectBacklogs);
   }
 
   /** Starts no more rounds. A file in progress is left to the collector. */
@@ -91,32 +91,32 @@ public final class TieringService {
     closed = true;
   }
 
-  private void surveyShards() {
-    List<ShardTiering> surveyed = List.copyOf(shards);
-    expectedSurveyCount = surveyed.size();
-    if (surveyed.isEmpty() && !closed) {
+  private void collectBacklogs() {
+    List<ShardTiering> currentShards = List.copyOf(shards);
+    expectedReportCount = currentShards.size();
+    if (currentShards.isEmpty() && !closed) {
       start();
     }
-    for (ShardTiering shard : surveyed) {
-      shard.surveyReplicas(survey -> node.controlLoop().execute(() -> addSurvey(survey)));
+    for (ShardTiering shard : currentShards) {
+      shard.reportBacklogs(report -> node.controlLoop().execute(() -> addReport(report)));
     }
   }
 
-  private void addSurvey(ShardTiering.Survey survey) {
-    surveys.add(survey);
-    if (surveys.size() < expectedSurveyCount || closed) {
+  private void addReport(ShardTiering.BacklogReport report) {
+    reports.add(report);
+    if (reports.size() < expectedReportCount || closed) {
       return;
     }
     SortedMap<Integer, List<Backlog>> backlogsByTable = new TreeMap<>();
-    for (ShardTiering.Survey shardSurvey : surveys) {
-      shardSurvey
+    for (ShardTiering.BacklogReport shardReport : reports) {
+      shardReport
           .untieredTableIds()
           .forEach(id -> backlogsByTable.putIfAbsent(id, new ArrayList<>()));
-      for (Backlog backlog : shardSurvey.backlogs()) {
+      for (Backlog backlog : shardReport.backlogs()) {
         requireNonNull(backlogsByTable.get(GroupIds.getTableId(backlog.groupId()))).add(backlog);
       }
     }
-    surveys.clear();
+    reports.clear();
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
     backlogsByTable.forEach(
@@ -129,6 +129,6 @@ public final class TieringService {
                 .poll(backlogs);
           }
         });
-    node.controlLoop().schedule(tickNanos, this::surveyShards);
+    node.controlLoop().schedule(tickNanos, this::collectBacklogs);
   }
 }

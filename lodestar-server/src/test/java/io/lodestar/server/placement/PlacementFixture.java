@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,11 +130,11 @@ final class PlacementFixture {
     return sets;
   }
 
-  java.util.IntSummaryStatistics summarizeReplicas() {
+  IntSummaryStatistics summarizeReplicas() {
     return summarizeCounts(listReplicaSets().stream().flatMap(List::stream));
   }
 
-  java.util.IntSummaryStatistics summarizeLeaders() {
+  IntSummaryStatistics summarizeLeaders() {
     return summarizeCounts(listReplicaSets().stream().map(List::getFirst));
   }
 
@@ -147,7 +148,7 @@ final class PlacementFixture {
     return peers.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
   }
 
-  private java.util.IntSummaryStatistics summarizeCounts(Stream<Integer> nodeIds) {
+  private IntSummaryStatistics summarizeCounts(Stream<Integer> nodeIds) {
     Map<Integer, Long> counts =
         nodeIds.collect(Collectors.groupingBy(id -> id, Collectors.counting()));
     return metadata.nodes().keySet().stream()

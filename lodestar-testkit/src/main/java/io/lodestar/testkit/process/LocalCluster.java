@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 
 /**
@@ -54,7 +55,7 @@ public final class LocalCluster {
 
   private final Path directory;
   private final Lifetime lifetime;
-  private final List<LocalNode> nodes = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private ClusterSpec spec;
 
   private LocalCluster(Path directory, ClusterSpec spec, Lifetime lifetime) {

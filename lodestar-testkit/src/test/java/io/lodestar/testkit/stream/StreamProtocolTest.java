@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -320,7 +321,7 @@ class StreamProtocolTest {
                     entry -> entry.getValue() == changelogs.get(entry.getKey()).getEndOffset()));
   }
 
-  private void runUntil(Reader reader, java.util.function.BooleanSupplier condition) {
+  private void runUntil(Reader reader, BooleanSupplier condition) {
     simulation.runUntil(
         "the reader's progress",
         TIMEOUT,

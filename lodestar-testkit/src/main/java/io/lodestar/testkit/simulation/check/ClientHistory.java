@@ -61,7 +61,7 @@ public final class ClientHistory {
    * Forgets what a forced recovery may have undone. Published history must still hold, so the scans
    * stay.
    */
-  public void forgetUnpublishedResults() {
+  public void discardUnpublishedResults() {
     writes.replaceAll(
         (id, write) ->
             new WriteRecord(

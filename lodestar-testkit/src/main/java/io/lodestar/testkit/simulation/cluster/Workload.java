@@ -126,11 +126,11 @@ public final class Workload {
   }
 
   /** Ends all clients and readers, and keeps only the promises that survive a loss of data. */
-  public void forgetClients() {
+  public void discardClients() {
     List.copyOf(readers).forEach(this::closeReader);
     clients.forEach(client -> client.getClient().process().kill());
     clients.clear();
-    history.forgetUnpublishedResults();
+    history.discardUnpublishedResults();
   }
 
   /** Lets streams report a new epoch, as they may once a node has been declared lost. */

@@ -131,19 +131,19 @@ public final class RandomRun {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, random);
     List<SimulatedNode> victims = nodes.subList(0, 2);
-    SimulatedNode laggard = nodes.get(2);
+    SimulatedNode laggingNode = nodes.get(2);
     var load = new RandomLoad(simulation, workload, shape);
     var changes = new FaultSchedule(cluster, workload, CHANGES_BEFORE_LOSS, Duration.ofSeconds(2));
     simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
-    cluster.partitionFromNodes(laggard);
+    cluster.partitionFromNodes(laggingNode);
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
 
-    logger.info("Destroying {} while {} lags", victims, laggard);
+    logger.info("Destroying {} while {} lags", victims, laggingNode);
     victims.forEach(SimulatedNode::destroy);
-    simulation.getNetwork().resetConnections(laggard.getHostName(), 1);
+    simulation.getNetwork().resetConnections(laggingNode.getHostName(), 1);
     load.stop();
     changes.stop();
-    workload.forgetClients();
+    workload.discardClients();
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
     for (SimulatedNode victim : victims) {

@@ -68,10 +68,10 @@ class BootstrapTest {
     List<SimulatedNode> replicas = listReplicaNodes(groupId);
     assertThat(replicas).allMatch(node -> node.getId() > 1);
     replicas.forEach(node -> simulation.getNetwork().block(node.getHostName(), "node1"));
-    SimulatedNode laggard = replicas.get(0);
+    SimulatedNode laggingNode = replicas.get(0);
     SimulatedNode wiped = replicas.get(1);
     SimulatedNode holder = replicas.get(2);
-    simulation.getNetwork().isolate(laggard.getHostName());
+    simulation.getNetwork().isolate(laggingNode.getHostName());
     Table table = admin.await(creation);
     writeRow(table);
 

@@ -93,7 +93,7 @@ class LostNodeScenarioTest {
         scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
     victims.forEach(SimulatedNode::destroy);
     scenario.network.resetConnections(survivor.getHostName(), 1);
-    scenario.workload.forgetClients();
+    scenario.workload.discardClients();
     scenario.network.heal();
     for (SimulatedNode victim : victims) {
       var request = new AdminRpcs.RemoveNode(victim.getId(), true);
