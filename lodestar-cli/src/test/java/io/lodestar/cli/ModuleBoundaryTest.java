@@ -25,6 +25,7 @@ class ModuleBoundaryTest {
     "io.lodestar.server.bucket..",
     "io.lodestar.server.shard..",
     "io.lodestar.server.replication..",
+    "io.lodestar.server.concurrent..",
     "io.lodestar.server.controller..",
     "io.lodestar.server.stream..",
     "io.lodestar.server.tiering..",

@@ -12,7 +12,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import java.util.ArrayList;

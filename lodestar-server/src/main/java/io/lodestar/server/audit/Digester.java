@@ -5,7 +5,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.rebuild.ChangeFeed;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.storage.index.BucketIndex;

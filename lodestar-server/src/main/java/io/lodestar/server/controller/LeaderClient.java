@@ -15,6 +15,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
+import io.lodestar.server.concurrent.Futures;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

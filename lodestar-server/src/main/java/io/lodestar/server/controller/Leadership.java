@@ -9,6 +9,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.node.NodeContext;
 import java.util.List;
 import java.util.Objects;

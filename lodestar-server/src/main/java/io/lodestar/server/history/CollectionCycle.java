@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.server.concurrent.Backoff;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -13,6 +13,7 @@ import io.lodestar.history.maintenance.CompactionTask;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
+import io.lodestar.server.concurrent.Backoff;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

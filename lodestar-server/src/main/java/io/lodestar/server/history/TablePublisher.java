@@ -18,6 +18,7 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.bucket.HistoryFence;
+import io.lodestar.server.concurrent.Backoff;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;

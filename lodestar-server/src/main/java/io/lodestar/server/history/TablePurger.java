@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.maintenance.PurgeTask;
+import io.lodestar.server.concurrent.Backoff;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

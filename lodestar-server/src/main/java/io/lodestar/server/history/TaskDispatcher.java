@@ -7,6 +7,7 @@ import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -63,10 +64,7 @@ final class TaskDispatcher {
   /** Queues {@code tasks}. The result has their order, and completes only when all have ended. */
   CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
       List<? extends MaintenanceTask> tasks) {
-    List<CompletableFuture<MaintenanceTask.Result>> results =
-        tasks.stream().map(this::submitTask).toList();
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    return Futures.collectAll(tasks.stream().map(this::submitTask).toList());
   }
 
   void poll() {

@@ -6,7 +6,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.bucket.Bucket;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.monitoring.ShardSample.LeaderSample;
 import io.lodestar.server.shard.Shard;
 import java.util.HashMap;

@@ -13,7 +13,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.RequestMetrics;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;

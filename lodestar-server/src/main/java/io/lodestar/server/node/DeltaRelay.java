@@ -2,10 +2,10 @@ package io.lodestar.server.node;
 
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.ControllerRpcs.DeltaId;
 import io.lodestar.server.controller.ControllerRpcs.MetadataUpdate;
-import io.lodestar.server.controller.Futures;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.lodestar.server.node;
 
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
-import io.lodestar.server.controller.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -9,7 +9,7 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

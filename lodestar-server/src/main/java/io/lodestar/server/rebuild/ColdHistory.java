@@ -2,7 +2,7 @@ package io.lodestar.server.rebuild;
 
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.HistoryReader;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -9,7 +9,7 @@ import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.RowCursor;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.RowLayout;

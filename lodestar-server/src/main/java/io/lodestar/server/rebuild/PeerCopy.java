@@ -9,7 +9,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.storage.index.BucketIndex;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -6,7 +6,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

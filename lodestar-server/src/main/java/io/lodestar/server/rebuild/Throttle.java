@@ -2,7 +2,7 @@ package io.lodestar.server.rebuild;
 
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.controller.Futures;
+import io.lodestar.server.concurrent.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /** Limits the combined rate of the transfers on one event loop. */

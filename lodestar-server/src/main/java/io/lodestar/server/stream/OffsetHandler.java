@@ -13,6 +13,7 @@ import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
 import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
 import io.lodestar.core.stream.StreamRpcs.Outcome;
 import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         findOffset(changelog, request, answer);
       }
     }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-        .thenApply(
-            unused -> new OffsetResponse(answers.stream().map(CompletableFuture::join).toList()));
+    return Futures.collectAll(answers).thenApply(OffsetResponse::new);
   }
 
   private static void findOffset(

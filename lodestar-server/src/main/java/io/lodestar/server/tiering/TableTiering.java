@@ -8,7 +8,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.server.history.Backoff;
+import io.lodestar.server.concurrent.Backoff;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
 import java.util.ArrayList;

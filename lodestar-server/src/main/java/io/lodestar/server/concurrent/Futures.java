@@ -1,4 +1,4 @@
-package io.lodestar.server.controller;
+package io.lodestar.server.concurrent;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.rpc.Empty;

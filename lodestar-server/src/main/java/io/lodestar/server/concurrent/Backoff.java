@@ -1,4 +1,4 @@
-package io.lodestar.server.history;
+package io.lodestar.server.concurrent;
 
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;

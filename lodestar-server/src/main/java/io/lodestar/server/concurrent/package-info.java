@@ -1,0 +1,2 @@
+/** Futures, timeouts and retries on an event loop's clock. */
+package io.lodestar.server.concurrent;
