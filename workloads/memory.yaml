@@ -1,7 +1,7 @@
 # The reference workload on 3 nodes of 4 cores, with 20 million keys that fit in memory.
 # The other profiles extend this file. docs/benchmark.md describes the fields.
 name: memory
-warmup: 30s
+warmup: 90s
 duration: 10m
 
 clients: {count: 30, max_rows_per_request: 100}

@@ -96,6 +96,7 @@ final class BackgroundChecks {
 
   private void repeatQuery(RunContext.Table table, int queryIndex, long startNanos, long endNanos)
       throws InterruptedException {
+    context.threads().lowerPriority(ThreadPriority.HISTORY_READER);
     Recorder latency = context.metrics().createRecorder(Metrics.HISTORY_QUERY_LATENCY);
     long periodNanos =
         Math.min(

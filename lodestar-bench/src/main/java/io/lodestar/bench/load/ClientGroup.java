@@ -38,7 +38,7 @@ final class ClientGroup {
     threads = clientThreads.getThreads();
     // A polling thread always uses a whole core; its dispatch lag shows whether it is saturated.
     if (!polls) {
-      threads.forEach(thread -> thread.execute(context.threads()::monitorCurrentThread));
+      clientThreads.runOnEach(context.threads()::monitorCurrentThread);
     }
     for (int i = 0; i < clientCount; i++) {
       clients.add(new LoadClient(context, clientThreads.connectClient(), random.split()));

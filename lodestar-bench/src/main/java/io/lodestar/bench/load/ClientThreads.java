@@ -32,6 +32,10 @@ final class ClientThreads implements AutoCloseable {
     return threads;
   }
 
+  void runOnEach(Runnable task) {
+    threads.forEach(thread -> thread.execute(task));
+  }
+
   /** The client of call number {@code n}, from 0, belongs to thread {@code n % threadCount}. */
   StoreClient connectClient() {
     StoreClient client =

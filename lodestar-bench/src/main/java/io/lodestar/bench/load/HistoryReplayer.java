@@ -26,6 +26,7 @@ final class HistoryReplayer {
   private final LongAdder reportedCount;
   private final DigestBatch batch = new DigestBatch(/* writeIdColumn= */ -1);
   private long changeCount;
+  private long dueNanos;
   private volatile boolean stopped;
 
   /** A {@code changesPerSecond} of 0 sets no limit. */
@@ -47,6 +48,7 @@ final class HistoryReplayer {
 
   void replayRepeatedly(long startNanos) throws InterruptedException {
     context.clock().sleepUntil(startNanos);
+    dueNanos = startNanos;
     while (!stopped) {
       Map<Integer, Long> startOffsets = new TreeMap<>();
       try {
@@ -99,10 +101,21 @@ final class HistoryReplayer {
         changeCount += batch.getChangeCount();
         reportedCount.add(changeCount - previousCount);
         if (changesPerSecond > 0) {
-          context.clock().sleepUntil(startNanos + (long) (changeCount * 1e9 / changesPerSecond));
+          waitForSchedule(changeCount - previousCount, startNanos);
         }
       }
     }
+  }
+
+  /** The reader makes up for any delay, except for those during the warm-up's rising rate. */
+  private void waitForSchedule(long readCount, long startNanos) throws InterruptedException {
+    long nowNanos = context.clock().getNanos();
+    double factor = context.workload().getWarmupFactor(nowNanos - startNanos);
+    dueNanos += (long) (readCount * 1e9 / (changesPerSecond * factor));
+    if (factor < 1) {
+      dueNanos = Math.max(dueNanos, nowNanos);
+    }
+    context.clock().sleepUntil(dueNanos);
   }
 
   /** Returns whether retention has overtaken the reader, which makes a read fail by design. */

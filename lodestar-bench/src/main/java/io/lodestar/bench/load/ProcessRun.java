@@ -29,6 +29,9 @@ final class ProcessRun implements AutoCloseable {
   private static final int CORES_PER_RECEIVER = 5;
   private static final int MIN_RECEIVER_COUNT = 3;
 
+  /** Planning a read of history takes long enough to delay a live reader on the same thread. */
+  private static final int HISTORY_THREAD_COUNT = 2;
+
   private final Assignment assignment;
 
   private final Workload workload;
@@ -37,6 +40,7 @@ final class ProcessRun implements AutoCloseable {
   private final Violations violations = new Violations();
   private final ClientThreads senderThreads;
   private final ClientThreads readerThreads;
+  private final ClientThreads historyThreads;
   private final ClientGroup clients;
   private final ReaderSet readers;
   private final BackgroundChecks checks;
@@ -95,18 +99,24 @@ final class ProcessRun implements AutoCloseable {
                 plan.readers().size() + 1,
                 Math.max(MIN_RECEIVER_COUNT, threads.getCoreCount() / CORES_PER_RECEIVER)),
             adapter);
+    historyThreads = startClientThreads("history", HISTORY_THREAD_COUNT, adapter);
     boolean pinned =
         assignment.hasExclusiveCores()
             && workload.clients().pinned()
             && senderThreads.reserveCores();
+    if (pinned) {
+      threads.enablePriorities();
+      readerThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.LIVE_READER));
+      historyThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.HISTORY_READER));
+    }
     boolean polls =
         pinned
             && workload.clients().busyPoll()
             && !workload.writes().closedLoop()
             && !workload.lookups().closedLoop();
     clients = new ClientGroup(context, senderThreads, plan.clientCount(), random, polls);
-    readers = new ReaderSet(context, readerThreads::connectClient);
-    StoreClient checkClient = readerThreads.connectClient();
+    readers = new ReaderSet(context, readerThreads, historyThreads);
+    StoreClient checkClient = historyThreads.connectClient();
     List<StoreTable> stores =
         tables.stream().map(table -> checkClient.openTable(table.model().getDefinition())).toList();
     checks = new BackgroundChecks(context, stores, readers);
@@ -193,5 +203,6 @@ final class ProcessRun implements AutoCloseable {
   public void close() {
     senderThreads.close();
     readerThreads.close();
+    historyThreads.close();
   }
 }

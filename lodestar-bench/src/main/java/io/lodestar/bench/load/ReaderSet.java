@@ -11,24 +11,25 @@ import io.lodestar.bench.workload.Workload.Start;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
 
 /** Starts and stops the readers of one process. Each has a client of its own. */
 final class ReaderSet {
   private final RunContext context;
-  private final Supplier<StoreClient> connector;
+  private final ClientThreads liveThreads;
+  private final ClientThreads historyThreads;
   private final List<LiveReader> liveReaders = new CopyOnWriteArrayList<>();
   private final List<HistoryReplayer> replayers = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
 
-  ReaderSet(RunContext context, Supplier<StoreClient> connector) {
+  ReaderSet(RunContext context, ClientThreads liveThreads, ClientThreads historyThreads) {
     this.context = context;
-    this.connector = connector;
+    this.liveThreads = liveThreads;
+    this.historyThreads = historyThreads;
   }
 
   /** Starts a reader from offset 0 that verifies every change, on several threads per table. */
   void startVerifier(String name, BucketSlice slice, boolean measuresDelivery) {
-    StoreClient client = connector.get();
+    StoreClient client = liveThreads.connectClient();
     for (RunContext.Table table : context.tables()) {
       TableSpec spec = table.model().getSpec();
       double threadShare =
@@ -49,8 +50,8 @@ final class ReaderSet {
   }
 
   void startReader(ProcessPlan.Reader reader, long[][] latestOffsets, long startNanos) {
-    StoreClient client = connector.get();
     Start start = reader.group().start();
+    StoreClient client = (start == Start.HISTORY ? historyThreads : liveThreads).connectClient();
     for (RunContext.Table table : context.tables()) {
       TableSpec spec = table.model().getSpec();
       String threadName = reader.name() + "-" + table.getName();
@@ -62,7 +63,14 @@ final class ReaderSet {
         var replayer = new HistoryReplayer(context, table, reader.name(), store, checker, rate);
         replayers.add(replayer);
         threads.add(
-            context.threads().startThread(threadName, () -> replayer.replayRepeatedly(startNanos)));
+            context
+                .threads()
+                .startThread(
+                    threadName,
+                    () -> {
+                      context.threads().lowerPriority(ThreadPriority.HISTORY_READER);
+                      replayer.replayRepeatedly(startNanos);
+                    }));
         continue;
       }
       int[] buckets = reader.buckets().listBuckets(spec.buckets());
@@ -82,7 +90,15 @@ final class ReaderSet {
 
   private void startLiveReader(String threadName, LiveReader reader) {
     liveReaders.add(reader);
-    threads.add(context.threads().startMonitoredThread(threadName, reader::followChanges));
+    threads.add(
+        context
+            .threads()
+            .startMonitoredThread(
+                threadName,
+                () -> {
+                  context.threads().lowerPriority(ThreadPriority.LIVE_READER);
+                  reader.followChanges();
+                }));
   }
 
   void waitForLiveReaders(long[][] endOffsets) throws InterruptedException {

@@ -29,6 +29,7 @@ final class WorkerThreads {
 
   private long measuredAtNanos = System.nanoTime();
   private long processCpuNanos;
+  private volatile boolean prioritized;
 
   Thread startThread(String name, Task task) {
     Thread thread =
@@ -61,6 +62,17 @@ final class WorkerThreads {
           monitorCurrentThread();
           task.run();
         });
+  }
+
+  /** Call it only if no other process uses this one's cores, or that would take them. */
+  void enablePriorities() {
+    prioritized = true;
+  }
+
+  void lowerPriority(ThreadPriority priority) {
+    if (prioritized) {
+      priority.assignToCurrentThread();
+    }
   }
 
   void monitorCurrentThread() {

@@ -24,6 +24,8 @@ public record Workload(
     Checks checks,
     ClusterLayout cluster,
     List<Fault> faults) {
+  private static final double INITIAL_RATE_FACTOR = 0.1;
+  private static final double WARMUP_RISE_SHARE = 2.0 / 3;
 
   public Workload {
     checkArgument(duration.toSeconds() >= 1, "duration must be at least 1s");
@@ -187,7 +189,19 @@ public record Workload(
    */
   public double getRateFactor(long elapsedNanos) {
     long intervalIndex = Math.max(0, elapsedNanos - warmup.toNanos()) / interval.toNanos();
-    return burst.getFactor(elapsedNanos) * (1 + ramp * (double) intervalIndex);
+    return burst.getFactor(elapsedNanos)
+        * (1 + ramp * (double) intervalIndex)
+        * getWarmupFactor(elapsedNanos);
+  }
+
+  /**
+   * Rates rise during most of the warm-up, because code that is not compiled yet is much slower.
+   */
+  public double getWarmupFactor(long elapsedNanos) {
+    double riseNanos = WARMUP_RISE_SHARE * (double) warmup.toNanos();
+    return elapsedNanos >= riseNanos
+        ? 1
+        : INITIAL_RATE_FACTOR + (1 - INITIAL_RATE_FACTOR) * Math.max(0, elapsedNanos) / riseNanos;
   }
 
   public long getKeyCount() {
