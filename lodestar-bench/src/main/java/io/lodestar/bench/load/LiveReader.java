@@ -11,11 +11,14 @@ import io.lodestar.bench.store.DigestBatch;
 import io.lodestar.bench.store.StoreTable;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ final class LiveReader {
   private final @Nullable StreamVerifier verifier;
   private final @Nullable Recorder deliveryLatency;
   private final int writeIdColumn;
+  private boolean subscribesToAll;
   private long polledCount;
   private long digestedCount;
   private volatile boolean stopped;
@@ -67,18 +71,19 @@ final class LiveReader {
   void followChanges() throws InterruptedException {
     LongAdder changeCount = context.metrics().getCounter(Metrics.LIVE_CHANGES);
     Consumer<Change> consumer = this::acceptChange;
+    var checkedBuckets = new BitSet();
+    Arrays.stream(buckets).forEach(checkedBuckets::set);
+    IntPredicate isChecked = checkedBuckets::get;
     var batch = new DigestBatch(writeIdColumn);
     while (!stopped) {
-      Map<Integer, Long> positions = new TreeMap<>();
-      Arrays.stream(buckets).forEach(bucket -> positions.put(bucket, checker.getPosition(bucket)));
-      try (ChangeStream stream = store.openStream(positions, checker.getColumns())) {
+      try (ChangeStream stream = store.openStream(findStartOffsets(), checker.getColumns())) {
         while (!stopped) {
           if (verifier == null) {
             batch.clear();
             stream.pollDigests(POLL_TIMEOUT, consumer, batch);
             acceptBatch(batch);
           } else {
-            stream.pollChanges(POLL_TIMEOUT, consumer);
+            stream.pollBuckets(POLL_TIMEOUT, isChecked, consumer);
           }
           changeCount.add(polledCount);
           polledCount = 0;
@@ -88,6 +93,26 @@ final class LiveReader {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  /**
+   * Makes a verifier thread subscribe to every bucket, and skip those of the other threads. A
+   * server encodes changes once per distinct set of buckets, so a set of its own would double that
+   * work.
+   */
+  void subscribeToAllBuckets() {
+    subscribesToAll = true;
+  }
+
+  private Map<Integer, Long> findStartOffsets() {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    if (subscribesToAll) {
+      long[] endOffsets = store.getEndOffsets();
+      IntStream.range(0, endOffsets.length)
+          .forEach(bucket -> offsets.put(bucket, endOffsets[bucket]));
+    }
+    Arrays.stream(buckets).forEach(bucket -> offsets.put(bucket, checker.getPosition(bucket)));
+    return offsets;
   }
 
   private void acceptChange(Change change) {

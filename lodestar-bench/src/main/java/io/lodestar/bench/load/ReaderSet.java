@@ -41,10 +41,13 @@ final class ReaderSet {
         StreamVerifier verifier = new StreamVerifier(table.checker(), table.history(), name);
         StoreTable store = client.openTable(table.model().getDefinition());
         ReaderChecker checker = verifier.getReaderChecker();
-        startLiveReader(
-            name + "-" + table.getName() + "-" + i,
+        var reader =
             new LiveReader(
-                context, table, name, store, buckets, checker, verifier, measuresDelivery));
+                context, table, name, store, buckets, checker, verifier, measuresDelivery);
+        if (measuresDelivery && slice.listBuckets(spec.buckets()).length == spec.buckets()) {
+          reader.subscribeToAllBuckets();
+        }
+        startLiveReader(name + "-" + table.getName() + "-" + i, reader);
       }
     }
   }

@@ -14,6 +14,7 @@ import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.core.stream.ColumnValues;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Decodes both images of each change of a Lodestar stream. */
 final class LodestarStream implements ChangeStream {
@@ -35,6 +36,17 @@ final class LodestarStream implements ChangeStream {
   @Override
   public void pollChanges(Duration timeout, Consumer<Change> consumer) throws InterruptedException {
     decodeRows(pollCursor(timeout), consumer);
+  }
+
+  @Override
+  public void pollBuckets(Duration timeout, IntPredicate filter, Consumer<Change> consumer)
+      throws InterruptedException {
+    for (ChangeCursor cursor = pollCursor(timeout); cursor.next(); ) {
+      if (filter.test(cursor.getBucket())) {
+        decodeChange(cursor);
+        consumer.accept(change);
+      }
+    }
   }
 
   @Override
