@@ -93,4 +93,4 @@ limits:
 cluster:
   nodes: 3
   cores_per_node: 4
-  jvm_options: [-Xmx20g]
+  jvm_options: [-Xmx16g, "-XX:InitialRAMPercentage=100"] # Commits the whole heap, as in production.
