@@ -8,7 +8,6 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.MarkerTracker;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.AsOfReader;
 import io.lodestar.parquet.ChangelogReader;
 import java.util.List;
 import java.util.UUID;
@@ -47,15 +46,6 @@ public final class HistoryReader {
     return tableStore.hasMarker(sequence)
         ? new RangeIndex(tableStore, tableStore.readHead(tableStore.readMarker(sequence).head()))
         : null;
-  }
-
-  /**
-   * Opens the rows of {@code bucket} that are live after its changes below {@code endOffset}.
-   *
-   * @throws IllegalArgumentException if that offset is not tiered, or has expired
-   */
-  public AsOfReader openRows(TableInfo table, int bucket, long endOffset) {
-    return openIndex(table).openRows(table.schema(), bucket, endOffset);
   }
 
   /**

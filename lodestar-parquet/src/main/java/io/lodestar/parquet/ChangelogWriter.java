@@ -56,11 +56,6 @@ public final class ChangelogWriter implements AutoCloseable {
     return schema;
   }
 
-  /** Returns the approximate length of the file so far. */
-  public long getLength() {
-    return file.getLength();
-  }
-
   /** Writes the remaining rows and the footer, and closes this writer. */
   public FileSummary finish() throws IOException {
     try (file) {

@@ -54,10 +54,6 @@ public final class BlockEncoder {
         i -> new ColumnBuffers(i, slots[i], new ByteWriter(), new ByteWriter(), new ByteWriter()));
   }
 
-  public Schema getSchema() {
-    return schema;
-  }
-
   /** Encodes the columns of {@code projection}. Each bucket's batches should be adjacent. */
   public List<ChangeBlock> encodeBlocks(List<ChangeBatch> batches, BitSet projection) {
     ColumnBuffers[] columns =

@@ -184,11 +184,6 @@ public final class Controller {
     }
 
     @Override
-    public boolean isLeader() {
-      return leader != null;
-    }
-
-    @Override
     public CompletableFuture<TableInfo> restoreColumns(TableInfo published) {
       if (leader == null) {
         return CompletableFuture.failedFuture(
@@ -198,16 +193,6 @@ public final class Controller {
       RandomGenerator random = node.controlLoop().getRandom();
       return leader.tables.restoreColumns(
           new UUID(random.nextLong(), random.nextLong()), published);
-    }
-
-    @Override
-    public long getTerm() {
-      return findReplica().map(Replica::getTerm).orElse(0L);
-    }
-
-    @Override
-    public int getEpoch() {
-      return state.getEpoch();
     }
 
     @Override

@@ -15,18 +15,6 @@ public interface ControllerContext {
   /** Returns the metadata as of the last applied command. Valid only on a controller replica. */
   ClusterMetadata getMetadata();
 
-  /** Returns whether this node believes that it leads. {@link #confirmLeadership} proves it. */
-  boolean isLeader();
-
-  /** Returns the Raft term of the current leadership, which is unique to it. */
-  long getTerm();
-
-  /**
-   * Returns how often the controller has continued without a majority of its former replicas. After
-   * an increment, commands that had been committed may be missing from the state.
-   */
-  int getEpoch();
-
   /**
    * Serves {@code method} on the control endpoint of every node. The handler runs only on the
    * leader, with the original caller; other nodes forward the call.

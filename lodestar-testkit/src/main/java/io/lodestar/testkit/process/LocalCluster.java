@@ -152,11 +152,6 @@ public final class LocalCluster {
     return nodes.get(nodeId - 1);
   }
 
-  /** Returns the addresses of all nodes, as the value of {@code --server}. */
-  public String getServers() {
-    return formatAddresses(nodes);
-  }
-
   /**
    * Starts the nodes that are down, and waits until every member has reached the controller and
    * knows a leader for each of its buckets.
