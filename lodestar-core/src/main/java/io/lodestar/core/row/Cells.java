@@ -1,5 +1,6 @@
 package io.lodestar.core.row;
 
+import com.google.common.base.Utf8;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -96,9 +97,7 @@ public final class Cells {
     boolean valid =
         switch (type.kind()) {
           case BOOLEAN -> (array[offset] & ~1) == 0;
-          case STRING ->
-              isAscii(array, offset, length)
-                  || com.google.common.base.Utf8.isWellFormed(array, offset, length);
+          case STRING -> isAscii(array, offset, length) || Utf8.isWellFormed(array, offset, length);
           case DECIMAL ->
               width == Long.BYTES
                   ? fitsPrecision(type, Bytes.getLong(array, offset))

@@ -2,6 +2,7 @@ package io.lodestar.core.row;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.math.BigDecimal;
@@ -172,7 +173,7 @@ public final class Values {
   private static IllegalArgumentException newMismatchException(
       Column column, Object value, @Nullable Exception cause) {
     String text =
-        com.google.common.base.Ascii.truncate(
+        Ascii.truncate(
             value instanceof byte[] ? "bytes" : value.toString(), MAX_QUOTED_LENGTH, "...");
     String description = value instanceof String ? "the string '" + text + "'" : text;
     return new IllegalArgumentException(

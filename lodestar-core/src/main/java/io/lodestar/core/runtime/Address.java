@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.net.HostAndPort;
 
 /** A TCP address, written {@code host:port}. */
 public record Address(String host, int port) {
@@ -15,7 +16,7 @@ public record Address(String host, int port) {
   /** Parses {@code host:port} or {@code [ipv6]:port}. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
-    var parsed = com.google.common.net.HostAndPort.fromString(text.trim());
+    var parsed = HostAndPort.fromString(text.trim());
     checkArgument(parsed.hasPort(), "address '%s' has no port; expected HOST:PORT", text);
     return new Address(parsed.getHost(), parsed.getPort());
   }
@@ -23,6 +24,6 @@ public record Address(String host, int port) {
   @JsonValue
   @Override
   public String toString() {
-    return com.google.common.net.HostAndPort.fromParts(host, port).toString();
+    return HostAndPort.fromParts(host, port).toString();
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.server.config;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ public final class ServerConfig {
     } catch (IOException | IllegalArgumentException e) {
       throw new ConfigException("cannot read configuration file " + file + ": " + e, e);
     }
-    return new TreeMap<>(com.google.common.collect.Maps.fromProperties(properties));
+    return new TreeMap<>(Maps.fromProperties(properties));
   }
 
   @SuppressWarnings("unchecked") // A value is stored only under the name of its own setting.

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.units.Units;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public record SettingType<T>(String name, Function<String, T> parser) {
     return new SettingType<>(
         min + " to " + max,
         text -> {
-          Integer value = com.google.common.primitives.Ints.tryParse(text);
+          Integer value = Ints.tryParse(text);
           checkArgument(
               value != null && value >= min && value <= max,
               "expected an integer from %s to %s",

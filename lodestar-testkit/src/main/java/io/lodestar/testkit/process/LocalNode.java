@@ -3,7 +3,9 @@ package io.lodestar.testkit.process;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Enums;
 import com.google.common.io.Resources;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.server.node.ServerMain;
@@ -68,7 +70,7 @@ public final class LocalNode {
     if (startedProcess != null && startedProcess.isAlive()) {
       return Optional.of(startedProcess.toHandle());
     }
-    Long pid = com.google.common.primitives.Longs.tryParse(readText(directory.resolve("pid")));
+    Long pid = Longs.tryParse(readText(directory.resolve("pid")));
     // The command line tells the node from a zombie, and from a process that reuses its pid.
     return Optional.ofNullable(pid)
         .flatMap(ProcessHandle::of)
@@ -130,8 +132,7 @@ public final class LocalNode {
   }
 
   Optional<StartupPhase> readPhase() {
-    return com.google.common.base.Enums.getIfPresent(StartupPhase.class, readText(getPhaseFile()))
-        .toJavaUtil();
+    return Enums.getIfPresent(StartupPhase.class, readText(getPhaseFile())).toJavaUtil();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.lodestar.testkit.process;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -18,7 +19,7 @@ public final class Polling {
       if (System.nanoTime() - deadlineNanos > 0) {
         return false;
       }
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(INTERVAL);
+      Uninterruptibles.sleepUninterruptibly(INTERVAL);
     }
     return true;
   }
