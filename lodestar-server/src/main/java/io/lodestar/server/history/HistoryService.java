@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class HistoryService {
   private static final int READ_THREAD_COUNT = 8;
+  private static final int OFFER_THREAD_COUNT = 8;
   private static final int COMMIT_THREAD_COUNT = 4;
   private static final int MAX_ACTIVE_READ_COUNT = 1024;
   private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -33,6 +34,7 @@ public final class HistoryService {
   private final HistoryReader reader;
   private final Executor readExecutor;
   private final Executor commitExecutor;
+  private final Executor offerExecutor;
   private final HistoryModule module = new HistoryModule(this);
   private final long tickNanos;
   private int activeReadCount;
@@ -59,6 +61,7 @@ public final class HistoryService {
     readExecutor = node.environment().newBlockingExecutor("history-read", READ_THREAD_COUNT);
     commitExecutor =
         node.environment().newBackgroundExecutor("history-commit", COMMIT_THREAD_COUNT);
+    offerExecutor = node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT);
     new PlanHandler(this).registerRpcs(node.rpcServer());
     var worker = new TaskWorker(node, reader);
     node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
@@ -124,6 +127,11 @@ public final class HistoryService {
 
   NodeContext getNode() {
     return node;
+  }
+
+  /** Runs the one request per offered file, which must not queue behind commits or plans. */
+  Executor getOfferExecutor() {
+    return offerExecutor;
   }
 
   Executor getCommitExecutor() {

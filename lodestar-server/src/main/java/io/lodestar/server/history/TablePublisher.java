@@ -142,7 +142,12 @@ final class TablePublisher {
 
   CompletableFuture<Empty> offerFile(TieringRpcs.OfferFile request) {
     return checkRecovered()
-        .thenCompose(_ -> context.runBlocking(() -> checkVisible(request.file())))
+        .thenCompose(
+            _ ->
+                BlockingCalls.run(
+                    context.getService().getOfferExecutor(),
+                    context.getLoop(),
+                    () -> checkVisible(request.file())))
         .thenCompose(
             _ ->
                 context.propose(
