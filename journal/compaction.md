@@ -19,7 +19,7 @@ one compaction did not finish in 200 s.
 | One bucket at a time | Over 200 s |
 | Chunks of up to 250,000 rows, read in file order and sorted by bucket in memory | Bases 0.5 s; compaction 2.6 s and 2,164 blob requests |
 | An external sort on local disk | Not built: tasks would need a disk and its budget. |
-| Copying row groups without decoding | Not built. It would save most of the CPU, but keep row groups of about 350 KB for 18 months, and does nothing for shared row groups. |
+| Copying row groups without decoding | It does nothing for shared row groups. See below for the others. |
 
 ## Choice
 
@@ -29,3 +29,21 @@ memory. A large bucket is a chunk of its own, and is streamed as before.
 Each chunk still decodes a row group of every input file. So files with small ranges are compacted 256
 at a time, not 10,000, and their output is compacted again later. That rewrites a slow table a few
 times more.
+
+## Copying pages
+
+Decoding and compressing again cost more than tiering itself. Copying whole row groups would keep groups of 350 KB to 1.4 MB for 18
+months. A column chunk is only a sequence of pages, so the pages of several row groups are joined into chunks of the usual size
+instead. Two kinds of page are decoded and encoded again: those that refer to their chunk's dictionary, and those with another codec
+than the chunk that they join. Both are the cheap, narrow columns.
+
+| CPU ns per change, median (range) of 9 alternating rounds | First process | Second process |
+|---|---|---|
+| Encode again | 2,144 (2,030–2,576) | 2,551 (1,959–2,978) |
+| Copy pages | 92 (76–103) | 128 (100–159) |
+
+Spark, PyIceberg and `lodestar sql` returned the same sums over 13.2 million changes in such files.
+
+Bases still decode every page that has a live row, which with Zipf 0.75 is nearly all of them. Writing them less often would not lower
+their cost per change until most old pages were dead, at about three million changes per bucket of 100,000 rows (an estimate), and
+would triple the cost of scans. Their threshold stayed. Compaction and bases together took 0.61 µs per change in a run of 72 million.

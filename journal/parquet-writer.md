@@ -46,6 +46,31 @@ By extrapolation, LZ4 saves 0.3 µs per change and makes files a third larger. I
 the writer. It is worth trying for freshly tiered files, which compaction soon replaces, once the rest of the write path is
 near its budget.
 
+## Second round
+
+Rows are now staged 64 at a time and split one column at a time, with the rows that have a cell as a bitmap, and short dictionary
+values are compared as one word. CPU ns per change, as the median (range) of 9 alternating rounds in one process:
+
+| Writer | First process | Second process |
+|---|---|---|
+| One row at a time | 1,354 (1,190–1,666) | 1,941 (1,474–2,044) |
+| 64 rows at a time | 1,384 (1,022–1,590) | 1,700 (1,533–1,779) |
+
+Two separate processes side by side gave 1,454 and 1,128 at best. So the gain is between nothing and a fifth; I had expected a third.
+Zstandard is now over 60% of the writer. Thirty settings were tried on the 187 B of text per change, in 15 alternating rounds:
+
+| Codec | Compress, ns | Decompress, ns | Bytes |
+|---|---|---|---|
+| Zstandard 1, minimum match 6, 15-bit table (kept) | 856 | 227 | 57.8 |
+| The same with minimum match 7 | 805 | 213 | 58.7 |
+| Zstandard -1, minimum match 7, 12-bit table (the fastest) | 684 | 157 | 108.9 |
+| Zstandard 3 | 1,228 | 248 | 56.4 |
+| LZ4 | 528 | 71 | 93.7 |
+
+Since compaction copies pages, the first codec is the last. LZ4 would save 0.33 µs per change, which is half a core at 1.5 million
+writes/s, and turn 2 PB into 2.8 PB. It was measured only as a codec, and not built into the writer. A minimum match of 7 suits the
+generator's eight-byte words, and was not adopted for that reason.
+
 ## Row groups
 
 A tiered file spans many buckets, and a rebuild or a compaction reads one. Parquet's page index would need a request per

@@ -1,0 +1,55 @@
+# Tiering from memory
+
+## Problem
+
+A tiering round read each bucket's changes back from the WAL. An entry has about three changes, and a bucket's entries are scattered
+over the shared WAL, so that took one `pread` and several allocations per entry. The round then encoded up to 256 MiB at once: over a
+second of one core, every few seconds.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Larger WAL reads that serve many buckets | Not built. Two thirds of the WAL belong to followers, and the burst would remain. |
+| Keep the committed batches until the round | Not built. It saves the reads, but holds 280 B per change and keeps the burst. |
+| Keep them until a bucket has a page, and compress that at once | Built. It holds 94 B per change, plus half a page per bucket. |
+| Make each such page a row group of the file | Not built. Four times as many row groups make footers, which every reader parses, four times as large. |
+
+The buffer is only a cache. The controller's accepted offset still decides where a file starts, and what the buffer lacks comes from
+the WAL. So it needs no recovery: it is dropped with the leadership or the epoch. The simulator draws buffer sizes from 0 to 2 MiB and
+pages from 256 B, so that both sources and the gaps between them occur.
+
+A round leaves a young partial page for the next file. Taking all of them would encode half a page per bucket in a burst, and then
+fill all pages in lockstep.
+
+## Measurements
+
+Three alternating runs of 20 s at 200,000 writes/s with four cold readers and `tiering.interval=7s`, on a machine that ran nothing
+else. The first side is the same build with `tiering.buffer-size=0`. CPU time is in µs per change, by thread.
+
+| | Tiering threads | WAL readers | Sum | Lookup p99 of each 5 s, ms |
+|---|---|---|---|---|
+| From the WAL | 2.02, 1.67, 1.68 | 0.70, 0.69, 0.68 | 2.72, 2.36, 2.36 | 3.9–6.6, 3.2–10, 5.2–6.8 |
+| From the buffer | 1.75, 1.79, 1.60 | 0.20, 0.18, 0.16 | 1.95, 1.97, 1.76 | 5.7–14, 3.1–4.3, 2.2–4.5 |
+
+The gain is 0.4 to 0.8 µs, and the shards' CPU time showed no increase beyond its noise. Lookup p99 was lower in two pairs and higher
+in the first, during which the host took the most CPU time from the VM.
+
+**The goal of 1 µs was missed.** Zstandard alone takes 0.86 µs when neighboring cores are busy; see [the writer](parquet-writer.md).
+
+**Wrong guess:** I expected retained batches to be as cheap to encode as freshly read ones. They are scattered over the heap and have
+left the caches, and a seventh of the encoder's time was cache misses. Loading 32 batches ahead with independent reads took scattered
+batches from 1,306 to 1,091 ns in 21 alternating rounds on a loaded machine, and from 1,726 to 1,616 ns in 9 on another.
+
+**Wrong guess:** a short interval undoes half of the smoothing. In the runs above a page took 3.7 s to fill and could wait only 1.2 s,
+so about half of the encoding still happened in the round. At 7,500 changes per bucket and second, the round had a sixth of the CPU time.
+
+## Other bursts
+
+These three follow from arithmetic. Their effect on latency was not measured separately.
+
+| Burst | Change |
+|---|---|
+| One fsync of a file of 90 to 512 MiB, ahead of the WAL's on the same device | A local blob file is synced every 2 MiB. |
+| Compaction copies 6 GB at the disk's full speed | Storage nodes limit it to three times the tiering rate, and at least 64 MiB/s each. |
+| All buckets reach a million changes, and so a base, at the same time | Their thresholds are spread from 1 to 1.5 times that. |
