@@ -24,22 +24,15 @@ final class ClientGroup {
 
   private final RunContext context;
   private final List<ClientThread> threads;
-  private final boolean polls;
+
   private final List<LoadClient> clients = new ArrayList<>();
 
   ClientGroup(
-      RunContext context,
-      ClientThreads clientThreads,
-      int clientCount,
-      SplittableRandom random,
-      boolean polls) {
+      RunContext context, ClientThreads clientThreads, int clientCount, SplittableRandom random) {
     this.context = context;
-    this.polls = polls;
+
     threads = clientThreads.getThreads();
-    // A polling thread always uses a whole core; its dispatch lag shows whether it is saturated.
-    if (!polls) {
-      clientThreads.runOnEach(context.threads()::monitorCurrentThread);
-    }
+    clientThreads.runOnEach(context.threads()::monitorCurrentThread);
     for (int i = 0; i < clientCount; i++) {
       clients.add(new LoadClient(context, clientThreads.connectClient(), random.split()));
     }
@@ -94,8 +87,7 @@ final class ClientGroup {
     List<Future<?>> senders = new ArrayList<>();
     try {
       for (int i = 0; i < threads.size(); i++) {
-        RequestSender sender =
-            new RequestSender(context, threads.get(i), polls, startNanos, endNanos);
+        RequestSender sender = new RequestSender(context, threads.get(i), startNanos, endNanos);
         for (int client = i; client < clients.size(); client += threads.size()) {
           addSources.accept(sender, clients.get(client));
         }

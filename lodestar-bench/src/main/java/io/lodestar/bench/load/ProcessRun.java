@@ -109,12 +109,8 @@ final class ProcessRun implements AutoCloseable {
       readerThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.LIVE_READER));
       historyThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.HISTORY_READER));
     }
-    boolean polls =
-        pinned
-            && workload.clients().busyPoll()
-            && !workload.writes().closedLoop()
-            && !workload.lookups().closedLoop();
-    clients = new ClientGroup(context, senderThreads, plan.clientCount(), random, polls);
+
+    clients = new ClientGroup(context, senderThreads, plan.clientCount(), random);
     readers = new ReaderSet(context, readerThreads, historyThreads);
     StoreClient checkClient = historyThreads.connectClient();
     List<StoreTable> stores =

@@ -47,7 +47,7 @@ final class RequestSender {
 
   private final RunContext context;
   private final ClientThread thread;
-  private final boolean polls;
+
   private final Runnable sendTask = this::sendDueBatches;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private final long startNanos;
@@ -59,9 +59,8 @@ final class RequestSender {
   /**
    * With {@code polls}, the thread never sleeps, so neither a timer nor a response must wake it.
    */
-  RequestSender(
-      RunContext context, ClientThread thread, boolean polls, long startNanos, long endNanos) {
-    this.polls = polls;
+  RequestSender(RunContext context, ClientThread thread, long startNanos, long endNanos) {
+
     this.context = context;
     this.thread = thread;
     this.startNanos = startNanos;
@@ -97,7 +96,7 @@ final class RequestSender {
       }
       if (sources.isEmpty() || completion.isDone()) {
         completion.complete(null);
-      } else if (polls || getDueNanos() <= nowNanos) {
+      } else if (getDueNanos() <= nowNanos) {
         thread.execute(sendTask);
       } else {
         thread.schedule(getDueNanos() - nowNanos, sendTask);

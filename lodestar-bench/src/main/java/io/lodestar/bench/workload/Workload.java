@@ -66,12 +66,8 @@ public record Workload(
 
   /** The clients that write and look up. A {@code threads} of 0 is chosen from the core count. */
   public record Clients(
-      int count,
-      int threads,
-      boolean pinned,
-      boolean busyPoll,
-      int maxRowsPerRequest,
-      Map<String, String> options) {
+      int count, int threads, boolean pinned, int maxRowsPerRequest, Map<String, String> options) {
+
     public Clients {
       checkArgument(count >= 1, "count=%s must be at least 1", count);
       checkArgument(threads >= 0, "threads=%s must not be negative", threads);
