@@ -56,9 +56,6 @@ final class RequestSender {
   private final Queue<Source> sources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.dueNanos));
 
-  /**
-   * With {@code polls}, the thread never sleeps, so neither a timer nor a response must wake it.
-   */
   RequestSender(RunContext context, ClientThread thread, long startNanos, long endNanos) {
 
     this.context = context;
