@@ -18,8 +18,22 @@ clients may load the controller.
   WAL and replica host on the control loop.
 - **Plain JSON or a binary format for deltas.** Gzipped JSON is 550 kB for 64,000 buckets, under 9 B each, with no codec to maintain.
 
-The cost that remains: the controller sends every change to every node itself, so a new table of 64,000 buckets is 550 MB from one node, about twice.
-Nodes can already serve deltas to each other, which would spread that; it has not been needed at the sizes measured.
+## Large changes travel down a tree
+
+At first the controller sent every change to every node itself: 550 MB from one node for a table of 64,000 buckets on 1,000 nodes, about twice.
+
+- **Each node holds only its own placement.** The only option whose total does not grow with nodes × buckets. But routing must come from any node,
+  also without a controller majority, so it would need a second protocol that gathers it from other nodes. Not built.
+- **A fixed tree by node id.** A parent may be dead, or at another base version and then has to encode anew. Not built.
+- **A tree in the order of the requests for one delta.** Chosen: every parent has just asked for the same bytes, and forwards them before it decodes
+  them. No node sends more than 8 copies, unless a referral fails.
+
+Each join was also a change that woke every heartbeat. Joins now share a change, and a node's heartbeats are at least 1 ms per node apart.
+On 750 machines, 747 nodes joined in 40 metadata versions; the three changes were not measured separately. Tables of 45,000 and 5,000 buckets both had
+their leaders about 15 s after the first was committed, and the leader sent 1 to 2 MB/s meanwhile.
+
+What remains: every node stores all placement, 9 B per bucket on disk, and receives every change. A node's cost so grows with the cluster, up to the limit of
+500,000 buckets.
 
 ## What went wrong
 

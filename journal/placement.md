@@ -10,8 +10,13 @@ over several peers, racks must be respected, and the load must be even.
 - **A ring with fixed offsets.** Regular and simple, but it breaks with unequal racks, and changes for every node that joins. Not built.
 - **Greedy copysets.** Reuse the replica sets of existing tables, and add sets until each node is in three. Chosen: six peers per node at 60 and at
   1,000 nodes, with replica counts within 3% of the mean.
-- **Balancing by measured size and load.** Not built. A table's buckets are hash partitions, so equal counts per table give equal size and load, and
-  counts do not oscillate. It does not help with one hot key, or with many tables that have fewer buckets than there are nodes.
+- **Counts only.** The first version. A table's buckets are hash partitions, so equal counts give equal size and load, and counts do not oscillate. It
+  does not help with a skewed bucket key, or with many tables that have fewer buckets than there are nodes.
+- **A second balancer that swaps heavy and light buckets.** Two objectives can undo each other's moves for ever. Not built.
+- **Coarse weights in the one balancer.** Chosen. A bucket weighs 1 in its table below three times the median, so an even table behaves as with counts. Tables
+  are weighed against each other by their medians. Replicas follow row counts, and leaders the lowest request rate of five minutes: the reference
+  workload's hottest key has nine times a bucket's load, but only for a minute. In `PlacementTest`, the fullest node goes from over 3 times the mean to
+  under 1.25 with 96 one-bucket tables, and the busiest leader from over 2.5 to under 1.25 without a copy. Skewed buckets were not run on real nodes.
 
 ## Measurements
 

@@ -1,12 +1,15 @@
 # The reference workload for 60 servers, with 200 replicas on each. Run it with --server and
-# --server-cores, on several machines (--processes). Set --keys to what the disks hold.
+# --server-cores, on 60 machines of 4 cores (--processes). Set --keys to what the disks hold.
 extends: memory.yaml
 name: fleet
 warmup: 1m
 duration: 15m
 clients: {count: 60}
-writes: {rate: 1500000}
+writes: {rate: 1500000, max_in_flight: 100000}
+lookups: {max_in_flight: 20000}
 tables:
   - {name: inventory, keys: 360000000, buckets: 3600}
   - {name: orders, keys: 40000000, buckets: 400}
+# One machine can neither verify the whole stream nor scan 1.4 billion changes every minute.
+checks: {verifiers: 6, threads: 2, max_scanned_buckets: 10}
 cluster: {nodes: 60}

@@ -49,6 +49,10 @@ final class ControllerState {
   private final SortedMap<String, ControllerModule> modules = new TreeMap<>();
   private final Map<String, byte[]> initialSnapshots = new HashMap<>();
   private final ArrayDeque<CompletedRequest> requests = new ArrayDeque<>();
+
+  /** History entries cause most snapshots, and encoding 50,000 placements stalls the loop. */
+  private DeltaCache snapshotDeltas = new DeltaCache();
+
   private @Nullable ClusterMetadata metadata;
   private int epoch;
 
@@ -100,7 +104,7 @@ final class ControllerState {
   byte[] createSnapshot() {
     var output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);
-    byte[] encodedMetadata = metadata == null ? null : MetadataCodec.encode(metadata, 0);
+    byte[] encodedMetadata = metadata == null ? null : snapshotDeltas.getDelta(metadata, 0);
     output.writeSizedBytes(
         Json.encode(new MetadataSnapshot(encodedMetadata, epoch, List.copyOf(requests))));
     modules.forEach(
@@ -127,6 +131,7 @@ final class ControllerState {
         encodedMetadata == null
             ? null
             : ClusterMetadata.fromDelta(MetadataCodec.decode(encodedMetadata));
+    snapshotDeltas = new DeltaCache();
     epoch = snapshot.epoch();
     requests.clear();
     requests.addAll(snapshot.requests());
@@ -140,6 +145,7 @@ final class ControllerState {
     ClusterMetadata current;
     if (delta.baseVersion() == 0) {
       current = ClusterMetadata.fromDelta(delta);
+      snapshotDeltas = new DeltaCache();
     } else if (previous != null && previous.version() == delta.baseVersion()) {
       current = previous.applyDelta(delta);
     } else {
