@@ -17,8 +17,15 @@ enum ThreadClass {
   /** A short slice, with which the thread preempts others on waking (Linux 6.12 and later). */
   LATENCY_CRITICAL(/* policy= */ 0, /* niceIncrement= */ 0, /* sliceNanos= */ 300_000),
 
-  /** {@code SCHED_BATCH} with a tenth of the weight: it never preempts, and never starves. */
-  BACKGROUND(/* policy= */ 3, /* niceIncrement= */ 10, /* sliceNanos= */ 0);
+  /**
+   * {@code SCHED_BATCH}, which never preempts, with a tenth of the weight. On a single core it
+   * keeps the whole weight: batching lets the event loops use all of that core at any load, and
+   * tiering would fall minutes behind.
+   */
+  BACKGROUND(
+      /* policy= */ 3,
+      /* niceIncrement= */ Runtime.getRuntime().availableProcessors() == 1 ? 0 : 10,
+      /* sliceNanos= */ 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadClass.class);
 
