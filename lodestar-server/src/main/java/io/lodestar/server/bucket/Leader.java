@@ -169,7 +169,11 @@ final class Leader {
     while (!queue.isEmpty()) {
       PendingRun head = queue.getFirst();
       if (head.session != null || admitRun(head)) {
+        long readCount = loader.getStartedReadCount();
         if (!evaluateRun(head, requireNonNull(head.session))) {
+          if (loader.getStartedReadCount() > readCount && head.position < head.prefetchPosition) {
+            restartPrefetch();
+          }
           prefetchRows();
           return;
         }
@@ -263,6 +267,17 @@ final class Leader {
       }
       prefetchQueue.removeFirst();
     }
+  }
+
+  /**
+   * A flush or an eviction can make a key need a read after its prefetch found that it did not.
+   * Such keys would otherwise be read one at a time, each behind the prefetches of all other
+   * buckets.
+   */
+  private void restartPrefetch() {
+    queue.forEach(pending -> pending.prefetchPosition = 0);
+    prefetchQueue.clear();
+    prefetchQueue.addAll(queue);
   }
 
   private void expireSessions() {

@@ -27,6 +27,7 @@ final class RowLoader implements RowSource {
   private final IndexRow indexRow = new IndexRow();
   private final Set<ByteBuffer> pendingKeys = new HashSet<>();
   private final Map<ByteBuffer, RowImage> loadedRows = new HashMap<>();
+  private long startedReadCount;
   private boolean closed;
 
   RowLoader(BucketRows rows, Overlay overlay, TableInfo table, int bucket, Runnable onLoaded) {
@@ -63,6 +64,7 @@ final class RowLoader implements RowSource {
     if (loaded != null) {
       result.set(loaded.version, loaded.array, loaded.valueOffset, loaded.valueLength);
     } else if (pendingKeys.add(keyBuffer)) {
+      startedReadCount++;
       startRead(keyBuffer, key, keyOffset, keyLength, hash);
     }
     return loaded != null;
@@ -73,6 +75,10 @@ final class RowLoader implements RowSource {
     if (!loadedRows.isEmpty()) {
       loadedRows.remove(ByteBuffer.wrap(key, keyOffset, keyLength));
     }
+  }
+
+  long getStartedReadCount() {
+    return startedReadCount;
   }
 
   /** Returns whether enough reads are ahead of evaluation. */
