@@ -17,6 +17,11 @@ table and its first elections blocked those buckets until it returned or was dec
 Such a replica still starts the recovery round, and leaves it only after an election timeout. The
 round is what keeps the other replicas from electing before the preferred leader has opened.
 
+This broke an assumption elsewhere, which one seed in 18,000 found: an empty replica of a running
+group counted as a lost disk, since groups had always started with all replicas. With one more disk
+wiped, the bucket waited for an operator. An empty replica no longer counts if its node's WAL is
+intact and its stored metadata did not know the table.
+
 What remains: if one replica is down and a second restarts before the first election, the bucket
 waits, as it does whenever one replica is down and another is recovering.
 

@@ -35,6 +35,7 @@ and 20 faults. The profile is flat: the largest item is JSON for the control pla
 | 102968 | A move never ended | All new replicas were empty and knew only each other, so none learned whom to ask. |
 | 200016 | Writes were refused after a forced recovery | The controller had forgotten an added column. The client's refusal is correct, but published files could hold that column too, and its id would have been reused. It is now restored from history. |
 | 403601 | After a forced recovery, an index disagreed with history | The survivor cut an uncommitted tail that had the length of published history, before the new epoch had compared the two. The log is now kept until then. |
+| 2102717 | A bucket stayed unavailable after one wiped disk | A replica that had been down since before its table existed counted as a second lost disk ([empty disks](empty-disks.md)). |
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.

@@ -94,6 +94,15 @@ public final class RaftReplica {
     recovery.markFirstIncarnation();
   }
 
+  /**
+   * Reports, right after {@link #start}, that this empty replica is no sign of a lost disk. It
+   * still recovers, but does not count toward a majority that has lost data.
+   */
+  public void clearKnownDataLoss() {
+    state.dataLost = false;
+    state.saveHardState();
+  }
+
   public void receive(int senderId, Message message) {
     switch (message) {
       case RecoveryRequest request -> onRecoveryRequest(senderId, request);

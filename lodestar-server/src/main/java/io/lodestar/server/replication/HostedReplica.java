@@ -313,6 +313,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void clearKnownDataLoss() {
+    raft.clearKnownDataLoss();
+  }
+
+  @Override
   public void markFirstIncarnation() {
     raft.markFirstIncarnation();
   }

@@ -106,6 +106,9 @@ public interface Replica {
    */
   void markFirstIncarnation();
 
+  /** Reports, in the task that created this replica, that its empty log is no sign of data loss. */
+  void clearKnownDataLoss();
+
   /** Returns true while a member has been declared lost and the epoch has yet to grow. */
   boolean hasLostMember();
 

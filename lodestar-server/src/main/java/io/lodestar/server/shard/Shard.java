@@ -56,6 +56,7 @@ public final class Shard {
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
   private long metadataVersion = -1;
+  private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
   private boolean closed;
 
@@ -178,6 +179,7 @@ public final class Shard {
       }
     }
     if (metadataVersion < 0) {
+      lastTableIdAtStart = metadata.lastTableId();
       removeOrphans(metadata);
     }
     for (TableMetadata table : metadata.tables().values()) {
@@ -223,17 +225,14 @@ public final class Shard {
       Placement placement = RaftPlacements.convert(table.buckets().get(number));
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
-        boolean isFirstIncarnation =
-            placement.bootstrap()
-                && table.info().id() > lastEarlierTableId
-                && wal.getGroup(groupId) == null;
+        boolean isStored = wal.getGroup(groupId) != null;
         bucket =
             host.openReplica(
                 groupId,
                 placement,
                 replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
-        if (isFirstIncarnation) {
-          bucket.getReplica().markFirstIncarnation();
+        if (!isStored) {
+          classifyEmptyReplica(bucket, placement);
         }
         buckets.put(groupId, bucket);
         listeners.onOpen(bucket);
@@ -241,6 +240,19 @@ public final class Shard {
         bucket.updateTable(table.info());
         bucket.getReplica().setPlacement(placement);
       }
+    }
+  }
+
+  /**
+   * An empty replica counts as one that has lost its data, unless its table is new to this node.
+   */
+  private void classifyEmptyReplica(Bucket bucket, Placement placement) {
+    int tableId = bucket.getTable().id();
+    if (placement.bootstrap() && tableId > lastEarlierTableId) {
+      bucket.getReplica().markFirstIncarnation();
+    } else if (tableId > lastTableIdAtStart && !wal.hasLostData()) {
+      // The group may have started while this node was down or cut off.
+      bucket.getReplica().clearKnownDataLoss();
     }
   }
 

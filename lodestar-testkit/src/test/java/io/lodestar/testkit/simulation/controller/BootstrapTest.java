@@ -50,6 +50,29 @@ class BootstrapTest {
   }
 
   @Test
+  void replicaThatMissedTheCreationDoesNotCountAsLostDisk() {
+    startCluster(3);
+    var creation = admin.getClient().createTableAsync(createSpec("stock", 1));
+    waitUntilAnyNodeKnowsTable();
+    SimulatedNode absent =
+        cluster.getNodes().stream()
+            .filter(node -> node.findMetadata().orElseThrow().lastTableId() == 0)
+            .findFirst()
+            .orElseThrow();
+    absent.cutPower(false);
+    Table table = admin.await(creation);
+    writeRow(table);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    SimulatedNode wiped = cluster.getNode(absent.getId() % 3 + 1);
+    wiped.replaceDisk(new MemoryDisk());
+    wiped.start();
+    absent.start();
+    cluster.awaitHealthy();
+    assertRow(table);
+  }
+
+  @Test
   void wipedReplicaOfNewBucketWaitsForTheReplicaThatHasItsData() {
     // The controller is on node 1, and must not learn that the bucket had a leader.
     cluster =

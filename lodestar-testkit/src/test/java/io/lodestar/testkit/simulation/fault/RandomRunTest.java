@@ -11,7 +11,7 @@ class RandomRunTest {
 
   /** Seeds that once failed; journal/simulator.md says why. */
   private static final long[] REGRESSION_SEEDS = {
-    768, 1269, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601
+    768, 1269, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601, 2102717
   };
 
   @Test
