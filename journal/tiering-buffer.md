@@ -44,6 +44,13 @@ batches from 1,306 to 1,091 ns in 21 alternating rounds on a loaded machine, and
 **Wrong guess:** a short interval undoes half of the smoothing. In the runs above a page took 3.7 s to fill and could wait only 1.2 s,
 so about half of the encoding still happened in the round. At 7,500 changes per bucket and second, the round had a sixth of the CPU time.
 
+## Many small buckets on a busy machine
+
+With 2,000 buckets on three nodes, a load average of 40 to 70 and `history.plan-lifetime=10s`, the lag grew for the whole of two runs, to 46 and
+56 s. The tiering threads had run for 0.5 s and waited 13 s for a CPU: a file took one round trip to a shard per bucket, and a low-priority
+thread waits after each. One log showed a file that outlasted the plan lifetime and was refused. Reading up to 64 buckets ahead kept the lag of the same run
+at 9 to 17 s.
+
 ## Other bursts
 
 These three follow from arithmetic. Their effect on latency was not measured separately.

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies changes from the tiering buffer and the WAL into one file, a bucket at a time. It
- * alternates between a read on the bucket's shard and encoding on the executor, so it holds one
- * read and one row group, and only one thread at a time touches its fields.
+ * alternates between a read on the bucket's shard and encoding on the executor, so it holds a few
+ * reads and one row group, and only one thread at a time touches its fields.
  */
 final class FileJob {
   /** A bucket to copy from {@code startOffset}. */
@@ -33,17 +33,25 @@ final class FileJob {
    */
   record Result(@Nullable ChangelogFile file, List<Backlog> written, List<Backlog> remaining) {}
 
+  private static final int MAX_READ_AHEAD_COUNT = 64;
+  private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
   private static final long BUCKET_ENDED = Long.MAX_VALUE;
 
   private final TieringContext context;
   private final TableStore store;
   private final String name;
   private final ArrayDeque<Input> inputs;
+
+  /** The suffix of {@link #inputs} whose first read has not started. */
+  private final ArrayDeque<Input> unreadInputs;
+
+  private final ArrayDeque<CompletableFuture<ChangeRun>> firstReads = new ArrayDeque<>();
   private final List<Backlog> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private @Nullable Schema schema;
   private @Nullable ChangelogFileWriter writer;
+  private long firstReadBytes;
   private long byteCount;
   private int day;
 
@@ -52,6 +60,7 @@ final class FileJob {
     this.store = store;
     this.name = name;
     this.inputs = new ArrayDeque<>(inputs);
+    unreadInputs = new ArrayDeque<>(inputs);
   }
 
   /** The result completes on the control loop. */
@@ -81,7 +90,9 @@ final class FileJob {
 
   private void startNextBucket() throws IOException {
     if (!inputs.isEmpty() && !isFull()) {
-      readChanges(inputs.element().startOffset());
+      startFirstReads();
+      firstReadBytes -= estimateReadBytes(inputs.element());
+      appendWhenRead(firstReads.remove());
       return;
     }
     inputs.forEach(input -> remaining.add(input.backlog()));
@@ -89,15 +100,32 @@ final class FileJob {
     context.loop().execute(() -> result.complete(outcome));
   }
 
-  private void readChanges(long offset) {
-    Backlog backlog = inputs.element().backlog();
-    backlog
-        .shard()
-        .readChanges(
-            backlog,
-            getSchema(),
-            offset,
-            run -> context.executor().execute(() -> runStep(() -> appendRun(run))));
+  /**
+   * Reads the start of the next buckets ahead. On a busy node this low-priority thread waits for a
+   * CPU after every read, which would take seconds for a file of thousands of small buckets.
+   */
+  private void startFirstReads() {
+    while (!unreadInputs.isEmpty()
+        && firstReads.size() < MAX_READ_AHEAD_COUNT
+        && firstReadBytes < MAX_READ_AHEAD_BYTES) {
+      Input input = unreadInputs.remove();
+      firstReadBytes += estimateReadBytes(input);
+      firstReads.add(readChanges(input.backlog(), input.startOffset()));
+    }
+  }
+
+  private static long estimateReadBytes(Input input) {
+    return Math.min(input.backlog().estimatedBytes(), ShardTiering.WAL_READ_BYTES);
+  }
+
+  private CompletableFuture<ChangeRun> readChanges(Backlog backlog, long offset) {
+    var read = new CompletableFuture<ChangeRun>();
+    backlog.shard().readChanges(backlog, getSchema(), offset, read::complete);
+    return read;
+  }
+
+  private void appendWhenRead(CompletableFuture<ChangeRun> read) {
+    read.thenAccept(run -> context.executor().execute(() -> runStep(() -> appendRun(run))));
   }
 
   private void appendRun(ChangeRun run) throws IOException {
@@ -110,7 +138,7 @@ final class FileJob {
       inputs.remove();
       startNextBucket();
     } else {
-      readChanges(nextOffset);
+      appendWhenRead(readChanges(inputs.element().backlog(), nextOffset));
     }
   }
 

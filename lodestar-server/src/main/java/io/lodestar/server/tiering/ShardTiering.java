@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTiering.class);
-  private static final int WAL_READ_BYTES = 1 << 20;
+  static final int WAL_READ_BYTES = 1 << 20;
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
