@@ -2,7 +2,6 @@ package io.lodestar.server.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -12,7 +11,6 @@ import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.placement.BucketLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,8 +38,7 @@ public final class NodeTracker {
   private final long creationNanos;
   private final SortedMap<Integer, Session> sessions = new TreeMap<>();
   private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
-  private final Map<Long, BucketLoad> loads = new HashMap<>();
-  private @Nullable Map<Long, BucketLoad> loadsCopy;
+  private final LoadTracker loads = new LoadTracker();
   private long livenessTimeoutNanos;
 
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
@@ -55,9 +52,7 @@ public final class NodeTracker {
         .values()
         .removeIf(
             leader -> metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId())));
-    if (loads.keySet().retainAll(leaders.keySet())) {
-      loadsCopy = null;
-    }
+    loads.retainGroups(leaders.keySet());
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
 
@@ -137,21 +132,13 @@ public final class NodeTracker {
     return leader == null ? null : leader.report();
   }
 
-  /** Returns an immutable copy of the latest loads by group id, for lookups only. */
+  /** Returns the buckets' settled loads by group id. */
   Map<Long, BucketLoad> getLoads() {
-    if (loadsCopy == null) {
-      loadsCopy = ImmutableMap.copyOf(loads);
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - creationNanos <= 2 * livenessTimeoutNanos) {
+      loads.publishLoads();
     }
-    return loadsCopy;
-  }
-
-  private void recordLoad(LeaderReport leader) {
-    BucketLoad previous = loads.getOrDefault(leader.groupId(), BucketLoad.UNKNOWN);
-    BucketLoad load = leader.load().inheritRate(previous);
-    if (!load.equals(previous)) {
-      loads.put(leader.groupId(), load);
-      loadsCopy = null;
-    }
+    return loads.getLoads(nowNanos);
   }
 
   private void updateSession(
@@ -173,7 +160,7 @@ public final class NodeTracker {
       ReportedLeader known = leaders.get(leader.groupId());
       if (known == null || known.endNanos().isPresent() || known.report().term() <= leader.term()) {
         leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader, OptionalLong.empty()));
-        recordLoad(leader);
+        loads.recordLoad(leader.groupId(), leader.load(), session.arrivalNanos);
       }
     }
   }

@@ -181,6 +181,11 @@ final class PlacementDriver {
             leaderlessGroups.add(groupId);
           }
         });
+    // A new leader that balanced before it knew the loads would undo its predecessor's moves.
+    boolean hasFirstReports =
+        metadata.getMembers().stream()
+            .map(member -> member.info().id())
+            .allMatch(nodeId -> tracker.isLive(nodeId) || !tracker.mayBeLive(nodeId));
     return new PlanningInput(
         liveNodes,
         failedNodes,
@@ -189,7 +194,7 @@ final class PlacementDriver {
         tracker.getLoads(),
         config.get(Settings.CONTROLLER_REPLICA_COUNT),
         config.get(Settings.MAX_MOVES_PER_NODE),
-        config.get(Settings.BALANCE_ENABLED));
+        config.get(Settings.BALANCE_ENABLED) && hasFirstReports);
   }
 
   private void logLivenessChanges() {

@@ -29,6 +29,7 @@ final class BucketWeights {
   private final Long2IntOpenHashMap outlierWeights = new Long2IntOpenHashMap();
   private final Int2IntOpenHashMap tableWeights = new Int2IntOpenHashMap();
 
+  /** A bucket whose {@code measure} is negative counts as an ordinary one. */
   private BucketWeights(ClusterMetadata metadata, LongUnaryOperator measure) {
     double totalValue = 0;
     long bucketCount = 0;
@@ -39,7 +40,11 @@ final class BucketWeights {
               .mapToLong(table.info()::getGroupId)
               .map(measure)
               .toArray();
-      long median = Arrays.stream(values).sorted().toArray()[(values.length - 1) / 2];
+      long[] known = Arrays.stream(values).filter(value -> value >= 0).sorted().toArray();
+      if (known.length == 0) {
+        continue;
+      }
+      long median = known[(known.length - 1) / 2];
       for (int bucket = 0; bucket < values.length; bucket++) {
         if (values[bucket] >= OUTLIER_RATIO * median) {
           outlierWeights.put(
@@ -70,10 +75,10 @@ final class BucketWeights {
   static BucketWeights weighByRate(ClusterMetadata metadata, Map<Long, BucketLoad> loads) {
     return new BucketWeights(
         metadata,
-        groupId ->
-            Math.max(
-                MIN_REQUESTS_PER_SECOND,
-                loads.getOrDefault(groupId, BucketLoad.UNKNOWN).requestsPerSecond()));
+        groupId -> {
+          long rate = loads.getOrDefault(groupId, BucketLoad.UNKNOWN).requestsPerSecond();
+          return rate == BucketLoad.UNKNOWN_RATE ? rate : Math.max(MIN_REQUESTS_PER_SECOND, rate);
+        });
   }
 
   /** Returns the weight among the buckets of the same table. */
@@ -83,6 +88,7 @@ final class BucketWeights {
 
   /** Returns the weight among the buckets of all tables. */
   int getWeightInCluster(long groupId) {
-    return getWeightInTable(groupId) * tableWeights.get(GroupIds.getTableId(groupId));
+    return getWeightInTable(groupId)
+        * tableWeights.getOrDefault(GroupIds.getTableId(groupId), MEAN_TABLE_WEIGHT);
   }
 }

@@ -236,4 +236,15 @@ class PlacementTest {
       assertThat(fixture.planMoves(8)).isEmpty();
     }
   }
+
+  @Test
+  void movesNoLeaderWhileMostRatesAreUnknown() {
+    var fixture = new PlacementFixture(12, nodeId -> "rack" + nodeId % 3);
+    fixture.createTable(240, 3);
+    fixture.runUntilBalanced();
+    fixture.setLoads(
+        (_, replicas) -> replicas.getFirst() <= 3 ? new BucketLoad(0, 450) : BucketLoad.UNKNOWN);
+
+    assertThat(fixture.planMoves(8)).isEmpty();
+  }
 }
