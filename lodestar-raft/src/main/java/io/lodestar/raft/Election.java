@@ -82,7 +82,7 @@ final class Election {
       successors.add(formerLeaderId);
       remainingTicks = successors.indexOf(state.selfId) * RANK_TICKS;
     }
-    if (!state.context.isReady()) {
+    if (!state.context.isReady() || state.lagsBehind(state.commitIndex)) {
       remainingTicks += successors.size() * RANK_TICKS;
     }
     VoteRequest request = earlyRequest;

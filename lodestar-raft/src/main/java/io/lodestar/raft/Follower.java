@@ -9,9 +9,6 @@ import io.lodestar.raft.Message.AppendRejected;
 
 /** The receiving side of replication, for the leader of the current term. */
 final class Follower {
-  /** A follower with more unapplied entries would take too long to start serving. */
-  private static final int MAX_READY_LAG = 1024;
-
   private final ReplicaState state;
 
   /**
@@ -101,7 +98,7 @@ final class Follower {
   boolean isReady() {
     return !state.recovering
         && !state.snapshotPending
-        && state.commitIndex - state.appliedIndex <= MAX_READY_LAG
+        && !state.lagsBehind(state.commitIndex)
         && state.context.isReady()
         && state.context.canLead();
   }

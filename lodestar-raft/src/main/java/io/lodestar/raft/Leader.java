@@ -116,7 +116,8 @@ final class Leader {
       continueHandover();
       return true;
     }
-    if (!state.context.isReady() || !state.context.canLead()) {
+    // A node that restarted may have a current log, but still be replaying it.
+    if (!state.context.isReady() || !state.context.canLead() || state.lagsBehind(termStartIndex)) {
       handOverToBestFollower();
       active = true;
     }

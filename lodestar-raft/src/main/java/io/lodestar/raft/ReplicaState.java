@@ -11,6 +11,9 @@ import java.util.function.BiConsumer;
 final class ReplicaState {
   private record Envelope(int nodeId, Message message) {}
 
+  /** About a second of a busy group. A leader with more unapplied entries starts too late. */
+  private static final int MAX_READY_LAG = 128;
+
   final int selfId;
   final long groupId;
   final RaftOptions options;
@@ -70,6 +73,11 @@ final class ReplicaState {
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
     commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
+  }
+
+  /** Returns true if applying the entries up to {@code index} would delay a new leader. */
+  boolean lagsBehind(long index) {
+    return index - appliedIndex > MAX_READY_LAG;
   }
 
   LogPosition getLogEnd() {

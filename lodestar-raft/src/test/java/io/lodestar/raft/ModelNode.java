@@ -17,6 +17,7 @@ final class ModelNode implements RaftContext {
   RaftReplica raft;
   MemoryLog log;
   boolean ready = true;
+  boolean applies = true;
 
   /** What the next start finds on disk. */
   MemoryLog.Image image = MemoryLog.Image.EMPTY;
@@ -116,7 +117,7 @@ final class ModelNode implements RaftContext {
       stateHash = snapshot.index() == 0 ? 0 : Bytes.getLong(snapshot.payload(), 0);
     }
     cluster.checkInvariants(this);
-    while (raft.getAppliedIndex() < raft.getApplicableIndex()) {
+    while (applies && raft.getAppliedIndex() < raft.getApplicableIndex()) {
       long index = raft.getAppliedIndex() + 1;
       stateHash = 31 * stateHash + Arrays.hashCode(log.getEntry(index).payload());
       raft.onApplied(index);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RaftScenarioTest {
   private final ModelCluster cluster = new ModelCluster(1, 4, 3);
@@ -211,6 +213,28 @@ class RaftScenarioTest {
 
     assertThat(cluster.findLeader()).isSameAs(first);
     assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+  void replicaThatStillReplaysItsLogDoesNotDelayFailover(int replayingId, boolean hasLongerLog) {
+    ModelNode replaying = cluster.getNode(replayingId);
+    ModelNode current = replaying.equals(second) ? third : second;
+    replaying.applies = false;
+    for (int entry = 0; entry < 200; entry++) {
+      cluster.propose(first);
+    }
+    cluster.runTicks(20);
+    if (hasLongerLog) {
+      cluster.isolate(current.id);
+      cluster.propose(first);
+      cluster.runTicks(2);
+    }
+    first.crash();
+    cluster.heal();
+    cluster.runTicks(20);
+
+    assertThat(current.raft.isServing()).isTrue();
   }
 
   @Test

@@ -71,7 +71,7 @@ final class EntryApplier {
       return;
     }
     loading = true;
-    log.readEntries(
+    log.readEntriesForCatchUp(
         fromIndex,
         raft.getApplicableIndex(),
         BATCH_BYTES,

@@ -67,7 +67,7 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void loadEntries(long fromIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    log.readEntries(
+    log.readEntriesForCatchUp(
         fromIndex,
         log.getLastIndex(),
         maxBytes,

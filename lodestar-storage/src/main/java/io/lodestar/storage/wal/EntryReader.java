@@ -20,16 +20,19 @@ final class EntryReader {
   private final SegmentLog log;
   private final EventLoop loop;
   private final Executor executor;
+  private final Executor catchUpExecutor;
   private final BiConsumer<String, Throwable> failureHandler;
 
   EntryReader(
       SegmentLog log,
       EventLoop loop,
       Executor executor,
+      Executor catchUpExecutor,
       BiConsumer<String, Throwable> failureHandler) {
     this.log = log;
     this.loop = loop;
     this.executor = executor;
+    this.catchUpExecutor = catchUpExecutor;
     this.failureHandler = failureHandler;
   }
 
@@ -39,6 +42,7 @@ final class EntryReader {
       EntryIndex entries,
       long fromIndex,
       int count,
+      boolean isCatchUp,
       Consumer<List<WalEntry>> callback) {
     var read = new Read(groupId, fromIndex, count);
     for (int i = 0; i < count; i++) {
@@ -62,15 +66,16 @@ final class EntryReader {
       loop.execute(completion);
       return;
     }
-    executor.execute(
-        () -> {
-          try {
-            read.readFromDisk();
-            loop.execute(completion);
-          } catch (IOException | RuntimeException e) {
-            failureHandler.accept("the WAL could not be read", e);
-          }
-        });
+    (isCatchUp ? catchUpExecutor : executor)
+        .execute(
+            () -> {
+              try {
+                read.readFromDisk();
+                loop.execute(completion);
+              } catch (IOException | RuntimeException e) {
+                failureHandler.accept("the WAL could not be read", e);
+              }
+            });
   }
 
   private final class Read {

@@ -64,6 +64,13 @@ public interface GroupLog {
   void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<WalEntry>> callback);
 
   /**
+   * Like {@link #readEntries}, on threads that neither queue behind those reads nor yield to other
+   * work, because a group may be unavailable until a replica has caught up.
+   */
+  void readEntriesForCatchUp(
+      long fromIndex, long toIndex, int maxBytes, Consumer<List<WalEntry>> callback);
+
+  /**
    * Returns the last index that is older than the newest {@code retainedBytes} of the WAL, or the
    * start index. Compacting every group to this index frees the older segments.
    */

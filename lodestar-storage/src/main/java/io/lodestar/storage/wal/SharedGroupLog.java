@@ -142,6 +142,21 @@ final class SharedGroupLog implements GroupLog {
   @Override
   public void readEntries(
       long fromIndex, long toIndex, int maxBytes, Consumer<List<WalEntry>> callback) {
+    startRead(fromIndex, toIndex, maxBytes, /* isCatchUp= */ false, callback);
+  }
+
+  @Override
+  public void readEntriesForCatchUp(
+      long fromIndex, long toIndex, int maxBytes, Consumer<List<WalEntry>> callback) {
+    startRead(fromIndex, toIndex, maxBytes, /* isCatchUp= */ true, callback);
+  }
+
+  private void startRead(
+      long fromIndex,
+      long toIndex,
+      int maxBytes,
+      boolean isCatchUp,
+      Consumer<List<WalEntry>> callback) {
     int count = 0;
     long byteCount = 0;
     for (long index = fromIndex; index <= toIndex && entries.contains(index); index++) {
@@ -157,11 +172,12 @@ final class SharedGroupLog implements GroupLog {
         entries,
         fromIndex,
         count,
+        isCatchUp,
         result -> {
           if (truncationCount == initialTruncationCount) {
             callback.accept(result);
           } else {
-            readEntries(fromIndex, toIndex, maxBytes, callback);
+            startRead(fromIndex, toIndex, maxBytes, isCatchUp, callback);
           }
         });
   }

@@ -50,7 +50,8 @@ public final class SharedWal implements Wal {
     fileExecutor = environment.newBlockingExecutor("wal-files", 1);
     Executor readExecutor = environment.newBackgroundExecutor("wal-read", READ_THREAD_COUNT);
     Executor syncExecutor = environment.newBlockingExecutor("wal-sync", 1);
-    reader = new EntryReader(log, loop, readExecutor, this::halt);
+    Executor catchUpExecutor = environment.newBlockingExecutor("wal-catch-up", READ_THREAD_COUNT);
+    reader = new EntryReader(log, loop, readExecutor, catchUpExecutor, this::halt);
     committer =
         new GroupCommitter(log, files, witness, loop, syncExecutor, this::halt, this::trimCache);
     collector =

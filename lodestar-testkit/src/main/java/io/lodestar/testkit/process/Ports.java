@@ -14,9 +14,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * it then, each process reserves whole blocks, by listening on a block's first port until it exits.
  */
 public final class Ports {
-  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+  // Below the ephemeral range, which on some machines starts at 16384, so that no outgoing
+  // connection takes the port of a stopped node.
   private static final int MIN_PORT = 10_000;
-  private static final int MAX_PORT = 20_000;
+  private static final int MAX_PORT = 16_000;
   private static final int BLOCK_SIZE = 50;
 
   /** Referenced, because the garbage collector would close them. */
