@@ -131,7 +131,11 @@ final class LodestarTable implements StoreTable {
 
   @Override
   public List<BucketOffsets> getBucketOffsets() {
-    Map<Integer, Long> earliestOffsets = waitForResult(offsetFinder.findEarliestOffsets(buckets));
+    Map<Integer, Long> earliestOffsets =
+        waitForResult(
+            table.getInfo().options().containsKey("retention")
+                ? offsetFinder.findEarliestOffsetsInHistory(buckets)
+                : offsetFinder.findEarliestOffsets(buckets));
     Map<Integer, BucketStatus> statuses =
         waitForResult(offsetFinder.findStatuses(buckets, STATUS_TIMEOUT));
     checkState(

@@ -9,6 +9,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.Polling;
@@ -18,7 +19,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -112,6 +115,29 @@ class HistoryMaintenanceIT {
       assertThatThrownBy(() -> model.verifyScan(expiredOffsets))
           .isInstanceOf(LodestarException.class);
       model.verifyViews();
+    }
+  }
+
+  @Test
+  void backfillSkipsExpiredChangesThatAreStillHot(@TempDir Path directory) {
+    var spec =
+        ProcessCluster.createTestSpec(3)
+            .withSettings(ModelTable.FAST_HISTORY)
+            .withSetting("wal.retained-size", "64MiB");
+    try (var hotCluster = ProcessCluster.start(directory, spec);
+        ModelTable model = ModelTable.create(hotCluster, "hot", Map.of("retention", "2s"))) {
+      model.writeRandomRows(500);
+      Polling.waitUntil(
+          "changes have expired",
+          Duration.ofMinutes(2),
+          () ->
+              Arrays.stream(model.fetchHistoryOffsets().earliestOffsets())
+                  .allMatch(offset -> offset > 0));
+
+      try (var stream =
+          model.getTable().openStream(StreamOptions.DEFAULT.withPreferHistory(true))) {
+        assertThat(stream.getStartOffsets().values()).allMatch(offset -> offset > 0);
+      }
     }
   }
 

@@ -51,13 +51,20 @@ public final class OffsetFinder {
               if (answers.values().stream().allMatch(answer -> answer.hotStartOffset() == 0)) {
                 return CompletableFuture.completedFuture(mapAnswers(answers, answer -> 0L));
               }
-              return table
-                  .getClient()
-                  .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()))
-                  .thenApply(
-                      history ->
-                          mapAnswers(
-                              answers, answer -> history.earliestOffsets()[answer.bucket()]));
+              return findEarliestOffsetsInHistory(buckets);
+            });
+  }
+
+  /** Returns the first offsets that history keeps. The hot log may still have earlier ones. */
+  public CompletableFuture<Map<Integer, Long>> findEarliestOffsetsInHistory(List<Integer> buckets) {
+    return table
+        .getClient()
+        .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()))
+        .thenApply(
+            history -> {
+              Map<Integer, Long> offsets = new TreeMap<>();
+              buckets.forEach(bucket -> offsets.put(bucket, history.earliestOffsets()[bucket]));
+              return offsets;
             });
   }
 

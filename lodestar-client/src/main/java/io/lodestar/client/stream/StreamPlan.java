@@ -37,7 +37,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
               : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
       var finder = new OffsetFinder(table);
       // The end is found second, so that it is not below a start at the latest change.
-      return findStartOffsets(table, buckets, options.start())
+      return findStartOffsets(table, buckets, options.start(), options.prefersHistory())
           .thenCompose(
               starts ->
                   findEndOffsets(finder, buckets, options.end())
@@ -98,7 +98,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
   }
 
   private static CompletableFuture<Map<Integer, Long>> findStartOffsets(
-      TableContext table, List<Integer> buckets, StreamStart start) {
+      TableContext table, List<Integer> buckets, StreamStart start, boolean prefersHistory) {
     var finder = new OffsetFinder(table);
     if (start instanceof StreamStart.Committed committed) {
       return new NamedReaders(table)
@@ -107,7 +107,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
               offsets -> {
                 List<Integer> others =
                     buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
-                return findStartOffsets(table, others, committed.fallback())
+                return findStartOffsets(table, others, committed.fallback(), prefersHistory)
                     .thenApply(
                         fallbacks -> {
                           Map<Integer, Long> merged = new TreeMap<>(fallbacks);
@@ -122,8 +122,11 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
     if (start instanceof StreamStart.AtTime atTime) {
       return finder.findOffsetsAt(buckets, Timestamps.toMicros(atTime.time()));
     }
-    return start instanceof StreamStart.Latest
-        ? finder.findEndOffsets(buckets)
+    if (start instanceof StreamStart.Latest) {
+      return finder.findEndOffsets(buckets);
+    }
+    return prefersHistory
+        ? finder.findEarliestOffsetsInHistory(buckets)
         : finder.findEarliestOffsets(buckets);
   }
 
