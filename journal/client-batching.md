@@ -26,6 +26,22 @@ can double it. The interval was expected to save client CPU too, and did not. La
 Netty runs its task queue until it is empty, so a task that resubmits itself, as a long scan does, would keep the sockets waiting.
 The event loop therefore has its own queue, and runs only the tasks that were there when it began.
 
+### A saturated shard
+
+In a closed loop with Zipf 0.99, write p99 is 2 to 5 s although the mean is 0.25 s. The guess was that a shard which reads up to 4 MiB
+per client in one iteration delays its own commits, and so limits the hot bucket. Single runs on a shared machine, with `shards=3`:
+
+| Variant | Upserts/s | Write p99 |
+|---|---|---|
+| As built | 1.32M | 1.9 to 2.4 s |
+| One read of 32 KiB per client and iteration | 1.04M | 1.1 to 1.7 s |
+| The same with a coalescing interval of 40 ms, until the run stalled after 10 s | 1.25M | 0.9 s |
+
+At half scale the read limit also halved p99, at equal throughput. It gained no throughput, so it was not kept.
+
+Three smaller changes follow their shares of a profile, and were not timed alone: a ring instead of a hash map for lookup tags (11% of a
+client that only looks up), entry buffers that a busy bucket keeps (2% of a node), and an ASCII test before UTF-8 validation (1.4%).
+
 ## Silence
 
 Considered and not built: closing a connection after a second of silence. A large write on a slow link would then never get through.
