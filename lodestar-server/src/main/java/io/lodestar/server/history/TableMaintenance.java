@@ -30,6 +30,7 @@ final class TableMaintenance {
   private int baseJobCount;
   private boolean compacting;
   private boolean expiring;
+  private boolean expiredLast;
 
   TableMaintenance(LeaderContext context, TablePublisher publisher, TaskDispatcher dispatcher) {
     this.context = context;
@@ -54,12 +55,8 @@ final class TableMaintenance {
     }
     Head head = commit.head();
     long nowMicros = context.getLoop().getCurrentTimeMicros();
-    if (!compacting && !compactionBackoff.isWaiting()) {
-      List<Segment> segments =
-          CompactionPolicy.selectSegments(head, context.getOptions(), nowMicros);
-      if (!segments.isEmpty()) {
-        startCompaction(head, segments);
-      }
+    if (!compacting && !expiring) {
+      startCompactionOrExpiry(head, nowMicros);
     }
     if (!baseBackoff.isWaiting()) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.
@@ -67,14 +64,27 @@ final class TableMaintenance {
       BasePolicy.selectBuckets(head, context.getOptions(), nowMicros, busyBuckets::get, maxJobCount)
           .forEach(buckets -> startBaseJob(head, buckets));
     }
+  }
+
+  /** Expiry would drop the segments that a compaction reads, so the two take turns. */
+  private void startCompactionOrExpiry(Head head, long nowMicros) {
+    List<Segment> segments =
+        compactionBackoff.isWaiting()
+            ? List.of()
+            : CompactionPolicy.selectSegments(head, context.getOptions(), nowMicros);
     // The head's definition can be older, and with it a retention that was since extended.
     long cutoff = Retention.of(publisher.getTable()).getCutoff(nowMicros);
-    if (!expiring
-        && head.baseSummaries().stream().anyMatch(base -> base.nextExpiryTimestamp() < cutoff)) {
+    boolean isExpiryDue =
+        head.baseSummaries().stream().anyMatch(base -> base.nextExpiryTimestamp() < cutoff);
+    if (isExpiryDue && (segments.isEmpty() || !expiredLast)) {
       expiring = true;
+      expiredLast = true;
       publisher
           .submitUpdate(new HistoryUpdate.ExpireHistory(cutoff))
           .whenComplete((_, _) -> expiring = false);
+    } else if (!segments.isEmpty()) {
+      expiredLast = false;
+      startCompaction(head, segments);
     }
   }
 
