@@ -13,7 +13,7 @@ and nothing is stored. The price is the `honor` step when the setting changes in
 ## Results
 
 Simulated, so without CPU cost; 3,000 lookups per row, one seed (`LeaseBenchmark`). The kernel of the test machine has no
-`netem`, so the 2 ms network was not tried on real processes.
+`netem`, so the 2 ms network was not tried on real processes. The two were not compared under the reference workload either.
 
 | Round trip | Proof | Lookup p50 | p99 | First write after the leader is killed |
 |---|---|---|---|---|
@@ -21,8 +21,6 @@ Simulated, so without CPU cost; 3,000 lookups per row, one seed (`LeaseBenchmark
 | 0.2 ms | Lease | 0.21 ms | 0.31 ms | 289 ms |
 | 2 ms | ReadIndex | 3.7 ms | 5.2 ms | 21 ms |
 | 2 ms | Lease | 2.0 ms | 3.0 ms | 321 ms |
-
-`docs/performance.md` has the comparison under the reference workload.
 
 ## Choice
 
