@@ -56,19 +56,32 @@ and the WALs the rest. A p99 of 3 ms needs a device that is far from saturated.
 
 | Attack | Evidence | Result |
 |---|---|---|
-| Give the index 40% of a 2.5 GiB heap, not 55% | 2.1 GiB were live after a full cycle, and collection took 0.47 cores per node | Not measured |
-| Pace merges, and free files in steps | Merges ran at full speed in all six shards. Deleting 1.5 GB at once stalled an fsync for 58 ms. | In one noisy trial the longest fsync fell from 69 to 13 ms. |
-| Queue the reads of lookups apart from those of writes | Lookups waited seconds behind writes | Not measured |
-| Start a lookup's read during the confirmation of leadership | The waits were sequential | Not measured |
+| Give the index 40% of a 2.5 GiB heap, not 55% | 2.1 GiB were live after a full cycle, and collection took 0.47 cores per node | Not measured at full size |
+| Pace merges, and free files in steps | Merges ran at full speed in all six shards. Deleting 1.5 GB at once stalled an fsync for 58 ms. | Pacing: see below. In one noisy trial the longest fsync fell from 69 to 13 ms. |
+| Queue the reads of lookups apart from those of writes | Lookups waited seconds behind writes | See below |
+| Start a lookup's read during the confirmation of leadership | The waits were sequential | See below |
 | Probe the oldest run's filter first | One cache miss per run | 1.80, 1.67, 1.81 µs per read on the loop became 1.34, 1.34, 1.23 |
 | Align blocks to pages | An unaligned block covers two pages | Half the bytes per miss, for 3% more space. This device barely distinguishes 4 from 8 KiB; a physical one should. |
+
+The rest was measured on the shared machine, with 10 million keys, `index.memory=184MiB` and 60,000 writes/s. A temporary switch turned off one change
+at a time, in alternating windows of 5 s.
+
+| Version | Lookup p99, ms | Write p99, ms |
+|---|---|---|
+| All changes | 4.8, 11.1, 6.0 | 19, 27, 25 |
+| Without the early read | 5.2, 7.1, 6.3 | 18, 18, 25 |
+| With one read queue | 7.3, 10.8, 12.3 | 20, 23, 30 |
+| Without pacing | 6.2, 5.4, 15.1 | 28, 19, 32 |
+
+Only the separate queue shows a gain, and not in every window. The early read and the pacing are within the noise, so they remain unproven. At
+100,000 writes/s all writes were acknowledged, with a lookup p99 of 9.9 ms and a write p99 of 289 ms.
 
 **A failure.** The first full-size run with these changes did not finish its preload: writes timed out after 30 s
 while other buckets progressed. I first suspected the merge backlog, but it reproduced on one node with only 17 flushes. A leader
 prefetches the rows of its queued writes once. Each flush adds a filter, and so false positives among the keys already
 checked, and each of those was then read alone, behind the prefetches of all other buckets. The
 smaller queue depth for writes had made that queue long. A leader now repeats the prefetch after such a miss. The same load
-then completed its 28 million rows, where it had failed after 10 million.
+then completed its 28 million rows, where it had failed after 10 million. No automated test covers this, and the full-size run was not repeated.
 
 Not built:
 
