@@ -49,9 +49,21 @@ added with the fixes.
 | Commit | Seeds | Failed |
 |---|---|---|
 | `6ae0fa2` | 1,000,000 to 1,099,999 | 0 |
+| `526c6d0` | 2,100,000 to 2,117,999 | 1, fixed |
+| `7f1de86` | 3,000,000 to 3,098,999, and 10,000 from 3,100,000 | 6, not fixed |
 
-That batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
+The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
 514 simulated hours. It took 4 minutes on 80 cores.
+
+The six open failures leave a bucket unavailable; none gave a wrong answer. They reproduce on `7f1de86`.
+
+- **3025924, 3027058, 3059585, 3060403, 3078924.** A new bucket started on two nodes while the third
+  was cut off, and both were then declared lost. The survivor has no log and so no configuration.
+  Taking one from the placement would need an epoch above any that history has seen, and proof that
+  the group has not moved; a stale placement already caused a second leader once.
+- **3032838.** Two replicas are marked as having lost data, so the bucket waits for an operator,
+  although all three logs end at the same index. It is not known whether the schedule really damaged
+  two disks at once, or a mark was set or kept wrongly.
 
 ## Can the checks fail?
 
@@ -84,7 +96,8 @@ test, which led to `wipedLeaderWaitsForLearnerThatItMayHavePromoted`.
 ## Fuzzing inside the simulator
 
 A decoder that is called alone never sees the state in which it runs, so `WireFuzzTest` damages the
-frames of a live cluster. No damaged request stopped a node. The findings were elsewhere:
+frames of a live cluster. No damaged request stopped a node. These findings are fixed, after which
+400 new seeds of each kind passed, as did 300,000 of `WalFuzzTest`:
 
 - A stream threw at an undecodable block, and skipped that block if it was polled again.
 - An undecodable row threw on the client's loop, so its lookup never completed.

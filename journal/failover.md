@@ -1,0 +1,35 @@
+# Failover trials on real processes
+
+In the simulator a killed leader is replaced in 20 ms at any index size, because applying an entry
+takes no simulated time. Twenty kills on real processes, one every 20 s, showed what that hides.
+
+## A replica that is still replaying
+
+| Kills | Stalls |
+|---|---|
+| 100,000 keys | 17 under 0.5 s; 1.0, 2.2 and 2.5 s |
+| 10 million keys | 7 of the first 11 between 4.8 and 20 s. Then a node could not restart, because an outgoing connection had taken its port, and the rest of the run was void. |
+
+The VM needed about 9 s to start a JVM with a pre-touched heap, so many kills came about 5 s after
+the previous victim had returned. That node was using both of its cores. Two causes were found in
+the code:
+
+- It counted as ready for an election as soon as its index was open, however many entries it had
+  yet to apply, and as leader it could not serve before it had applied them all. A replica that is
+  more than 128 entries behind now campaigns last, and hands over if it wins.
+  `replicaThatStillReplaysItsLogDoesNotDelayFailover` fails without this.
+- WAL reads for replay and for a follower's catch-up ran at background priority, on one core with
+  the JIT compiler and in one queue with tiering and streams. They now have threads of their own.
+
+With both changes, 20 kills with 10 million keys stalled for at most 0.33 s. This does not isolate
+their effect: that VM restarted nodes faster, and most kills hit the same node. On a machine at a load
+average of 40, with 100,000 keys, 14 kills stalled for under 0.6 s, three hit while the previous
+victim was down, and three soon after its return (1.4, 4.8 and 5.1 s). A commit then needs the
+returning node's acknowledgment, so the stall is its catch-up time.
+
+## Leaders returned to a cold node
+
+`balance.leader-delay` counted from the failover, so a node that had been down for longer got all of
+its buckets as soon as it was ready. With a delay of 2 s and 5 million keys, five of six graceful
+restarts stalled requests for 1.1 to 1.8 s. The delay now counts from when the node is ready. With
+5 s and 10 million keys, on another machine, the worst of 20 was 0.36 s.
