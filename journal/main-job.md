@@ -1,6 +1,6 @@
 # Toward 600,000 writes/s on 12 cores
 
-The target is missed: the limits hold up to about 200,000 writes/s, and the cluster saturates near 430,000. `docs/performance.md` has the
+The target is missed: the limits held for 20 s at 200,000 writes/s, but not in every minute of ten at 150,000, and the cluster saturates near 430,000. `docs/performance.md` has the
 current figures. This file has the servers' steps; the index, tiering, stream frames and the generator have their own.
 
 ## What the profiles said
