@@ -34,6 +34,8 @@ The changelog is not trusted either: each change must be one write's effect unde
 | A write with an idempotency key was applied twice, 3 s apart, after a clock jump of an hour. | Sessions expired by the leader's wall clock. | Idle time is monotonic ([sessions](sessions.md)). |
 | A named reader's offsets went back by three acknowledged commits, with five nodes and a partition. | The client repeats a slow control call on another node, and the first copy was applied after the heal. Drains had the same defect. | A commit names the version that it is based on; drains have a request id. |
 | A node that was starting answered 404, which means "no such table". | The HTTP port opened before the handlers were added. | 503 until the node has started. |
+| A backfill from the earliest offset failed with "retention has removed" (soak). | While the hot log was complete, the earliest offset was taken to be 0, also for a stream that prefers history. | Such a stream asks history. |
+| Compaction tasks failed with "has no file for offset", although nothing was lost (soak). | Expiry dropped the inputs of a queued compaction. | Compaction and expiry take turns. |
 | The documented minimum of `index.memory` stopped a node with two shards. | The minimum applied per shard. | Each shard gets at least the minimum. |
 
 For reader commits, a window of recent request ids was rejected: 10,000 readers that commit each second would overrun any
@@ -56,3 +58,20 @@ Each reported a violation that was none.
 
 `RecordingCheckerTest` breaks each rule in an otherwise correct recording. With the leadership confirmation of lookups
 removed from the server, a run with three faults reported 5 stale lookups.
+
+## Both soaks failed
+
+The first had servers of 4 cores, `wal.retained-size=1GiB` (about 40 s of changes), a fault every minute and one MinIO server of
+2 cores, on virtual machines with up to 26% steal time. Writes kept their rate, and there was no violation, but the live
+readers fell ever further behind, to 238 s after 12 minutes. The likely cause: once a reader leaves the hot log it reads
+from the blob store, and one small server cannot feed 36 of them. That run was stopped. The second had 8 cores, 3 GiB of
+retained WAL, zstd streams and a fault every 100 s; these were changed together, so their separate effects are unknown.
+
+It stopped after 1,369 s ([figures](../docs/promise-check.md#soak)). Readers recovered from a lag of 89 s early on. Later
+they fell 113 s behind, near the retention of two minutes, and reads then failed until the benchmark gave up on one
+reader. Probably retention overtook them, which fails a stream by design. That is not proven: the report keeps only the
+first errors, and those were all from the backfill defect above. While readers were catching up, writes and lookups
+took seconds at p99 although the servers were half idle, so catch-up traffic probably filled the network.
+
+A repetition needs a retention of ten minutes or more, a blob store with the disk for it, and a log of each distinct
+error. Whether catch-up reads need a rate limit is open.
