@@ -96,7 +96,7 @@ final class Follower {
   }
 
   boolean isReady() {
-    return !state.recovering
+    return !state.hasRecoveringMark()
         && !state.snapshotPending
         && !state.lagsBehind(state.commitIndex)
         && state.context.isReady()

@@ -41,7 +41,8 @@ final class Leader {
     Configuration latest = state.membership.getLatest();
     if (latest.index() == 0) {
       // A replica that joins later learns the initial members from the first entry.
-      appendConfiguration(latest.voters(), latest.learners(), latest.placementVersion(), 0);
+      appendConfiguration(
+          latest.voters(), latest.learners(), latest.placementVersion(), latest.epoch());
     } else {
       appendEntry(new Entry(state.term, Entry.NO_OP, new byte[0]));
     }

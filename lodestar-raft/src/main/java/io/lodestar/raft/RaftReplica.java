@@ -61,7 +61,7 @@ public final class RaftReplica {
       HardState stored = log.getHardState();
       log.setHardState(new HardState(stored.term(), stored.votedFor(), true, false, 0));
       var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
-      log.reset(new LogStart(0, initial, new Snapshot(0, new byte[0])));
+      log.reset(LogStart.createInitial(initial));
     }
     state = new ReplicaState(selfId, groupId, placement, options, log, context);
     recovery = new Recovery(state);
@@ -101,6 +101,15 @@ public final class RaftReplica {
   public void clearKnownDataLoss() {
     state.dataLost = false;
     state.saveHardState();
+  }
+
+  /**
+   * Reports that some hosts of the group are lost, and that {@code nodeIds} are all the others. The
+   * placement that says so must be at least as new as this process. If none of them ever had a log,
+   * one starts a new log in a new epoch.
+   */
+  public void setSurvivors(List<Integer> nodeIds) {
+    recovery.setSurvivors(nodeIds);
   }
 
   public void receive(int senderId, Message message) {
@@ -368,8 +377,9 @@ public final class RaftReplica {
     return state.membership.hasLostMember(state.commitIndex);
   }
 
+  /** Returns true until a restart would no longer find the recovering mark. */
   public boolean isRecovering() {
-    return state.recovering;
+    return state.hasRecoveringMark();
   }
 
   /** Returns the nodes without whose answers this recovering replica cannot take part. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
   private final ReplicaState state;
+  private final LogReplacement replacement;
   private final Map<Integer, RecoveryResponse> answers = new TreeMap<>();
   private final Set<Integer> contactedNodes = new TreeSet<>();
   private long nonce;
@@ -40,6 +41,7 @@ final class Recovery {
 
   Recovery(ReplicaState state) {
     this.state = state;
+    replacement = new LogReplacement(state);
   }
 
   /** Returns true if the replica may vote, acknowledge and confirm a leader. */
@@ -63,6 +65,10 @@ final class Recovery {
   /** Lets the first round end after an election timeout, even if a member has not answered. */
   void markFirstIncarnation() {
     hasNoPast = bound == null;
+  }
+
+  void setSurvivors(List<Integer> nodeIds) {
+    replacement.setSurvivors(nodeIds);
   }
 
   void onLostNodesChanged() {
@@ -99,6 +105,10 @@ final class Recovery {
         hasNoPast = false;
         bound = LogPosition.EMPTY;
         clearMarkIfCaughtUp();
+      } else if (roundOpen && listMembers().isEmpty() && replacement.isDue(answers)) {
+        replacement.startLog();
+        bound = LogPosition.EMPTY;
+        clearMarkIfCaughtUp();
       } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
         sendRequests();
@@ -113,6 +123,7 @@ final class Recovery {
   }
 
   void onRequest(int nodeId, RecoveryRequest request) {
+    replacement.onRecoveryRequest(nodeId);
     state.sendAfterSync(nodeId, createAnswer(request.nonce()));
   }
 
@@ -252,6 +263,7 @@ final class Recovery {
   private Set<Integer> listKnownNodes() {
     Set<Integer> nodeIds = listMembers();
     nodeIds.addAll(state.placement.voters());
+    nodeIds.addAll(replacement.getSurvivors());
     nodeIds.addAll(contactedNodes);
     return nodeIds;
   }

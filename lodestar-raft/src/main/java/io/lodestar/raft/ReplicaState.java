@@ -48,6 +48,11 @@ final class ReplicaState {
   /** What {@link #durableIndex} becomes when the sync in progress completes. */
   private long syncingIndex;
 
+  /** {@link #recovering} as of the last completed sync, and as of the one in progress. */
+  private boolean durableRecovering;
+
+  private boolean syncingRecovering;
+
   private List<Envelope> awaitingNextSync = new ArrayList<>();
   private List<Envelope> awaitingCurrentSync = new ArrayList<>();
 
@@ -69,6 +74,7 @@ final class ReplicaState {
     term = hardState.term();
     votedFor = hardState.votedFor();
     recovering = hardState.recovering();
+    durableRecovering = recovering;
     dataLost = hardState.dataLost();
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
@@ -78,6 +84,14 @@ final class ReplicaState {
   /** Returns true if applying the entries up to {@code index} would delay a new leader. */
   boolean lagsBehind(long index) {
     return index - appliedIndex > MAX_READY_LAG;
+  }
+
+  /**
+   * Returns true while the mark is set in memory or on disk. A crash brings the stored one back, so
+   * another replica's data loss would until then count as the second one.
+   */
+  boolean hasRecoveringMark() {
+    return recovering || durableRecovering;
   }
 
   LogPosition getLogEnd() {
@@ -180,6 +194,7 @@ final class ReplicaState {
   void beginSync() {
     syncNeeded = false;
     syncingIndex = log.getLastIndex();
+    syncingRecovering = recovering;
     List<Envelope> empty = awaitingCurrentSync;
     awaitingCurrentSync = awaitingNextSync;
     awaitingNextSync = empty;
@@ -188,6 +203,7 @@ final class ReplicaState {
   /** Advances {@link #durableIndex}, and passes the released messages to {@code sender}. */
   void completeSync(BiConsumer<Integer, Message> sender) {
     durableIndex = Math.max(durableIndex, syncingIndex);
+    durableRecovering = syncingRecovering;
     if (!awaitingCurrentSync.isEmpty()) {
       awaitingCurrentSync.forEach(envelope -> sender.accept(envelope.nodeId, envelope.message));
       awaitingCurrentSync.clear();

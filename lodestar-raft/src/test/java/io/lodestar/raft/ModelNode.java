@@ -19,6 +19,9 @@ final class ModelNode implements RaftContext {
   boolean ready = true;
   boolean applies = true;
 
+  /** If false, the disk stalls once the recovering mark has been cleared in memory. */
+  boolean syncsClearedMark = true;
+
   /** What the next start finds on disk. */
   MemoryLog.Image image = MemoryLog.Image.EMPTY;
 
@@ -98,7 +101,7 @@ final class ModelNode implements RaftContext {
       raft.completeSync();
       damaged &= log.getDurableImage().hardState().recovering();
       process();
-    } else if (raft.needsSync()) {
+    } else if (raft.needsSync() && (syncsClearedMark || log.getHardState().recovering())) {
       syncing = true;
       log.beginSync();
       raft.beginSync();

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftScenarioTest {
   private final ModelCluster cluster = new ModelCluster(1, 4, 3);
@@ -73,6 +74,63 @@ class RaftScenarioTest {
     cluster.runTicks(30);
     assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
     assertThat(second.raft.isRecovering()).isFalse();
+  }
+
+  @Test
+  void replicaIsRecoveringUntilItsClearedMarkIsDurable() {
+    cluster.placement = new Placement(1, cluster.placement.voters(), false);
+    second.crash();
+    second.image = MemoryLog.Image.EMPTY;
+    cluster.restart(second);
+    second.syncsClearedMark = false;
+    cluster.runTicks(30);
+
+    assertThat(second.log.getHardState().recovering()).isFalse();
+    assertThat(second.log.getDurableImage().hardState().dataLost()).isTrue();
+    assertThat(second.raft.isRecovering()).isTrue();
+    assertThat(first.raft.canTransferLeadership(second.id)).isFalse();
+    second.syncsClearedMark = true;
+    cluster.runTicks(2);
+    assertThat(second.raft.isRecovering()).isFalse();
+    assertThat(first.raft.canTransferLeadership(second.id)).isTrue();
+  }
+
+  @Test
+  void lowestSurvivorStartsNewLogOnceAllHaveAnswered() {
+    List<ModelNode> survivors = restartEmptyAfterLoss();
+    survivors.forEach(node -> node.raft.clearKnownDataLoss());
+    cluster.isolate(third.id);
+    cluster.runTicks(50);
+    assertThat(cluster.findLeader()).isNull();
+
+    cluster.heal();
+    cluster.runTicks(50);
+
+    assertThat(cluster.findLeader()).isSameAs(second);
+    assertThat(second.raft.getTerm()).isGreaterThan(1000);
+    assertThat(third.raft.getCommittedConfiguration().voters()).containsExactly(2, 3);
+    assertThat(third.raft.getCommittedConfiguration().epoch()).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void noNewLogIsStartedIfSurvivorMayHaveHadOne(int intactId) {
+    restartEmptyAfterLoss();
+    cluster.getNode(intactId).raft.clearKnownDataLoss();
+    cluster.runTicks(50);
+
+    assertThat(cluster.findLeader()).isNull();
+  }
+
+  @Test
+  void survivorWithOutdatedPlacementStartsNoSecondLog() {
+    List<ModelNode> survivors = restartEmptyAfterLoss();
+    survivors.forEach(node -> node.raft.clearKnownDataLoss());
+    third.raft.setSurvivors(List.of(third.id));
+    cluster.runTicks(50);
+
+    assertThat(cluster.findLeader()).isSameAs(second);
+    assertThat(third.raft.getLeaderId()).isEqualTo(second.id);
   }
 
   @Test
@@ -255,6 +313,21 @@ class RaftScenarioTest {
         node.process();
       }
     }
+  }
+
+  /** Loses the first node, and restarts the second and third with no log. */
+  private List<ModelNode> restartEmptyAfterLoss() {
+    cluster.allowLossOfCommittedEntries();
+    cluster.nodes.forEach(ModelNode::crash);
+    cluster.placement = new Placement(1, cluster.placement.voters(), false);
+    List<ModelNode> survivors = List.of(second, third);
+    for (ModelNode node : survivors) {
+      node.image = MemoryLog.Image.EMPTY;
+      cluster.restart(node);
+      node.setLostNodes(Set.of(first.id));
+      node.raft.setSurvivors(List.of(second.id, third.id));
+    }
+    return survivors;
   }
 
   private long commitWithoutThirdThenWipeSecond() {

@@ -85,10 +85,7 @@ final class Member {
     heartbeats.start(
         current ->
             shards.forEach(
-                shard ->
-                    shard
-                        .getLoop()
-                        .execute(() -> shard.setLastEarlierTableId(current.lastTableId()))));
+                shard -> shard.getLoop().execute(() -> shard.onMetadataCurrent(current))));
   }
 
   NodeContext getContext() {

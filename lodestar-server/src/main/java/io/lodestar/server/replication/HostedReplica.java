@@ -323,6 +323,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void setSurvivors(List<Integer> nodeIds) {
+    raft.setSurvivors(nodeIds);
+  }
+
+  @Override
   public boolean hasLostMember() {
     return raft.hasLostMember();
   }

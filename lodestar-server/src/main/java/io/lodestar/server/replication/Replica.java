@@ -2,6 +2,7 @@ package io.lodestar.server.replication;
 
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftReplica;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
 import java.util.List;
@@ -108,6 +109,9 @@ public interface Replica {
 
   /** Reports, in the task that created this replica, that its empty log is no sign of data loss. */
   void clearKnownDataLoss();
+
+  /** See {@link RaftReplica#setSurvivors}. */
+  void setSurvivors(List<Integer> nodeIds);
 
   /** Returns true while a member has been declared lost and the epoch has yet to grow. */
   boolean hasLostMember();

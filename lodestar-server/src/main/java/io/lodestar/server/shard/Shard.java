@@ -1,6 +1,7 @@
 package io.lodestar.server.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
@@ -188,11 +189,18 @@ public final class Shard {
       }
     }
     metadataVersion = metadata.version();
+    if (lastEarlierTableId != Integer.MAX_VALUE) {
+      reportSurvivors(metadata);
+    }
   }
 
-  /** Reports that every table with an id above {@code tableId} is younger than this process. */
-  public void setLastEarlierTableId(int tableId) {
-    lastEarlierTableId = tableId;
+  /**
+   * Reports that {@code metadata}, which {@link #updateMetadata} has received, contains everything
+   * that was committed before this process started. Later tables are younger than the process.
+   */
+  public void onMetadataCurrent(ClusterMetadata metadata) {
+    lastEarlierTableId = metadata.lastTableId();
+    reportSurvivors(metadata);
   }
 
   public boolean isClosed() {
@@ -253,6 +261,19 @@ public final class Shard {
     } else if (tableId > lastTableIdAtStart && !wal.hasLostData()) {
       // The group may have started while this node was down or cut off.
       bucket.getReplica().clearKnownDataLoss();
+    }
+  }
+
+  /** Metadata from an old disk must not get here: the group may have left those hosts since. */
+  private void reportSurvivors(ClusterMetadata metadata) {
+    for (Bucket bucket : buckets.values()) {
+      if (bucket.getReplica().isRecovering()) {
+        List<Integer> hosts =
+            requireNonNull(metadata.findPlacement(bucket.getGroupId())).getHosts();
+        List<Integer> survivors =
+            hosts.stream().filter(nodeId -> !metadata.hasNodeLeft(nodeId)).toList();
+        bucket.getReplica().setSurvivors(survivors.size() < hosts.size() ? survivors : List.of());
+      }
     }
   }
 

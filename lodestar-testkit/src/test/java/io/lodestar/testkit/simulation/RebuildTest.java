@@ -94,7 +94,7 @@ final class RebuildTest {
     cluster =
         new SimulatedCluster(
             simulation, 3, Map.of("wal.retained-size", "0", "index.rebuild-rate", "256KiB"));
-    workload = new Workload(cluster, 1, 3);
+    workload = Workload.createOnHealthyCluster(cluster, 1, 3);
     load = new RandomLoad(simulation, workload, RandomLoad.Shape.DEFAULT);
     writeLargeRows();
     waitUntilHotLogStartsAfter(LARGE_ROW_COUNT);

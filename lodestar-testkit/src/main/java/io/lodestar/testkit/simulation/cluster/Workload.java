@@ -43,6 +43,14 @@ public final class Workload {
   private boolean epochChangeAllowed;
 
   /** Creates the table, and waits until all of its replicas are healthy. */
+  public static Workload createOnHealthyCluster(
+      SimulatedCluster cluster, int bucketCount, int replicaCount) {
+    var workload = new Workload(cluster, bucketCount, replicaCount);
+    cluster.awaitHealthy();
+    return workload;
+  }
+
+  /** Creates the table. Some of its replicas may be down. */
   public Workload(SimulatedCluster cluster, int bucketCount, int replicaCount) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
@@ -54,7 +62,6 @@ public final class Workload {
             client.client().createTableAsync(ItemTable.createSpec(bucketCount, replicaCount)));
     auditor = new RecordingClient(simulation, client, table, history);
     scanner = new HistoryScanner(simulation, table, history);
-    cluster.awaitHealthy();
   }
 
   public ClientHistory getHistory() {

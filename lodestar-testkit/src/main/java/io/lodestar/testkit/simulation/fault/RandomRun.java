@@ -89,7 +89,7 @@ public final class RandomRun {
         kinds);
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
-    var workload = new Workload(cluster, random.nextInt(1, 5), replicaCount);
+    var workload = Workload.createOnHealthyCluster(cluster, random.nextInt(1, 5), replicaCount);
     FaultSchedule faults;
     try {
       if (losesMajority) {

@@ -6,15 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Recovery after an operator has declared nodes lost. */
 class LostNodeScenarioTest {
@@ -88,13 +96,64 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+  void survivorsThatNeverHadLogContinueFromHistory(int replicaCount, boolean wereDown) {
+    var cluster = new SimulatedCluster(new Simulation(14), replicaCount + 1, Map.of());
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    List<SimulatedNode> absentNodes = cluster.getNodes().subList(2, 2 + replicaCount / 2);
+    // A table is placed only on nodes that are running when it is proposed.
+    Replica controller =
+        cluster
+            .findLeader(GroupIds.CONTROLLER)
+            .orElseThrow()
+            .findReplica(GroupIds.CONTROLLER)
+            .orElseThrow();
+    long lastIndex = controller.getLastIndex();
+    runWhen(
+        cluster.getSimulation(),
+        () -> controller.getLastIndex() > lastIndex,
+        () -> absentNodes.forEach(wereDown ? SimulatedNode::kill : cluster::partitionFromNodes));
+    var scenario = new Scenario(cluster, new Workload(cluster, 3, replicaCount));
+    scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
+    scenario.runMillis(8000);
+    scenario.stopLoad();
+    List<SimulatedNode> victims =
+        cluster.getNodes().stream()
+            .filter(node -> !absentNodes.contains(node))
+            .filter(node -> node.findReplica(scenario.groupId).isPresent())
+            .toList();
+    assertThat(victims).as("the replicas that have a log").hasSize(replicaCount / 2 + 1);
+
+    loseNodes(scenario, victims, absentNodes);
+
+    assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
+        .isEqualTo(5);
+    replaceNodesAndVerify(scenario);
+  }
+
+  private static void runWhen(Simulation simulation, BooleanSupplier condition, Runnable action) {
+    if (condition.getAsBoolean()) {
+      action.run();
+    } else {
+      simulation.schedule(Duration.ofNanos(50_000), () -> runWhen(simulation, condition, action));
+    }
+  }
+
   private static void loseOtherNodes(Scenario scenario, SimulatedNode survivor) {
     List<SimulatedNode> victims =
         scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    loseNodes(scenario, victims, List.of(survivor));
+  }
+
+  /** Destroys {@code victims}, reconnects {@code absentNodes}, and declares the victims lost. */
+  private static void loseNodes(
+      Scenario scenario, List<SimulatedNode> victims, List<SimulatedNode> absentNodes) {
     victims.forEach(SimulatedNode::destroy);
-    scenario.network.resetConnections(survivor.getHostName(), 1);
+    absentNodes.forEach(node -> scenario.network.resetConnections(node.getHostName(), 1));
     scenario.workload.discardClients();
     scenario.network.heal();
+    absentNodes.forEach(SimulatedNode::start);
     for (SimulatedNode victim : victims) {
       var request = new AdminRpcs.RemoveNode(victim.getId(), true);
       scenario.await(

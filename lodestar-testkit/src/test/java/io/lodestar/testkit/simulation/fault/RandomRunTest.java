@@ -11,7 +11,8 @@ class RandomRunTest {
 
   /** Seeds that once failed; journal/simulator.md says why. */
   private static final long[] REGRESSION_SEEDS = {
-    768, 1269, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601, 2102717
+    768, 1269, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601, 2102717, 3025924,
+    3027058, 3032838, 3059585, 3060403, 3078924
   };
 
   @Test

@@ -42,10 +42,18 @@ final class Scenario {
   }
 
   Scenario(long seed, int nodeCount, Map<String, String> settings) {
-    simulation = new Simulation(seed);
+    this(new SimulatedCluster(new Simulation(seed), nodeCount, settings));
+  }
+
+  private Scenario(SimulatedCluster cluster) {
+    this(cluster, Workload.createOnHealthyCluster(cluster, 3, 3));
+  }
+
+  Scenario(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.workload = workload;
+    simulation = cluster.getSimulation();
     network = simulation.getNetwork();
-    cluster = new SimulatedCluster(simulation, nodeCount, settings);
-    workload = new Workload(cluster, 3, 3);
     load = new RandomLoad(simulation, workload, RandomLoad.Shape.DEFAULT);
     client = workload.addClient(Duration.ofSeconds(60));
     otherClient = workload.addClient(Duration.ofSeconds(60));

@@ -56,7 +56,7 @@ class WireFuzzTest {
     assertThat(mutator.getMutationCounts())
         .containsKeys(FrameType.RPC_REQUEST, FrameType.WRITE, FrameType.LOOKUP);
     verifyFuzzedTable();
-    var workload = new Workload(cluster, 2, 3);
+    var workload = Workload.createOnHealthyCluster(cluster, 2, 3);
     var checkedLoad = new RandomLoad(simulation, workload, RandomLoad.Shape.DEFAULT);
     simulation.runFor(Duration.ofSeconds(1));
     checkedLoad.stop();

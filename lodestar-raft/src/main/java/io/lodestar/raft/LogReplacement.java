@@ -1,0 +1,74 @@
+package io.lodestar.raft;
+
+import io.lodestar.raft.Message.RecoveryResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Starts a new log for a group whose only logs were on lost nodes.
+ *
+ * <p>That needs proof that no surviving host ever had a log. A host that had one may have moved the
+ * group to nodes that this replica does not know. The survivor with the lowest id starts the log as
+ * the only voter, and then moves the group to its placement like any leader.
+ */
+final class LogReplacement {
+  /**
+   * The lost log's term and epoch are unknown, and the new log must exceed both. A later
+   * replacement needs another lost node, so it exceeds this one too.
+   */
+  private static final int NUMBERS_SKIPPED_PER_LOST_NODE = 10_000;
+
+  private final ReplicaState state;
+
+  /** Nodes that may have been told that this replica has no log, and may act on that. */
+  private final Set<Integer> requesters = new TreeSet<>();
+
+  /** Empty unless some host is lost. */
+  private List<Integer> survivors = List.of();
+
+  LogReplacement(ReplicaState state) {
+    this.state = state;
+  }
+
+  List<Integer> getSurvivors() {
+    return survivors;
+  }
+
+  void setSurvivors(List<Integer> nodeIds) {
+    survivors = List.copyOf(nodeIds);
+  }
+
+  void onRecoveryRequest(int nodeId) {
+    requesters.add(nodeId);
+  }
+
+  /** Returns true if this replica must start the log. No answer may contain a configuration. */
+  boolean isDue(Map<Integer, RecoveryResponse> answers) {
+    return survivors.contains(state.selfId)
+        && !state.dataLost
+        && survivors.stream()
+            .allMatch(nodeId -> nodeId == state.selfId || hasNeverHadLog(answers, nodeId))
+        && survivors.stream().allMatch(nodeId -> nodeId >= state.selfId)
+        // A requester with a newer placement may be a survivor that is not known here yet.
+        && state.membership.removeLostNodes(List.copyOf(requesters)).stream()
+            .allMatch(nodeId -> nodeId > state.selfId);
+  }
+
+  void startLog() {
+    int number = NUMBERS_SKIPPED_PER_LOST_NODE * state.context.getLostNodes().size();
+    state.term = Math.max(state.term, number);
+    state.saveHardState();
+    var configuration =
+        new Configuration(
+            0, 0, List.of(state.selfId), List.of(), state.placement.version(), number);
+    state.log.reset(LogStart.createInitial(configuration));
+    state.membership.reset(configuration);
+  }
+
+  private static boolean hasNeverHadLog(Map<Integer, RecoveryResponse> answers, int nodeId) {
+    RecoveryResponse answer = answers.get(nodeId);
+    return answer != null && !answer.dataLost();
+  }
+}
