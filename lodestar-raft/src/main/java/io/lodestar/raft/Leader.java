@@ -12,6 +12,9 @@ final class Leader {
   /** How long a handover waits for the last entries to commit, so that they are answered here. */
   private static final int HANDOVER_COMMIT_TICKS = 2;
 
+  /** Equally fast disks overtake each other too, but not this often during one sync. */
+  private static final int OUTPACED_TICKS = 4;
+
   private final ReplicaState state;
   private final Replicator replicator;
   private final long termStartIndex;
@@ -107,6 +110,12 @@ final class Leader {
   /** Returns true while something is left to do. */
   boolean tick() {
     boolean active = replicator.tick();
+    for (Progress follower : replicator.getFollowers()) {
+      if (follower.matchIndex > Math.max(follower.previousMatchIndex, state.durableIndex)) {
+        follower.aheadTicks++;
+      }
+      follower.previousMatchIndex = follower.matchIndex;
+    }
     boolean hasQuorum =
         replicator.getQuorumValue(1, follower -> follower.unreachableTicks == 0 ? 1 : 0) == 1;
     ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
@@ -125,6 +134,22 @@ final class Leader {
     active |= changeConfiguration();
     catchUpIndex = Math.max(termStartIndex, state.commitIndex);
     return active || !hasQuorum;
+  }
+
+  void onSyncCompleted() {
+    for (Progress follower : replicator.getFollowers()) {
+      follower.aheadTicks = 0;
+    }
+    advanceCommitIndex();
+  }
+
+  boolean isDiskOutpaced() {
+    for (Progress follower : replicator.getFollowers()) {
+      if (follower.aheadTicks >= OUTPACED_TICKS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasLostQuorum() {

@@ -280,9 +280,14 @@ public final class RaftReplica {
   public void completeSync() {
     state.completeSync(syncedMessageSender);
     if (leader != null) {
-      leader.advanceCommitIndex();
+      leader.onSyncCompleted();
     }
     recovery.clearMarkIfCaughtUp();
+  }
+
+  /** Returns true if a follower has completed several syncs since this leader completed one. */
+  public boolean isDiskOutpaced() {
+    return leader != null && leader.isDiskOutpaced();
   }
 
   /** Returns, once, the durable snapshot that must replace the state machine's state. */

@@ -323,6 +323,9 @@ public final class RaftReplicaHost implements ReplicaHost {
           if (replica.getRaft().tick()) {
             tickQueue.add(replica);
           }
+          if (replica.getRaft().isDiskOutpaced()) {
+            disk.onSyncOutpaced();
+          }
           processQueue.add(replica);
           processTask.request();
         });

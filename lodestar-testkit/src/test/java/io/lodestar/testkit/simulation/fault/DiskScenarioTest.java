@@ -225,6 +225,40 @@ class DiskScenarioTest {
     scenario.verify();
   }
 
+  /** No sync reaches the stall timeout. */
+  @Test
+  void leaderWithSlowerDiskThanFollowersHandsOverUntilItRecovers() {
+    var scenario = new Scenario(12, 3, Map.of("balance.leader-delay", "1s"));
+    SimulatedNode node = scenario.awaitLeader();
+
+    node.getHost().setIoLatency(Duration.ofMillis(900));
+    runSteadyWrites(scenario, 250);
+
+    for (int second = 0; second < 30; second++) {
+      assertThat(scenario.measureWrite()).isLessThan(Duration.ofMillis(100));
+      scenario.runMillis(1000);
+    }
+    node.getHost().resetIoLatency();
+    scenario.runMillis(10_000);
+    assertThat(scenario.awaitLeader()).isEqualTo(node);
+    scenario.verify();
+  }
+
+  @Test
+  void equallySlowDisksCauseNoElection() {
+    var scenario = new Scenario(13);
+    long termSum = scenario.sumTerms();
+
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(900)));
+    runSteadyWrites(scenario, 1500);
+
+    assertThat(scenario.sumTerms()).isEqualTo(termSum);
+    scenario.verify();
+  }
+
   @Test
   void leaderWithSlowDiskHandsOver() {
     var scenario = new Scenario(9);
@@ -238,5 +272,12 @@ class DiskScenarioTest {
       assertThat(scenario.measureWrite()).isLessThan(Duration.ofMillis(100));
     }
     scenario.verify();
+  }
+
+  private static void runSteadyWrites(Scenario scenario, int writeCount) {
+    for (int write = 0; write < writeCount; write++) {
+      scenario.client.write(Scenario.addStock(1));
+      scenario.runMillis(20);
+    }
   }
 }
