@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * collects the {@code _previous_offset} of every change since the base. The second returns the rows
  * of the base and the changes that were not named, with filter and projection pushed down.
  *
- * <p>Memory is one row group, plus at most about two bytes for each change since the bases. After
- * an exception the reader must be closed.
+ * <p>Memory is the row groups that are fetched ahead, plus at most about two bytes for each change
+ * since the bases. After an exception the reader must be closed.
  */
 public final class AsOfReader implements RowCursor {
   /** Supplies the changes that are not in the given files. Each pass reads them once. */
@@ -58,7 +58,7 @@ public final class AsOfReader implements RowCursor {
       @Nullable HotLog hotLog) {
     this.selection = selection;
     this.hotLog = hotLog;
-    footers = new FooterCache(opener);
+    footers = new FooterCache(opener, buckets::containsKey);
     List<FileSlice> rowSlices = new ArrayList<>();
     for (BucketHistory history : histories) {
       checkArgument(

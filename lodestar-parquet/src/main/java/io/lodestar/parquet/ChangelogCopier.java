@@ -1,7 +1,5 @@
 package io.lodestar.parquet;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lodestar.core.change.ChangeBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +16,7 @@ public final class ChangelogCopier {
 
   private final FooterCache footers;
   private final ChangelogWriter writer;
-  private final ChunkFetcher fetcher = new ChunkFetcher();
+  private byte[] buffer = new byte[0];
 
   public ChangelogCopier(FileOpener opener, ChangelogWriter writer) {
     footers = new FooterCache(opener);
@@ -29,17 +27,17 @@ public final class ChangelogCopier {
   public void copySlices(List<FileSlice> slices) throws IOException {
     List<FileSlice> uncopied = new ArrayList<>();
     for (FileSlice slice : slices) {
-      try (RangeSource source = footers.openFile(slice)) {
-        copyGroups(slice, source, uncopied);
+      try (OpenFile file = footers.openFile(slice)) {
+        copyGroups(slice, file, uncopied);
       }
     }
     encodeSlices(uncopied);
   }
 
   /** {@code uncopied} collects adjacent parts that need encoding, so that they share a reader. */
-  private void copyGroups(FileSlice slice, RangeSource source, List<FileSlice> uncopied)
+  private void copyGroups(FileSlice slice, OpenFile file, List<FileSlice> uncopied)
       throws IOException {
-    FileFooter footer = footers.getFooter(slice, source);
+    FileFooter footer = OpenFile.awaitResult(footers.fetchFooter(file));
     BucketRange range = footer.getRange(slice);
     boolean hasSameSchema = footer.layout().getSchema().equals(writer.getSchema());
     long offset = slice.startOffset();
@@ -54,25 +52,26 @@ public final class ChangelogCopier {
       if (groupStartOffset >= offset && group.getLength() >= MIN_COPIED_BYTES) {
         uncopied.add(slice.withOffsets(offset, groupStartOffset));
         encodeSlices(uncopied);
-        writer.append(fetchGroup(source, slice, footer, index));
+        writer.append(fetchGroup(file, footer, index));
         offset = groupStartOffset + group.rowCount();
       }
     }
     uncopied.add(slice.withOffsets(offset, slice.endOffset()));
   }
 
-  private EncodedChanges fetchGroup(
-      RangeSource source, FileSlice slice, FileFooter footer, int index) throws IOException {
+  private EncodedChanges fetchGroup(OpenFile file, FileFooter footer, int index)
+      throws IOException {
     BitSet fields = new BitSet();
     fields.set(0, footer.layout().getFields().size());
-    BitSet groups = new BitSet();
-    groups.set(index);
-    fetcher.fetch(source, slice.getFileName(), footer, fields, groups);
+    var batch = new GroupBatch(file, footer, fields);
+    batch.addGroup(index);
+    if (buffer.length < batch.getLength()) {
+      buffer = new byte[batch.getLength() + batch.getLength() / 8];
+    }
+    OpenFile.awaitResult(batch.startRequests(buffer));
+    batch.awaitChunks();
     return new EncodedChanges(
-        footer.layout(),
-        footer.groups().get(index),
-        fetcher.getArray(),
-        requireNonNull(fetcher.getChunkOffsets(index)));
+        footer.layout(), footer.groups().get(index), buffer, batch.getChunkOffsets(0));
   }
 
   /** Encodes {@code slices} again, and clears the list. */

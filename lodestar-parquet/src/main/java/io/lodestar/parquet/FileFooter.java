@@ -17,9 +17,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnOrder;
@@ -40,8 +42,10 @@ import org.jspecify.annotations.Nullable;
  * lodestar.index  base64 of: byte version, boolean isBase, varint rangeCount, the ranges,
  *                 and the checksum of each column chunk
  * </pre>
+ *
+ * @param length the number of bytes that follow the last row group
  */
-record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> groups) {
+record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> groups, int length) {
   /** A row group, with one chunk for each field of the layout. */
   record Group(long firstRow, int rowCount, List<ChunkInfo> chunks) {
     long getEndRow() {
@@ -54,6 +58,9 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     }
   }
 
+  /** The rows {@code [startRow, endRow)} of a file. */
+  record Rows(long startRow, long endRow) {}
+
   /** {@code PAR1} as a little-endian int. */
   static final int MAGIC = 0x31524150;
 
@@ -61,7 +68,6 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
   private static final String SCHEMA_KEY = "lodestar.schema";
   private static final String INDEX_KEY = "lodestar.index";
   private static final int TRAILER_LENGTH = 2 * Integer.BYTES;
-  private static final int EXPECTED_LENGTH = 128 << 10;
   private static final int MAX_LENGTH = 100 << 20;
 
   /** Appends everything that follows the last row group. */
@@ -121,8 +127,10 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     output.writeInt(MAGIC);
   }
 
-  static FileFooter read(RangeSource source, String fileName, long fileLength) throws IOException {
-    byte[] tail = readTail(source, fileLength, EXPECTED_LENGTH);
+  /** Reads with one request if the footer's length is at most {@code expectedLength}, else two. */
+  static FileFooter read(RangeSource source, String fileName, long fileLength, int expectedLength)
+      throws IOException {
+    byte[] tail = readTail(source, fileLength, expectedLength);
     if (tail.length < TRAILER_LENGTH || Bytes.getInt(tail, tail.length - Integer.BYTES) != MAGIC) {
       throw new CorruptFileException(fileName, "its " + fileLength + " bytes do not end in PAR1");
     }
@@ -138,7 +146,10 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     if (Bytes.getInt(tail, offset - Integer.BYTES) != computeChecksum(tail, offset, length)) {
       throw new CorruptFileException(fileName, "its footer fails the checksum");
     }
-    return decode(Util.readFileMetaData(new ByteArrayInputStream(tail, offset, length)), fileName);
+    return decode(
+        Util.readFileMetaData(new ByteArrayInputStream(tail, offset, length)),
+        fileName,
+        tailLength);
   }
 
   static int computeChecksum(byte[] array, int offset, int length) {
@@ -154,6 +165,37 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
       throw new CorruptFileException(slice.getFileName(), "it does not hold " + slice);
     }
     return range;
+  }
+
+  /** The versions of a base are sparse, so its slices are widened to their whole range. */
+  Rows findRows(FileSlice slice) throws CorruptFileException {
+    BucketRange range = getRange(slice);
+    if (layout.isBase()) {
+      return new Rows(range.firstRow(), range.firstRow() + range.rowCount());
+    }
+    long startRow = range.firstRow() + slice.startOffset() - range.startOffset();
+    return new Rows(startRow, startRow + slice.endOffset() - slice.startOffset());
+  }
+
+  /** Returns a copy with only the ranges and chunks of {@code buckets}, and an equal layout. */
+  FileFooter retainBuckets(IntPredicate buckets, FileLayout equalLayout) {
+    List<BucketRange> retainedRanges =
+        ranges.stream().filter(range -> buckets.test(range.bucket())).toList();
+    BitSet retainedGroups = new BitSet();
+    for (BucketRange range : retainedRanges) {
+      if (range.rowCount() > 0) {
+        retainedGroups.set(
+            findGroup(range.firstRow()), findGroup(range.firstRow() + range.rowCount() - 1) + 1);
+      }
+    }
+    List<Group> newGroups = new ArrayList<>(groups.size());
+    for (Group group : groups) {
+      newGroups.add(
+          retainedGroups.get(newGroups.size())
+              ? group
+              : new Group(group.firstRow(), group.rowCount(), List.of()));
+    }
+    return new FileFooter(equalLayout, retainedRanges, newGroups, length);
   }
 
   /** Returns the range of {@code bucket} that holds {@code offset}, or null. */
@@ -189,7 +231,8 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     return tail;
   }
 
-  private static FileFooter decode(FileMetaData metadata, String fileName) throws IOException {
+  private static FileFooter decode(FileMetaData metadata, String fileName, int length)
+      throws IOException {
     Map<String, String> entries =
         metadata.getKey_value_metadata().stream()
             .collect(Collectors.toMap(KeyValue::getKey, KeyValue::getValue));
@@ -227,6 +270,6 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
       groups.add(new Group(firstRow, Math.toIntExact(rowGroup.getNum_rows()), chunks));
       firstRow += rowGroup.getNum_rows();
     }
-    return new FileFooter(layout, ranges, groups);
+    return new FileFooter(layout, ranges, groups, length);
   }
 }

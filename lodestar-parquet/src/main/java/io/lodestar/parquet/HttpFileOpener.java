@@ -12,14 +12,15 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
- * Reads presigned URLs with range requests. A request that fails or exceeds its timeout is retried.
- * An expired URL or a deleted file fails at once with {@link FileNotFoundException}, because only a
- * new plan can help.
+ * Reads presigned URLs with range requests. A request that fails or stalls is retried. An expired
+ * URL or a deleted file fails at once with {@link FileNotFoundException}, because only a new plan
+ * can help.
  */
 public final class HttpFileOpener implements FileOpener {
   public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -27,16 +28,17 @@ public final class HttpFileOpener implements FileOpener {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  /** Larger reads are split, so that the timeout demands no more than a modest bandwidth. */
-  private static final int MAX_REQUEST_BYTES = 4 << 20;
+  /** Further requests wait in a queue, where no timeout runs. */
+  private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
 
+  private final Executor executor = RangeSource.newReadExecutor(MAX_CONCURRENT_REQUEST_COUNT);
   private final Duration requestTimeout;
 
   /** Created on first use, because it starts a thread. */
   private final Supplier<HttpClient> client =
       Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
 
-  /** {@code requestTimeout} covers one attempt, from connecting to the last byte of the body. */
+  /** {@code requestTimeout} is how long one attempt may receive nothing. */
   public HttpFileOpener(Duration requestTimeout) {
     this.requestTimeout = requestTimeout;
   }
@@ -44,22 +46,19 @@ public final class HttpFileOpener implements FileOpener {
   @Override
   public RangeSource open(String location, long fileLength) {
     URI uri = URI.create(location);
-    return (position, array, offset, length) -> {
-      for (int readCount = 0; readCount < length; readCount += MAX_REQUEST_BYTES) {
-        byte[] body =
-            fetchWithRetries(
-                uri, position + readCount, Math.min(MAX_REQUEST_BYTES, length - readCount));
-        System.arraycopy(body, 0, array, offset + readCount, body.length);
-      }
-    };
+    return RangeSource.withExecutor(
+        (position, array, offset, length) -> fetchWithRetries(uri, position, array, offset, length),
+        executor);
   }
 
-  private byte[] fetchWithRetries(URI uri, long position, int length) throws IOException {
+  private void fetchWithRetries(URI uri, long position, byte[] array, int offset, int length)
+      throws IOException {
     String fileName = FileSlice.removeQuery(uri.toString());
     try {
       for (int attempt = 1; ; attempt++) {
         try {
-          return fetchRange(uri, fileName, position, length);
+          fetchRange(uri, fileName, position, new BodyReceiver(array, offset, length));
+          return;
         } catch (FileNotFoundException e) {
           throw e;
         } catch (IOException e) {
@@ -76,40 +75,54 @@ public final class HttpFileOpener implements FileOpener {
     }
   }
 
-  private byte[] fetchRange(URI uri, String fileName, long position, int length)
+  private void fetchRange(URI uri, String fileName, long position, BodyReceiver body)
       throws IOException, InterruptedException {
+    int length = body.getExpectedLength();
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .header("Range", "bytes=" + position + "-" + (position + length - 1))
             .build();
-    // The client's own timeout ends at the response headers, and would miss a body that stalls.
-    CompletableFuture<HttpResponse<byte[]>> future =
-        client.get().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-    HttpResponse<byte[]> response;
+    CompletableFuture<HttpResponse<Void>> response =
+        client.get().sendAsync(request, HttpResponse.BodyHandlers.fromSubscriber(body));
+    int status;
     try {
-      response = future.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    } catch (TimeoutException e) {
-      throw new HttpTimeoutException(
-          "no complete response within " + requestTimeout.toMillis() + " ms");
+      status = awaitResponse(response, body).statusCode();
     } finally {
-      future.cancel(true);
+      body.close();
+      response.cancel(true);
     }
-    int status = response.statusCode();
     if (status == 400 || status == 403 || status == 404) {
       throw new FileNotFoundException(
           fileName + " is deleted or its URL has expired: HTTP status " + status);
     }
-    if (status / 100 != 2 || response.body().length != length) {
+    if (status / 100 != 2 || body.getReceivedLength() != length) {
       throw new IOException(
           "HTTP status "
               + status
               + " with "
-              + response.body().length
+              + body.getReceivedLength()
               + " bytes; expected "
               + length);
     }
-    return response.body();
+  }
+
+  /**
+   * The client's own timeout ends at the response headers, and would miss a body that stalls. A
+   * limit on the total time would fail concurrent requests that share a slow link.
+   */
+  private HttpResponse<Void> awaitResponse(
+      CompletableFuture<HttpResponse<Void>> response, BodyReceiver body)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return response.get(requestTimeout.toNanos() - body.getIdleNanos(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException e) {
+        throw new IOException(String.valueOf(e.getCause()), e);
+      } catch (TimeoutException e) {
+        if (body.getIdleNanos() >= requestTimeout.toNanos()) {
+          throw new HttpTimeoutException("no data for " + requestTimeout.toMillis() + " ms");
+        }
+      }
+    }
   }
 }

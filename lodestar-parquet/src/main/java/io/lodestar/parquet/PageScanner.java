@@ -31,18 +31,13 @@ final class PageScanner implements Closeable {
     }
   }
 
-  private final FooterCache footers;
   private final List<FileSlice> slices;
   private final Selector selector;
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
-  private final ChunkFetcher fetcher = new ChunkFetcher();
+  private final GroupPrefetcher prefetcher;
   private final List<ChunkReader> readers = new ArrayList<>();
-  private @Nullable RangeSource source;
   private @Nullable FileFooter footer;
   private BitSet fields = new BitSet();
-
-  /** The row groups that the current and the directly following slices of this file need. */
-  private final BitSet neededGroups = new BitSet();
 
   private int sliceIndex = -1;
   private int wrappedGroup = -1;
@@ -57,9 +52,9 @@ final class PageScanner implements Closeable {
   private int pageStartRow;
 
   PageScanner(FooterCache footers, List<FileSlice> slices, Selector selector) {
-    this.footers = footers;
     this.slices = slices.stream().filter(slice -> slice.startOffset() < slice.endOffset()).toList();
     this.selector = selector;
+    prefetcher = new GroupPrefetcher(footers, this.slices);
   }
 
   /** Advances to the next run, or returns false after the last. */
@@ -74,7 +69,7 @@ final class PageScanner implements Closeable {
       FileFooter currentFooter = requireNonNull(footer);
       int groupIndex = currentFooter.findGroup(nextRow);
       FileFooter.Group group = currentFooter.groups().get(groupIndex);
-      if (neededGroups.get(groupIndex)) {
+      if (groupIndex == wrappedGroup || selector.isGroupSelected(group)) {
         wrapGroup(currentFooter, groupIndex);
         beginRun(group);
         return true;
@@ -94,7 +89,7 @@ final class PageScanner implements Closeable {
     }
     FileSlice next = slices.get(sliceIndex + 1);
     if (!next.location().equals(getSlice().location())
-        || getFirstRow(findRange(next), next) != nextRow) {
+        || requireNonNull(footer).findRows(next).startRow() != nextRow) {
       return false;
     }
     beginSlice(++sliceIndex);
@@ -130,36 +125,26 @@ final class PageScanner implements Closeable {
   @Override
   public void close() throws IOException {
     decompressor.close();
-    closeSource();
-  }
-
-  private void closeSource() throws IOException {
-    RangeSource openSource = source;
-    source = null;
-    if (openSource != null) {
-      openSource.close();
-    }
+    prefetcher.close();
   }
 
   private void beginSlice(int index) throws IOException {
     FileSlice slice = slices.get(index);
     if (index == 0 || !slice.location().equals(slices.get(index - 1).location())) {
-      beginFile(index);
+      beginFile();
     }
-    BucketRange range = findRange(slice);
-    nextRow = getFirstRow(range, slice);
-    sliceEndRow = getEndRow(range, slice);
+    FileFooter.Rows rows = requireNonNull(footer).findRows(slice);
+    nextRow = rows.startRow();
+    sliceEndRow = rows.endRow();
   }
 
-  private void beginFile(int firstSlice) throws IOException {
-    closeSource();
-    FileSlice first = slices.get(firstSlice);
-    source = footers.openFile(first);
-    FileFooter newFooter = footers.getFooter(first, source);
+  private void beginFile() throws IOException {
+    FileFooter newFooter = prefetcher.nextFile();
     FileLayout layout = newFooter.layout();
     if (footer == null || !footer.layout().hasSameFields(layout)) {
       fields = selector.selectFields(layout);
       fields.set(FileLayout.OFFSET_INDEX);
+      prefetcher.setSelection(layout, fields, selector::isGroupSelected);
       readers.clear();
       layout
           .getFields()
@@ -167,57 +152,17 @@ final class PageScanner implements Closeable {
               field -> readers.add(new ChunkReader(field.type(), field.required(), decompressor)));
     }
     footer = newFooter;
-    fetcher.clear();
     wrappedGroup = -1;
-    neededGroups.clear();
-    for (int index = firstSlice;
-        index < slices.size() && slices.get(index).location().equals(first.location());
-        index++) {
-      FileSlice slice = slices.get(index);
-      BucketRange range = findRange(slice);
-      if (range.rowCount() > 0) {
-        int lastGroup = newFooter.findGroup(getEndRow(range, slice) - 1);
-        for (int group = newFooter.findGroup(getFirstRow(range, slice));
-            group <= lastGroup;
-            group++) {
-          neededGroups.set(group, selector.isGroupSelected(newFooter.groups().get(group)));
-        }
-      }
-    }
-  }
-
-  private BucketRange findRange(FileSlice slice) throws CorruptFileException {
-    return requireNonNull(footer).getRange(slice);
-  }
-
-  /** The versions of a base are sparse, so its slices are widened to their whole range. */
-  private long getFirstRow(BucketRange range, FileSlice slice) {
-    return range.firstRow() + (isBase() ? 0 : slice.startOffset() - range.startOffset());
-  }
-
-  private long getEndRow(BucketRange range, FileSlice slice) {
-    return range.firstRow()
-        + (isBase() ? range.rowCount() : slice.endOffset() - range.startOffset());
-  }
-
-  private boolean isBase() {
-    return requireNonNull(footer).layout().isBase();
   }
 
   private void wrapGroup(FileFooter currentFooter, int group) throws IOException {
     if (group == wrappedGroup) {
       return;
     }
-    if (fetcher.getChunkOffsets(group) == null) {
-      BitSet groups = (BitSet) neededGroups.clone();
-      groups.clear(0, group);
-      fetcher.fetch(
-          requireNonNull(source), getSlice().getFileName(), currentFooter, fields, groups);
-    }
-    int[] offsets = requireNonNull(fetcher.getChunkOffsets(group));
+    int[] offsets = prefetcher.nextGroup(group);
     List<ChunkInfo> chunks = currentFooter.groups().get(group).chunks();
     for (int field = fields.nextSetBit(0); field >= 0; field = fields.nextSetBit(field + 1)) {
-      readers.get(field).wrap(chunks.get(field), fetcher.getArray(), offsets[field]);
+      readers.get(field).wrap(chunks.get(field), prefetcher.getBuffer(), offsets[field]);
     }
     wrappedGroup = group;
   }

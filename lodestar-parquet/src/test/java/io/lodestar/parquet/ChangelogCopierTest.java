@@ -74,7 +74,7 @@ class ChangelogCopierTest {
     // Encoding would move the page boundary from row 3,000 to row 4,096.
     FileSlice second = slices.get(1);
     byte[] source = table.getFile(second.location());
-    FileFooter footer = FileFooter.read(RangeSource.wrap(source), "source", source.length);
+    FileFooter footer = FileFooter.read(RangeSource.wrap(source), "source", source.length, 1024);
     int field = footer.layout().getColumnField(RandomTable.SCHEMA.getColumnIndex("note"));
     ChunkInfo chunk = footer.groups().get(0).chunks().get(field);
     int start = (int) chunk.position();

@@ -92,6 +92,37 @@ class HistoryBenchmark {
     }
   }
 
+  /** Each bucket of the scan has files of its own, as when its leader is on another node. */
+  @Test
+  void measureReadsFromASlowBlobStore() throws Exception {
+    try (var server = new SlowFileServer()) {
+      writeFiles();
+      List<FileSlice> scannedSlices =
+          slices.stream()
+              .filter(slice -> slice.bucket() % 6 == 0)
+              .map(slice -> server.toRemoteSlice(slice, slice.bucket()))
+              .toList();
+      slices.replaceAll(slice -> server.toRemoteSlice(slice, 0));
+      int[] columns = {SCHEMA.getColumnIndex("price_cents")};
+      BitSet selected = new BitSet();
+      selected.set(columns[0]);
+      var selection =
+          new RowSelection(SCHEMA, selected, ComparisonParser.parse(SCHEMA, "stock >= 400"));
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        assertThat(measure("read changes", () -> runInParallel(part -> readChanges(part, null))))
+            .isEqualTo(CHANGE_COUNT);
+        System.out.println(server.takeStatistics());
+        long startNanos = System.nanoTime();
+        assertThat(sumRows(scannedSlices, selection, columns)).isPositive();
+        System.out.printf(
+            "as-of scan of 10 buckets: %.2f s, %s%n",
+            (System.nanoTime() - startNanos) / 1e9, server.takeStatistics());
+      }
+    } finally {
+      threads.shutdown();
+    }
+  }
+
   private void writeFiles() throws IOException {
     List<InventoryGenerator> buckets =
         IntStream.range(0, BUCKET_COUNT)

@@ -57,7 +57,7 @@ class HttpFileOpenerTest {
   void failsWhenEveryAttemptStalls() {
     faults.addAll(Collections.nCopies(3, Fault.STALLED_BODY));
     assertThatThrownBy(() -> readChanges(Duration.ofMillis(100)))
-        .hasMessageContaining("3 attempts: no complete response within 100 ms")
+        .hasMessageContaining("3 attempts: no data for 100 ms")
         .hasMessageNotContaining("secret");
   }
 

@@ -118,7 +118,8 @@ final class ColdReadWorker {
   private void requestPlan() {
     List<OffsetRange> ranges = new ArrayList<>();
     remaining.forEach((bucket, range) -> ranges.add(new OffsetRange(bucket, range[0], range[1])));
-    int maxSliceCount = Math.max(1, HistoryRpcs.MAX_SLICE_COUNT / ranges.size());
+    // A plan takes no further bucket at half its limit. With all buckets, each file is read once.
+    int maxSliceCount = Math.max(1, HistoryRpcs.MAX_SLICE_COUNT / 2 / ranges.size());
     client
         .call(
             HistoryRpcs.PLAN_CHANGES,

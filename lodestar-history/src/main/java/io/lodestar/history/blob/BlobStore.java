@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.lodestar.parquet.RangeSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,11 +12,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.RangeReadable;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects under one location, addressed by relative name. An object appears whole or not at
@@ -36,9 +39,16 @@ public final class BlobStore implements AutoCloseable {
   private final DelegateFileIO io;
   private final String root;
   private final Signer signer;
+  private final @Nullable Executor readExecutor;
 
   /** Takes ownership of {@code io}, whose input streams must be {@link RangeReadable}. */
   public BlobStore(DelegateFileIO io, String root, Signer signer) {
+    this(io, root, signer, null);
+  }
+
+  /** With a {@code readExecutor}, readers of history keep several requests in flight. */
+  BlobStore(DelegateFileIO io, String root, Signer signer, @Nullable Executor readExecutor) {
+    this.readExecutor = readExecutor;
     this.io = io;
     this.root = root.replaceAll("/+$", "");
     this.signer = signer;
@@ -119,6 +129,13 @@ public final class BlobStore implements AutoCloseable {
       throw new UncheckedIOException(
           "cannot read " + length + " bytes at " + position + " of " + getLocation(name), e);
     }
+  }
+
+  /** Returns {@code name} as a source for the readers of Parquet files. */
+  public RangeSource openSource(String name) {
+    return RangeSource.withExecutor(
+        (position, array, offset, length) -> readRange(name, position, array, offset, length),
+        readExecutor);
   }
 
   public boolean exists(String name) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.parquet.RangeSource;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class S3BlobStores {
   private static final Duration MAX_SIGNATURE_LIFETIME = Duration.ofDays(7);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Leaves most of the SDK's 50 connections to uploads and metadata. */
+  private static final int READ_THREAD_COUNT = 16;
 
   private record PresigningSigner(S3Presigner presigner) implements BlobStore.Signer {
     @Override
@@ -93,7 +97,11 @@ final class S3BlobStores {
     }
     var io = new S3FileIO(clientBuilder::build);
     io.initialize(Map.of("s3.checksum-enabled", "true"));
-    return new BlobStore(io, location, new PresigningSigner(presignerBuilder.build()));
+    return new BlobStore(
+        io,
+        location,
+        new PresigningSigner(presignerBuilder.build()),
+        RangeSource.newReadExecutor(READ_THREAD_COUNT));
   }
 
   private static Region resolveRegion(S3Options options) {

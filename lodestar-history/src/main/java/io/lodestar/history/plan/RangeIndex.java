@@ -155,11 +155,7 @@ public final class RangeIndex {
 
   /** Returns an opener for the names of this table's objects. */
   public FileOpener createOpener() {
-    return (name, _) ->
-        (position, array, offset, length) ->
-            store
-                .getBlobStore()
-                .readRange(store.getBlobName(name), position, array, offset, length);
+    return (name, _) -> store.getBlobStore().openSource(store.getBlobName(name));
   }
 
   private BucketHistory findHistory(int bucket, long endOffset) {
