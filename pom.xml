@@ -72,6 +72,13 @@
       </dependency>
       <dependency>
         <groupId>io.lodestar</groupId>
+        <artifactId>lodestar-core</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.lodestar</groupId>
         <artifactId>lodestar-parquet</artifactId>
         <version>${project.version}</version>
       </dependency>

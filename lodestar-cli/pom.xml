@@ -12,6 +12,8 @@
   <properties>
     <!-- One test JVM, with its cluster, per 8 cores. -->
     <forkCount>0.125C</forkCount>
+    <!-- BenchIT takes longest, and must not start last. -->
+    <failsafe.runOrder>alphabetical</failsafe.runOrder>
   </properties>
 
   <dependencies>

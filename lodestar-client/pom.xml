@@ -22,5 +22,10 @@
       <groupId>io.lodestar</groupId>
       <artifactId>lodestar-parquet</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

@@ -24,6 +24,7 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Schema;
 import java.io.Closeable;
@@ -33,11 +34,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -45,14 +44,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Three nodes in virtual time that speak the data protocol for one bucket. They share one state, as
  * if replication were instant, and follow the session rules of {@link WriteRequestWriter}.
  */
-final class FakeCluster implements Environment, EventLoop, Network {
+final class FakeCluster extends ManualEventLoop implements Environment, Network {
   static final Schema SCHEMA = Schema.parse("id BIGINT, stock BIGINT", "id");
   static final long LATENCY_NANOS = 100_000;
 
@@ -61,8 +59,6 @@ final class FakeCluster implements Environment, EventLoop, Network {
     KILLED,
     PAUSED
   }
-
-  private record Task(long dueNanos, long order, Runnable action) {}
 
   private static final class Session {
     final Map<Long, Long> offsets = new HashMap<>();
@@ -83,18 +79,13 @@ final class FakeCluster implements Environment, EventLoop, Network {
   BooleanSupplier losesLeadershipAfterApply = () -> false;
   int connectionCount;
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private final List<FakeConnection> connections = new ArrayList<>();
   private final Map<Long, Session> sessions = new HashMap<>();
   private final RpcServer rpc = new RpcServer(this);
-  private final Random random;
-  private long nowNanos;
-  private long taskCount;
   private long stampFloor = Long.MIN_VALUE;
 
   FakeCluster(long seed) {
-    random = new Random(seed);
+    super(new Random(seed));
     rpc.registerImmediate(
         AdminRpcs.GET_ROUTING,
         (request, context) -> {
@@ -110,22 +101,14 @@ final class FakeCluster implements Environment, EventLoop, Network {
         });
   }
 
-  void runFor(Duration duration) {
-    long endNanos = nowNanos + duration.toNanos();
-    while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
-      runNextTask();
-    }
-    nowNanos = endNanos;
-  }
-
   /** Returns the virtual time that passed until {@code condition} held. */
   Duration runUntil(BooleanSupplier condition) {
-    long startNanos = nowNanos;
+    long startNanos = getNanoTime();
     while (!condition.getAsBoolean()) {
-      assertThat(nowNanos - startNanos).isLessThan(TimeUnit.MINUTES.toNanos(5));
+      assertThat(getNanoTime() - startNanos).isLessThan(TimeUnit.MINUTES.toNanos(5));
       runNextTask();
     }
-    return Duration.ofNanos(nowNanos - startNanos);
+    return Duration.ofNanos(getNanoTime() - startNanos);
   }
 
   void setNodeState(int nodeId, NodeState state) {
@@ -157,33 +140,6 @@ final class FakeCluster implements Environment, EventLoop, Network {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable action) {
-    var task = new Task(nowNanos + delayNanos, taskCount++, action);
-    tasks.add(task);
-    return () -> tasks.remove(task);
-  }
-
-  @Override
-  public void execute(Runnable action) {
-    schedule(0, action);
-  }
-
-  @Override
-  public long getNanoTime() {
-    return nowNanos;
-  }
-
-  @Override
-  public long getCurrentTimeMicros() {
-    return nowNanos / 1000;
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return random;
-  }
-
-  @Override
   public EventLoop newEventLoop(String name) {
     return this;
   }
@@ -206,12 +162,6 @@ final class FakeCluster implements Environment, EventLoop, Network {
   @Override
   public void halt(String reason, Throwable cause) {
     throw new AssertionError(reason, cause);
-  }
-
-  private void runNextTask() {
-    Task task = tasks.remove();
-    nowNanos = Math.max(nowNanos, task.dueNanos());
-    task.action().run();
   }
 
   private Refusal checkLeadership(int nodeId) {

@@ -57,6 +57,18 @@ class RetryTest {
   }
 
   @Test
+  void controlCallWithShortTimeoutTriesAnotherNode() {
+    for (int silentId = 1; silentId <= 3; silentId++) {
+      cluster = new FakeCluster(1);
+      cluster.setNodeState(silentId, NodeState.PAUSED);
+
+      table = openTable(CONFIG.withRequestTimeout(Duration.ofMillis(400)));
+
+      assertThat(table.getSchema()).isEqualTo(FakeCluster.SCHEMA);
+    }
+  }
+
+  @Test
   void silentLeaderIsLeftAfterOneSecond() {
     await(write(0));
     cluster.setNodeState(1, NodeState.PAUSED);

@@ -25,11 +25,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs a small version of the reference workload against {@link ModelStore}. */
 @Timeout(120)
+@Execution(ExecutionMode.CONCURRENT)
 class CoordinatorTest {
   private static final Map<Defect, Future<JsonNode>> DEFECT_REPORTS = new EnumMap<>(Defect.class);
 

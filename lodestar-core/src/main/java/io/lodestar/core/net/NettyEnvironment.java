@@ -75,11 +75,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     network.pinFirstCluster();
   }
 
-  /** Returns the number of open inbound connections of clients. */
-  public int getClientConnectionCount() {
-    return network.getClientConnectionCount();
-  }
-
   @Override
   public boolean isBlockingAllowed() {
     return !NettyEventLoop.isLoopThread();

@@ -143,10 +143,6 @@ final class NettyNetwork implements Network {
     }
   }
 
-  int getClientConnectionCount() {
-    return clientConnectionCount.get();
-  }
-
   Caller authenticate(Channel channel, String token) throws CloseNotice {
     if (authenticator == null) {
       return Caller.UNRESTRICTED;

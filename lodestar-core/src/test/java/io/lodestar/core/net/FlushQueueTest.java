@@ -2,17 +2,15 @@ package io.lodestar.core.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.core.runtime.EventLoop;
-import java.util.ArrayList;
+import io.lodestar.core.runtime.ManualEventLoop;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class FlushQueueTest {
-  private static final long STEP_NANOS = 100_000;
-  private final ManualLoop loop = new ManualLoop();
+  private static final Duration STEP = Duration.ofNanos(100_000);
+  private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
 
   @Test
   void sharesRateEvenlyAmongBusyConnections() {
@@ -30,7 +28,7 @@ class FlushQueueTest {
   @Test
   void delaysOnlyFlushesBeyondBurstAfterIdlePeriod() {
     var queue = new FlushQueue(loop, 4000);
-    loop.advanceTime(60_000_000_000L);
+    loop.runFor(Duration.ofMinutes(1));
     int[] flushCount = {0};
     for (int i = 0; i < 100; i++) {
       queue.add(() -> flushCount[0]++);
@@ -50,7 +48,7 @@ class FlushQueueTest {
     }
     for (int step = 0; step <= 10; step++) {
       queue.runDueFlushes();
-      loop.advanceTime(100_000_000);
+      loop.runFor(Duration.ofMillis(100));
     }
 
     assertThat(Arrays.stream(flushCounts).sum()).isEqualTo(501);
@@ -63,7 +61,7 @@ class FlushQueueTest {
       requestFlushes(queue, flushCounts, index);
     }
     for (int step = 0; step < 10_000; step++) {
-      loop.advanceTime(STEP_NANOS);
+      loop.runFor(STEP);
       queue.runDueFlushes();
     }
     return flushCounts;
@@ -75,46 +73,5 @@ class FlushQueueTest {
           flushCounts[index]++;
           requestFlushes(queue, flushCounts, index);
         });
-  }
-
-  private static final class ManualLoop implements EventLoop {
-    private record Task(long dueNanos, Runnable action) {}
-
-    private final List<Task> tasks = new ArrayList<>();
-    private long nowNanos;
-
-    void advanceTime(long nanos) {
-      nowNanos += nanos;
-      List<Task> dueTasks = tasks.stream().filter(task -> task.dueNanos() <= nowNanos).toList();
-      tasks.removeAll(dueTasks);
-      dueTasks.forEach(task -> task.action().run());
-    }
-
-    @Override
-    public void execute(Runnable action) {
-      schedule(0, action);
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable action) {
-      var task = new Task(nowNanos + delayNanos, action);
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public long getNanoTime() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getCurrentTimeMicros() {
-      return nowNanos / 1000;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return new SplittableRandom(1);
-    }
   }
 }

@@ -7,10 +7,9 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,12 +20,11 @@ import org.junit.jupiter.api.Test;
 
 /** Whatever a client sends, a stream endpoint serves it or rejects it as malformed. */
 class SubscriberFuzzTest {
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
 
   @Test
   void mutatedFramesNeverRaiseAnotherException() {
     var random = new SplittableRandom(1);
-    var loop = new QueueLoop();
     var endpoint = new StreamEndpoint(loop, loop, 1, 1 << 20, Compression.LZ4);
     endpoint.addShard(0, new ShardTap(loop, endpoint));
     var bits = BitSet.valueOf(new long[] {-1});
@@ -56,8 +54,8 @@ class SubscriberFuzzTest {
   }
 
   private void runTasks(int maxCount) {
-    for (int i = 0; i < maxCount && !tasks.isEmpty(); i++) {
-      tasks.remove().run();
+    for (int i = 0; i < maxCount && loop.hasDueTask(); i++) {
+      loop.runNextTask();
     }
   }
 
@@ -68,34 +66,6 @@ class SubscriberFuzzTest {
     return random.nextInt(10) == 0
         ? Arrays.copyOf(frame, random.nextInt(1, 2 * frame.length))
         : frame;
-  }
-
-  /** Queues tasks, and never fires a timer. */
-  private final class QueueLoop implements EventLoop {
-    @Override
-    public void execute(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      return () -> {};
-    }
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public long getCurrentTimeMicros() {
-      return 0;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      throw new UnsupportedOperationException();
-    }
   }
 
   private static final class DiscardingConnection implements Connection {

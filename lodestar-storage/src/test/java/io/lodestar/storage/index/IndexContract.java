@@ -213,7 +213,7 @@ abstract class IndexContract {
       for (int id = 0; id < 60_000; id++) {
         bucket.putRow(new RowKey(id, id), 200);
         if (id % 100 == 0) {
-          harness.getEnvironment().runLoopTasks();
+          harness.getEnvironment().runDueTasks();
         }
         if (harness.getIndex().isFull()) {
           boolean[] isResumed = {false};

@@ -6,6 +6,7 @@ import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,7 @@ class WalModelTest {
         fixture.wal.sync(() -> syncedStateIndex = stateIndex);
       }
       startRead(groupId);
-      fixture.environment.advanceTime(random.nextInt(50));
+      fixture.environment.advanceTime(Duration.ofMillis(random.nextInt(50)));
       for (int taskCount = random.nextInt(6); taskCount > 0; taskCount--) {
         fixture.environment.runTask();
       }

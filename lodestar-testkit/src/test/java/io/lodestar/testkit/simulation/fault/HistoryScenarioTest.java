@@ -7,6 +7,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryReader;
@@ -22,8 +23,10 @@ import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +36,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,30 +200,12 @@ class HistoryScenarioTest {
   @ValueSource(longs = {900, 15_000})
   void compactionPausesBeforeItsCommit(long pauseMillis) {
     startScenario(4, Map.of("history.file-size", "16KiB"));
-    List<SimulatedProcess> paused = new ArrayList<>();
-    var lastReadNanos = new AtomicLong();
-    setFault(
-        (operation, location) -> {
-          // Only a compaction reads changelog files and writes one at the same instant.
-          long now = scenario.simulation.getNanoTime();
-          boolean isChangelog = location.contains("/changelog/");
-          if (isChangelog && operation == Operation.READ) {
-            lastReadNanos.set(now);
-          } else if (isChangelog
-              && operation == Operation.WRITE_RESPONSE
-              && lastReadNanos.get() == now
-              && paused.isEmpty()) {
-            paused.add(scenario.simulation.getCurrentProcess());
-            paused.getFirst().pause();
-          }
-          return false;
-        });
-    scenario.cluster.pollUntil("a compaction is paused", () -> !paused.isEmpty());
+    SimulatedProcess paused = pauseCompaction(scenario.cluster, () -> true);
     for (long elapsed = 0; elapsed < pauseMillis; elapsed += 300) {
       scenario.workload.scanRandomHistory();
       scenario.runMillis(300);
     }
-    paused.getFirst().resume();
+    paused.resume();
     for (int round = 0; round < 30; round++) {
       scenario.workload.scanRandomHistory();
       scenario.runMillis(300);
@@ -227,6 +214,45 @@ class HistoryScenarioTest {
         .anyMatch(Segment::compacted);
     assertThat(scenario.workload.getHistory().countScans()).isGreaterThan(10);
     verifyScenario();
+  }
+
+  /** Expiry would drop the segments that the compaction is about to replace. */
+  @Test
+  void expiryWaitsForRunningCompaction() {
+    var simulation = new Simulation(SEED);
+    var cluster = new SimulatedCluster(simulation, 4, SETTINGS);
+    var workload = Workload.createOnHealthyCluster(cluster, 1, 3);
+    TableInfo table = workload.getTable();
+    workload.await(
+        "the retention is set",
+        workload
+            .getAdminClient()
+            .getContext()
+            .callMutation(
+                AdminRpcs.SET_TABLE_OPTIONS,
+                id -> new AdminRpcs.SetTableOptions(id, table.name(), Map.of("retention", "2s"))));
+    writePeriodically(simulation, workload.addClient(SimulatedCluster.TIMEOUT));
+    LongSupplier earliestOffset =
+        () ->
+            new BlobChecker(cluster, table)
+                .getReader()
+                .openIndex(table)
+                .getHead()
+                .earliestOffsets()[0];
+    SimulatedProcess controller =
+        cluster.findLeader(GroupIds.CONTROLLER).orElseThrow().getProcess();
+
+    for (int round = 0; round < 5; round++) {
+      SimulatedProcess paused =
+          pauseCompaction(cluster, () -> !controller.equals(simulation.getCurrentProcess()));
+      long offset = earliestOffset.getAsLong();
+      // After a longer pause the task would move to another node.
+      simulation.runFor(Duration.ofMillis(1800));
+
+      assertThat(earliestOffset.getAsLong()).isEqualTo(offset);
+      paused.resume();
+      cluster.pollUntil("changes expire", () -> earliestOffset.getAsLong() > offset);
+    }
   }
 
   @Test
@@ -259,6 +285,40 @@ class HistoryScenarioTest {
               Optional.ofNullable(change.after())
                   .map(item -> List.of(change.offset(), item.writeId())));
     }
+  }
+
+  /** Pauses the next process that has uploaded a compacted file while it {@code isEligible}. */
+  private static SimulatedProcess pauseCompaction(
+      SimulatedCluster cluster, BooleanSupplier isEligible) {
+    Simulation simulation = cluster.getSimulation();
+    List<SimulatedProcess> paused = new ArrayList<>();
+    var lastReadNanos = new AtomicLong();
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) -> {
+              // Only a compaction reads changelog files and writes one at the same instant.
+              long now = simulation.getNanoTime();
+              boolean isChangelog = location.contains("/changelog/");
+              if (isChangelog && operation == Operation.READ) {
+                lastReadNanos.set(now);
+              } else if (isChangelog
+                  && operation == Operation.WRITE_RESPONSE
+                  && lastReadNanos.get() == now
+                  && paused.isEmpty()
+                  && isEligible.getAsBoolean()) {
+                paused.add(simulation.getCurrentProcess());
+                paused.getFirst().pause();
+              }
+              return false;
+            });
+    cluster.pollUntil("a compaction is paused", () -> !paused.isEmpty());
+    return paused.getFirst();
+  }
+
+  private static void writePeriodically(Simulation simulation, RecordingClient client) {
+    client.write(Scenario.addStock(1));
+    simulation.schedule(Duration.ofMillis(50), () -> writePeriodically(simulation, client));
   }
 
   private void startScenario(int nodeCount, Map<String, String> overrides) {

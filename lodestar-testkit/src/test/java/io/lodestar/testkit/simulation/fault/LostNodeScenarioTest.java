@@ -17,6 +17,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -93,6 +94,39 @@ class LostNodeScenarioTest {
 
     assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
         .isEqualTo(5);
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void markerOfLostMajorityWinsOverUnpublishedCommitOfEqualSequence() {
+    var scenario = new Scenario(15);
+    SimulatedNode survivor = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    MemoryFileIO blobs = scenario.cluster.getBlobs();
+    List<String> heads = new ArrayList<>();
+    List<String> markers = new ArrayList<>();
+    blobs.setFaultInjector(
+        (operation, location) -> {
+          if (operation == MemoryFileIO.Operation.WRITE_RESPONSE && location.endsWith(".head")) {
+            // The survivor appends this commit to its own log, and cannot replicate it.
+            scenario.cluster.partitionFromNodes(survivor);
+            heads.add(location);
+          } else if (operation == MemoryFileIO.Operation.WRITE_RESPONSE
+              && location.contains("/commits/")
+              && heads.size() > 1) {
+            markers.add(location);
+          }
+          return false;
+        });
+    scenario.simulation.runUntil(
+        "the majority writes a marker", SimulatedCluster.TIMEOUT, () -> !markers.isEmpty());
+    byte[] marker = blobs.getObjects().get(markers.getFirst());
+    assertThat(heads).as("one commit on each side of the partition").hasSize(2);
+    blobs.setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    scenario.stopLoad();
+
+    loseOtherNodes(scenario, survivor);
+
+    assertThat(blobs.getObjects().get(markers.getFirst())).isEqualTo(marker);
     replaceNodesAndVerify(scenario);
   }
 

@@ -1,0 +1,108 @@
+package io.lodestar.server.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Defaults;
+import com.google.common.reflect.Reflection;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.BucketIndex.ProbeResult;
+import io.lodestar.storage.index.BucketIndex.ReadCallback;
+import io.lodestar.storage.index.ShardIndex;
+import java.lang.reflect.Method;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** How a leader overlaps the index reads of its queued writes. */
+class PrefetchTest {
+  private static final Schema SCHEMA = Schema.parse("id BIGINT", "id");
+  private static final TableInfo TABLE =
+      new TableInfo(1, new UUID(1, 1), "items", SCHEMA, 1, 3, Map.of());
+  private static final int RUN_LENGTH = 20;
+
+  private final ArrayDeque<ReadCallback> pendingReads = new ArrayDeque<>();
+  private final Leader leader = createLeader();
+
+  /** Before the flush only the key 0 needs a read; afterwards every key does. */
+  private boolean isFlushed;
+
+  /** Read one at a time, such keys starved a bucket during a bulk load. */
+  @Test
+  void keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether() {
+    submitRun(0);
+    submitRun(RUN_LENGTH);
+    assertThat(pendingReads).hasSize(1);
+
+    isFlushed = true;
+    pendingReads.remove().onRow(null);
+
+    assertThat(pendingReads).hasSize(2 * RUN_LENGTH - 1);
+  }
+
+  private Leader createLeader() {
+    var loop = new ManualEventLoop(new SplittableRandom(1));
+    var context =
+        new BucketContext(
+            loop,
+            createStub(ShardIndex.class),
+            createStub(ChangelogListener.class),
+            createStub(IndexRecovery.class),
+            createStub(HistoryFence.class),
+            new RequestBudget(1 << 20),
+            new RequestBudget(1 << 20),
+            new RequestMetrics(loop),
+            new RequestMetrics(loop),
+            Long.MAX_VALUE);
+    BucketIndex index =
+        Reflection.newProxy(
+            BucketIndex.class, (_, method, arguments) -> callIndex(method, arguments));
+    var rows = new BucketRows(context, index, 0, createStub(Changelog.class), () -> {});
+    rows.updateReadiness();
+    return new Leader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
+  }
+
+  private Object callIndex(Method method, Object[] arguments) {
+    if (method.getName().equals("probe")) {
+      long id = Bytes.getLong((byte[]) arguments[0], (int) arguments[1]);
+      return id == 0 || isFlushed ? ProbeResult.NEEDS_IO : ProbeResult.ABSENT;
+    }
+    if (method.getName().equals("read")) {
+      pendingReads.add((ReadCallback) arguments[arguments.length - 1]);
+    }
+    return Defaults.defaultValue(method.getReturnType());
+  }
+
+  /** Submits a run of upserts whose ids equal their sequence numbers. */
+  private void submitRun(int firstId) {
+    var frame = new ByteWriter();
+    for (int id = firstId; id < firstId + RUN_LENGTH; id++) {
+      var row = new RowBuilder(SCHEMA);
+      row.setLong(0, id);
+      var operation = new ByteWriter();
+      OperationWriter.writeUpsert(operation, row, List.of());
+      frame.writeSizedBytes(operation.toByteArray());
+    }
+    byte[] array = frame.toByteArray();
+    leader.submit(
+        createStub(Responder.class),
+        new WriteRun(
+            0, TABLE.getGroupId(0), 1, 1, 1, 0, 0, firstId, RUN_LENGTH, array, 0, array.length));
+  }
+
+  private static <T> T createStub(Class<T> type) {
+    return Reflection.newProxy(
+        type, (_, method, _) -> Defaults.defaultValue(method.getReturnType()));
+  }
+}
