@@ -3,6 +3,7 @@ package io.lodestar.server.placement;
 import io.lodestar.core.admin.TableMetadata;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -26,8 +27,12 @@ final class LeaderBalancer {
 
   void balanceLeaders() {
     for (TableMetadata table : plan.getMetadata().tables().values()) {
-      long[] groupIds =
-          IntStream.range(0, table.buckets().size()).mapToLong(table.info()::getGroupId).toArray();
+      // Heaviest first: otherwise light buckets fill the node that a heavy one should move to.
+      List<Long> groupIds =
+          IntStream.range(0, table.buckets().size())
+              .mapToObj(table.info()::getGroupId)
+              .sorted(Comparator.comparingInt(groupId -> -weights.getWeightInTable(groupId)))
+              .toList();
       var tableLeaders = new LoadCounts(plan.getMetadata());
       for (long groupId : groupIds) {
         tableLeaders.add(getLeader(groupId), groupId, weights.getWeightInTable(groupId));
