@@ -25,12 +25,19 @@ final class TableTiering {
   private static final Logger LOG = LoggerFactory.getLogger(TableTiering.class);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The first round of a node is this much earlier than that of the node with the id before it. */
+  private static final long ROUND_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A marker has an offset for every bucket, and every node reads it. */
+  private static final int MAX_MARKER_OFFSETS_PER_SECOND = 2000;
+
   private final TieringContext context;
   private final HistoryService history;
   private final List<ShardTiering> shards;
   private final TableInfo table;
   private final Backoff roundBackoff;
   private final Backoff markerBackoff;
+  private final long markerIntervalNanos;
   private long roundStartNanos;
   private long markerCheckNanos;
   private boolean inRound;
@@ -47,8 +54,16 @@ final class TableTiering {
     long tickNanos = history.getTickNanos();
     roundBackoff = new Backoff(context.loop(), "Tiering" + suffix, tickNanos);
     markerBackoff = new Backoff(context.loop(), "Reading the commit marker" + suffix, tickNanos);
-    roundStartNanos = context.loop().getNanoTime();
-    markerCheckNanos = roundStartNanos - tickNanos;
+    markerIntervalNanos =
+        Math.clamp(
+            TimeUnit.SECONDS.toNanos(table.bucketCount()) / MAX_MARKER_OFFSETS_PER_SECOND,
+            tickNanos / 2,
+            Math.max(tickNanos, context.intervalNanos()));
+    long nowNanos = context.loop().getNanoTime();
+    // All nodes get their first changes together, and would offer all their files together.
+    roundStartNanos =
+        nowNanos - (context.nodeId() - 1) * ROUND_SPACING_NANOS % context.intervalNanos();
+    markerCheckNanos = nowNanos - markerIntervalNanos;
   }
 
   /** Called periodically while a local replica has changes above its tiered offset. */
@@ -56,7 +71,7 @@ final class TableTiering {
     long now = context.loop().getNanoTime();
     if (!checkingMarker
         && !markerBackoff.isWaiting()
-        && now - markerCheckNanos >= history.getTickNanos() / 2) {
+        && now - markerCheckNanos >= markerIntervalNanos) {
       markerCheckNanos = now;
       checkMarker();
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
  * @param fileBytes the encoded size of the changes that make a file worth writing early
  */
 record TieringContext(
+    int nodeId,
     EventLoop loop,
     ControllerClient controller,
     Executor executor,

@@ -55,6 +55,7 @@ public final class TieringService {
     int threadCount = config.get(Settings.TIERING_THREADS);
     context =
         new TieringContext(
+            node.self().id(),
             node.controlLoop(),
             node.controller(),
             node.environment().newBackgroundExecutor("tiering", threadCount),
