@@ -3,6 +3,7 @@ package io.lodestar.core.rpc;
 import com.google.common.base.Enums;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import java.util.concurrent.TimeUnit;
 
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class RpcFrames {
 
+  record RequestHeader(long callId, String method, long timeoutNanos) {}
+
   private RpcFrames() {}
 
   static ByteWriter encodeRequest(long callId, String method, long timeoutNanos, Object request) {
@@ -26,6 +29,17 @@ final class RpcFrames {
     frame.writeVarLong(TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeoutNanos)));
     frame.writeBytes(Json.encode(request));
     return frame;
+  }
+
+  static RequestHeader decodeHeader(ByteReader reader) {
+    int frameType = reader.readByte();
+    if (frameType != FrameType.RPC_REQUEST) {
+      throw new MalformedDataException("frame type " + frameType + " is not an RPC request");
+    }
+    return new RequestHeader(
+        reader.readVarLong(),
+        reader.readString(),
+        TimeUnit.MILLISECONDS.toNanos(reader.readVarLong()));
   }
 
   static ByteWriter encodeResponse(long callId, Object response) {

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
-import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
@@ -14,7 +13,6 @@ import io.lodestar.core.security.Permission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,23 +85,26 @@ public final class RpcServer implements ConnectionListener {
     }
   }
 
+  /**
+   * Returns the timeout of a request, without decoding its body. Throws {@link
+   * MalformedDataException}.
+   */
+  public static long readTimeoutNanos(byte[] frame) {
+    return RpcFrames.decodeHeader(new ByteReader(frame)).timeoutNanos();
+  }
+
   @Override
   public void onFrame(Connection connection, byte[] frame) {
     var reader = new ByteReader(frame);
-    int frameType = reader.readByte();
-    if (frameType != FrameType.RPC_REQUEST) {
-      throw new MalformedDataException("frame type " + frameType + " is not an RPC request");
-    }
-    long callId = reader.readVarLong();
-    String methodName = reader.readString();
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(reader.readVarLong());
+    RpcFrames.RequestHeader header = RpcFrames.decodeHeader(reader);
     CompletableFuture<?> result =
-        startCall(methodName, reader, new RpcContext(connection.getCaller(), timeoutNanos));
+        startCall(
+            header.method(), reader, new RpcContext(connection.getCaller(), header.timeoutNanos()));
     activeCallCount++;
     result.whenCompleteAsync(
         (response, failure) -> {
           activeCallCount--;
-          connection.send(encodeResult(callId, methodName, response, failure));
+          connection.send(encodeResult(header.callId(), header.method(), response, failure));
         },
         loop);
   }

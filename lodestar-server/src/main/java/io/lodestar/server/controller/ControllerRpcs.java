@@ -68,8 +68,8 @@ public final class ControllerRpcs {
   public record FullReport(NodeReport report, List<LeaderReport> leaders) {}
 
   /**
-   * Reports a node's state. The leader answers once it has newer metadata, or after {@code
-   * maxWaitMillis}.
+   * Reports a node's state. The leader answers a complete report at once, and a delta once it has
+   * newer metadata or after {@code maxWaitMillis}.
    *
    * @param baseReportId the report to which the two lists are a delta, or 0 if they are complete
    * @param acceptsReferral false if the previous referral failed

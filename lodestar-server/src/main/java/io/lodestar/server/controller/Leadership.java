@@ -93,7 +93,9 @@ final class Leadership {
     boolean accepted =
         sender != null && sender.state().isMember() && tracker.recordHeartbeat(heartbeat);
     var release = new CompletableFuture<Empty>();
-    if (accepted && knownVersion >= getMetadata().version()) {
+    // A complete report may have waited among those of all nodes, and would be sent again if it
+    // timed out.
+    if (accepted && heartbeat.baseReportId() != 0 && knownVersion >= getMetadata().version()) {
       heldHeartbeats.put(nodeId, release);
       node.controlLoop()
           .schedule(

@@ -26,6 +26,14 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatSender {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /**
+   * A new leader receives the complete reports of all nodes at once, and retries would only add to
+   * them.
+   */
+  private static final long COMPLETE_REPORT_TIMEOUT_PER_NODE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** For a few intervals after a change, heartbeats are this many times as frequent. */
@@ -146,14 +154,15 @@ final class HeartbeatSender {
             former,
             waitMillis,
             !relayFailed);
+    long waitNanos =
+        acceptedReportId == 0
+            ? cache.getMetadata().nodes().size() * COMPLETE_REPORT_TIMEOUT_PER_NODE_NANOS
+            : TimeUnit.MILLISECONDS.toNanos(waitMillis);
     // Until this report is known to be accepted, the next one is complete.
     acceptedReportId = 0;
     reportedLeaders = Map.of();
     return node.controller()
-        .callLeader(
-            ControllerRpcs.HEARTBEAT,
-            heartbeat,
-            TimeUnit.MILLISECONDS.toNanos(waitMillis) + RESPONSE_TIMEOUT_NANOS)
+        .callLeader(ControllerRpcs.HEARTBEAT, heartbeat, waitNanos + RESPONSE_TIMEOUT_NANOS)
         .thenCompose(
             response -> {
               setControllerReachable();

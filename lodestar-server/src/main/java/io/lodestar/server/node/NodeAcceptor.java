@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Assigns a node's inbound connections to its shards, stream loops and control loop. */
 final class NodeAcceptor implements Network.Acceptor {
   private final EventLoop controlLoop;
-  private final RpcServer rpcServer;
+  private final CallScheduler calls;
   private volatile @Nullable Member member;
 
   NodeAcceptor(EventLoop controlLoop, RpcServer rpcServer) {
     this.controlLoop = controlLoop;
-    this.rpcServer = rpcServer;
+    calls = new CallScheduler(controlLoop, rpcServer);
   }
 
   /** Until this call, only the calls of the control endpoint are served. */
@@ -59,7 +59,7 @@ final class NodeAcceptor implements Network.Acceptor {
       if (delegate == null) {
         Member current = member;
         if (frame[0] != FrameType.PEER_HELLO) {
-          delegate = rpcServer;
+          delegate = calls;
         } else if (current != null) {
           delegate = current.acceptControllerPeer(connection);
         } else {

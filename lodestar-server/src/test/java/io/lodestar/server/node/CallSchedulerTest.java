@@ -1,0 +1,128 @@
+package io.lodestar.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CallSchedulerTest {
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Integer> startedCalls = new ArrayList<>();
+  private final CallScheduler scheduler = new CallScheduler(new TaskLoop(), new SlowServer());
+  private long nowNanos;
+
+  @Test
+  void yieldsAfterEachSliceAndStartsNewestCallsFirst() {
+    List<Caller> callers = sendCalls(6, Duration.ofMinutes(1));
+    assertThat(startedCalls).containsExactly(0, 1);
+    assertThat(callers.subList(2, 6)).noneMatch(caller -> caller.reading);
+
+    tasks.remove().run();
+    assertThat(startedCalls).containsExactly(0, 1, 5, 4);
+
+    runTasks();
+    assertThat(startedCalls).containsExactly(0, 1, 5, 4, 3, 2);
+    assertThat(callers).allMatch(caller -> caller.reading);
+  }
+
+  @Test
+  void dropsExpiredCallsAndResumesTheirConnections() {
+    List<Caller> callers = sendCalls(6, Duration.ofNanos(CallScheduler.SLICE_NANOS * 3 / 4));
+    runTasks();
+
+    assertThat(startedCalls).containsExactly(0, 1, 5, 4);
+    assertThat(callers).allMatch(caller -> caller.reading);
+  }
+
+  private List<Caller> sendCalls(int count, Duration timeout) {
+    var frame = new ByteWriter();
+    frame.writeByte(FrameType.RPC_REQUEST);
+    frame.writeVarLong(0);
+    frame.writeString("method");
+    frame.writeVarLong(timeout.toMillis());
+    List<Caller> callers = IntStream.range(0, count).mapToObj(Caller::new).toList();
+    callers.forEach(caller -> scheduler.onFrame(caller, frame.toByteArray()));
+    return callers;
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  /** Takes half a slice per call. */
+  private final class SlowServer implements ConnectionListener {
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      startedCalls.add(((Caller) connection).index);
+      nowNanos += CallScheduler.SLICE_NANOS / 2;
+    }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {}
+  }
+
+  private static final class Caller implements Connection {
+    final int index;
+    boolean reading = true;
+
+    Caller(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void send(byte[] frame, int offset, int length) {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean newReading) {
+      reading = newReading;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class TaskLoop implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getNanoTime() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getCurrentTimeMicros() {
+      return nowNanos / 1000;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return new SplittableRandom(1);
+    }
+  }
+}
