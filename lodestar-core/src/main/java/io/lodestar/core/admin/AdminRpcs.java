@@ -53,7 +53,10 @@ public final class AdminRpcs {
    */
   public record RemoveNode(int nodeId, boolean lost) {}
 
-  /** Needs no controller. Fails with {@code NOT_FOUND} for an unknown table. */
+  /**
+   * Needs the controller only for a table that the node has never known. Fails with {@code
+   * NOT_FOUND} if the table does not exist, and with {@code UNAVAILABLE} if the node cannot tell.
+   */
   public static final RpcMethod<GetRouting, TableRouting> GET_ROUTING =
       RpcMethod.of(
           "admin.getRouting", GetRouting.class, TableRouting.class, Permission.AUTHENTICATED);

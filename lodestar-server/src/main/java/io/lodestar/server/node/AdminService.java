@@ -12,6 +12,8 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
@@ -32,8 +34,8 @@ final class AdminService {
   private final NodeContext node;
   private final MetadataCache cache;
   private final HeartbeatSender heartbeats;
-  private CompletableFuture<Empty> currentRefresh = completedFuture(Empty.INSTANCE);
-  private @Nullable CompletableFuture<Empty> nextRefresh;
+  private CompletableFuture<Boolean> currentRefresh = completedFuture(false);
+  private @Nullable CompletableFuture<Boolean> nextRefresh;
 
   AdminService(NodeContext node, MetadataCache cache, HeartbeatSender heartbeats) {
     this.node = node;
@@ -63,11 +65,19 @@ final class AdminService {
     boolean outdated =
         cache.getMetadata().findTable(request.table()) == null
             || cache.getMetadata().version() < request.knownVersion();
-    CompletableFuture<Empty> refresh =
-        request.fresh() || outdated ? refreshMetadata() : completedFuture(Empty.INSTANCE);
+    CompletableFuture<Boolean> refresh =
+        request.fresh() || outdated ? refreshMetadata() : completedFuture(false);
     return refresh.thenApply(
-        _ -> {
+        isCurrent -> {
           ClusterMetadata metadata = cache.getMetadata();
+          boolean hasSeenTable =
+              request.knownVersion() > 0 && metadata.version() >= request.knownVersion();
+          if (metadata.findTable(request.table()) == null && !isCurrent && !hasSeenTable) {
+            throw new RpcException(
+                RpcError.UNAVAILABLE,
+                "node %d knows no table '%s', and cannot reach the controller to confirm that"
+                    .formatted(node.self().id(), request.table()));
+          }
           return TableRouting.create(
               metadata, metadata.getTable(request.table()), request.knownVersion());
         });
@@ -83,12 +93,13 @@ final class AdminService {
   }
 
   /**
-   * Completes once the cache has everything committed before this call, or the controller has
-   * proved unreachable. Concurrent callers share one fetch, which starts after they all arrived.
+   * Gives true once the cache has everything committed before this call, or false once the
+   * controller has proved unreachable. Concurrent callers share one fetch, which starts after they
+   * all arrived.
    */
-  private CompletableFuture<Empty> refreshMetadata() {
+  private CompletableFuture<Boolean> refreshMetadata() {
     if (!heartbeats.isControllerReachable()) {
-      return completedFuture(Empty.INSTANCE);
+      return completedFuture(false);
     }
     if (nextRefresh == null) {
       nextRefresh =
@@ -103,7 +114,7 @@ final class AdminService {
     return nextRefresh;
   }
 
-  private CompletableFuture<Empty> fetchMetadata() {
+  private CompletableFuture<Boolean> fetchMetadata() {
     var request = new ControllerRpcs.FetchMetadata(cache.getMetadata().version());
     CompletableFuture<Empty> fetch =
         node.controller()
@@ -111,7 +122,7 @@ final class AdminService {
             .thenCompose(update -> cache.applyDelta(update.delta()));
     // The timeout also covers a stalled disk.
     return Futures.withTimeout(node.controlLoop(), 2 * REFRESH_TIMEOUT_NANOS, fetch)
-        .exceptionally(_ -> Empty.INSTANCE);
+        .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<ClusterStatus> getStatus() {

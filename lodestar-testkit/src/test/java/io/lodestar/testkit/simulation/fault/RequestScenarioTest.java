@@ -9,6 +9,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -16,7 +17,10 @@ import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.check.WriteRecord.Outcome;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +53,25 @@ class RequestScenarioTest {
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 1)));
     scenario.runMillis(100);
     assertThat(scenario.await(table.writeAsync(delete, "key"))).isNotEqualTo(original);
+  }
+
+  @Test
+  void nodeThatMissedTheCreationOfTableDoesNotDenyIt() {
+    var cluster = new SimulatedCluster(new Simulation(1), 4, Map.of());
+    SimulatedNode outdated = cluster.getNode(4);
+    cluster.partitionFromNodes(outdated);
+    var scenario = new Scenario(cluster, new Workload(cluster, 1, 3));
+    SimulatedClient client = scenario.client.getClient();
+    scenario.network.partition(client.hostName(), List.of("node1", "node2", "node3"));
+
+    var refresh = scenario.client.getTable().getContext().refreshInfo();
+    var opening = client.client().openTableAsync(scenario.workload.getTable().name());
+    scenario.runMillis(20_000);
+    scenario.network.heal();
+
+    assertThat(scenario.await(refresh)).isEqualTo(scenario.workload.getTable());
+    assertThat(scenario.await(opening).getInfo()).isEqualTo(scenario.workload.getTable());
+    scenario.verify();
   }
 
   @Test
