@@ -25,6 +25,31 @@ intact and its stored metadata did not know the table.
 What remains: if one replica is down and a second restarts before the first election, the bucket
 waits, as it does whenever one replica is down and another is recovering.
 
+## Survivors without a log
+
+Letting a bucket start on two replicas created a new case: both are lost, and the third has never
+received an entry. Five seeds in 109,000 found it. The survivor knew no configuration, so it had
+nobody to ask and could not campaign.
+
+| Option | Result |
+|---|---|
+| Take the configuration from the placement | Unsafe. The placement may be stale, and the lost nodes may have moved the group. That caused a second leader once. |
+| The controller creates the group again | Safe, but needs reports of empty replicas in heartbeats and a new field in stored metadata. Not built. |
+| **A survivor starts a new log, given proof that no log exists** | Chosen (`LogReplacement`). |
+
+The proof has three parts:
+
+- The placement and the lost nodes come from one version of the metadata, read linearizably after
+  the process started. Its hosts include every member, and the lost ones cannot have acted since.
+- Every other host answers a recovery round with no configuration and no known data loss, so none
+  has ever had a log. One that was wiped could have moved the group, so that case stays unavailable.
+- Only the lowest id starts the log. Two survivors can have different placements, so a replica also
+  holds back once a lower id has asked it.
+
+The lost log's term and epoch are unknown. History refuses ranges from an older epoch, and a former
+member that was down could return with a higher term, so both skip 10,000 for each lost node. The
+price is that every open stream of the bucket fails, not only those beyond the end of history.
+
 ## A sole seed
 
 A cluster that was grown from one node has one seed. With an empty disk that seed found no other

@@ -36,6 +36,9 @@ and 20 faults. The profile is flat: the largest item is JSON for the control pla
 | 200016 | Writes were refused after a forced recovery | The controller had forgotten an added column. The client's refusal is correct, but published files could hold that column too, and its id would have been reused. It is now restored from history. |
 | 403601 | After a forced recovery, an index disagreed with history | The survivor cut an uncommitted tail that had the length of published history, before the new epoch had compared the two. The log is now kept until then. |
 | 2102717 | A bucket stayed unavailable after one wiped disk | A replica that had been down since before its table existed counted as a second lost disk ([empty disks](empty-disks.md)). |
+| 3025924, 3027058, 3059585, 3060403, 3078924 | A bucket stayed unavailable after two nodes were declared lost | The survivor had been cut off since the table's creation, so it had no log and no configuration ([empty disks](empty-disks.md)). |
+| 3032838 | Two replicas were marked as having lost data, although their logs were complete | The first had caught up and reported itself healthy, but a full disk kept its cleared mark from being stored. The second disk was then restored, and a crash brought the first mark back. A replica now counts as recovering until the cleared mark is durable. |
+| 125 of 1,000 seeds of a new schedule | A client failed for ever with "table was dropped" | A node that had been cut off since before the table existed answered `NOT_FOUND`. No earlier schedule had hidden the checked table from a node. Seeds that end in 95 to 99 now do, if they have a spare node. |
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
@@ -50,20 +53,32 @@ added with the fixes.
 |---|---|---|
 | `6ae0fa2` | 1,000,000 to 1,099,999 | 0 |
 | `526c6d0` | 2,100,000 to 2,117,999 | 1, fixed |
-| `7f1de86` | 3,000,000 to 3,098,999, and 10,000 from 3,100,000 | 6, not fixed |
+| `7f1de86` | 3,000,000 to 3,098,999, and 10,000 from 3,100,000 | 6, fixed |
 
 The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
 514 simulated hours. It took 4 minutes on 80 cores.
 
-The six open failures leave a bucket unavailable; none gave a wrong answer. They reproduce on `7f1de86`.
+## Do the old bugs stay caught?
 
-- **3025924, 3027058, 3059585, 3060403, 3078924.** A new bucket started on two nodes while the third
-  was cut off, and both were then declared lost. The survivor has no log and so no configuration.
-  Taking one from the placement would need an epoch above any that history has seen, and proof that
-  the group has not moved; a stale placement already caused a second leader once.
-- **3032838.** Two replicas are marked as having lost data, so the bucket waits for an operator,
-  although all three logs end at the same index. It is not known whether the schedule really damaged
-  two disks at once, or a mark was set or kept wrongly.
+Each fix was reverted alone, without being committed, and only directed tests ran against it. The
+rows marked new had no such test before.
+
+| Seed or bug | Test that failed |
+|---|---|
+| 1269 (new) | `controlCallWithShortTimeoutTriesAnotherNode` |
+| 768, the rewrite | `failedSyncStopsTheNode` |
+| 768, two lost disks | `lossOfTwoDisksIsReportedInsteadOfServingOldData`, `twoWipedReplicasWaitUntilOneIsDeclaredLost` |
+| 13212, either half of the fix | `survivorOfOutdatedConfigurationDoesNotLeadAlone` |
+| 100101 (new) | `markerOfLostMajorityWinsOverUnpublishedCommitOfEqualSequence` |
+| 102968 | `groupMovesToReplicaThatKnowsNoMember` |
+| 200016 | `soleSurvivorRecoversColumnsAndRowsFromHistory` |
+| 403601 | `uncommittedTailGivesWayToHistoryOfTheSameLength` |
+| 2102717 | `replicaThatMissedTheCreationDoesNotCountAsLostDisk` |
+| 3025924 (new) | `survivorsThatNeverHadLogContinueFromHistory` and 2 more |
+| 3032838 (new) | `replicaIsRecoveringUntilItsClearedMarkIsDurable` |
+| A table reported as dropped (new) | `nodeThatMissedTheCreationOfTableDoesNotDenyIt` |
+| Writes starved by index misses (new) | `keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether` |
+| Expiry during a compaction (new) | `expiryWaitsForRunningCompaction` |
 
 ## Can the checks fail?
 

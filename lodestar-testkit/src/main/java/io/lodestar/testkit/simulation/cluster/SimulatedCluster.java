@@ -119,6 +119,21 @@ public final class SimulatedCluster {
         .partition(node.getHostName(), nodes.stream().map(SimulatedNode::getHostName).toList());
   }
 
+  /**
+   * Lets the controller settle, and arranges for {@code action} to run when its leader appends the
+   * next entry, before any other node has applied that.
+   */
+  public void runAtNextControllerEntry(Runnable action) {
+    simulation.runFor(Duration.ofSeconds(2));
+    Replica leader =
+        findLeader(GroupIds.CONTROLLER)
+            .orElseThrow()
+            .findReplica(GroupIds.CONTROLLER)
+            .orElseThrow();
+    long lastIndex = leader.getLastIndex();
+    runWhen(() -> leader.getLastIndex() > lastIndex, action);
+  }
+
   /** Returns the running node that leads {@code groupId} in the highest term. */
   public Optional<SimulatedNode> findLeader(long groupId) {
     return nodes.stream()
@@ -229,6 +244,14 @@ public final class SimulatedCluster {
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  private void runWhen(BooleanSupplier condition, Runnable action) {
+    if (condition.getAsBoolean()) {
+      action.run();
+    } else {
+      simulation.schedule(Duration.ofNanos(50_000), () -> runWhen(condition, action));
+    }
   }
 
   private static List<Address> listAddresses(int nodeCount) {

@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
@@ -67,7 +68,9 @@ public final class RandomRun {
     int replicaCount = nodeCount == 5 && random.nextInt(3) == 0 ? 5 : 3;
     Map<String, String> settings = drawSettings(random);
     Set<FaultKind> kinds = drawFaultKinds(random);
-    boolean losesMajority = replicaCount == 3 && random.nextInt(10) == 0;
+    // No random draw decides this, so the other seeds keep their schedules.
+    boolean missesCreation = seed % 100 >= 95 && replicaCount == 3 && nodeCount > 3;
+    boolean losesMajority = missesCreation || (replicaCount == 3 && random.nextInt(10) == 0);
     if (losesMajority) {
       // A move in progress could leave a group with no survivor.
       settings.put("repair.delay", "10m");
@@ -89,11 +92,18 @@ public final class RandomRun {
         kinds);
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
-    var workload = Workload.createOnHealthyCluster(cluster, random.nextInt(1, 5), replicaCount);
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+    Workload workload =
+        missesCreation
+            ? createTableWithoutLaggingNode(cluster, nodes)
+            : Workload.createOnHealthyCluster(cluster, random.nextInt(1, 5), replicaCount);
     FaultSchedule faults;
     try {
       if (losesMajority) {
-        loseMajority(cluster, workload, shape);
+        if (!missesCreation) {
+          Collections.shuffle(nodes, random);
+        }
+        loseMajority(cluster, workload, shape, nodes);
       }
       var load = new RandomLoad(simulation, workload, shape);
       faults =
@@ -120,16 +130,32 @@ public final class RandomRun {
         simulation.getFingerprint());
   }
 
+  /** Shuffles {@code nodes}, and cuts off the third just before it would learn of the table. */
+  private static Workload createTableWithoutLaggingNode(
+      SimulatedCluster cluster, List<SimulatedNode> nodes) {
+    SplittableRandom random = cluster.getSimulation().getRandom();
+    SimulatedNode controllerLeader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    do {
+      Collections.shuffle(nodes, random);
+    } while (nodes.get(2).equals(controllerLeader));
+    cluster.runAtNextControllerEntry(() -> cluster.partitionFromNodes(nodes.get(2)));
+    var workload = new Workload(cluster, random.nextInt(1, 5), 3);
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    return workload;
+  }
+
   /**
-   * Destroys two nodes under load while a third lags, declares them lost, and replaces them. Writes
-   * may be lost, but published history must stay, and the three views must agree afterwards.
+   * Destroys the first two {@code nodes} under load while the third lags, declares them lost, and
+   * replaces them. Writes may be lost, but published history must stay, and the three views must
+   * agree afterwards.
    */
   private static void loseMajority(
-      SimulatedCluster cluster, Workload workload, RandomLoad.Shape shape) {
+      SimulatedCluster cluster,
+      Workload workload,
+      RandomLoad.Shape shape,
+      List<SimulatedNode> nodes) {
     Simulation simulation = cluster.getSimulation();
     SplittableRandom random = simulation.getRandom();
-    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
-    Collections.shuffle(nodes, random);
     List<SimulatedNode> victims = nodes.subList(0, 2);
     SimulatedNode laggingNode = nodes.get(2);
     var load = new RandomLoad(simulation, workload, shape);

@@ -10,17 +10,14 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
-import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,19 +131,9 @@ class LostNodeScenarioTest {
   @CsvSource({"3, false", "3, true", "5, false", "5, true"})
   void survivorsThatNeverHadLogContinueFromHistory(int replicaCount, boolean wereDown) {
     var cluster = new SimulatedCluster(new Simulation(14), replicaCount + 1, Map.of());
-    cluster.getSimulation().runFor(Duration.ofSeconds(2));
     List<SimulatedNode> absentNodes = cluster.getNodes().subList(2, 2 + replicaCount / 2);
     // A table is placed only on nodes that are running when it is proposed.
-    Replica controller =
-        cluster
-            .findLeader(GroupIds.CONTROLLER)
-            .orElseThrow()
-            .findReplica(GroupIds.CONTROLLER)
-            .orElseThrow();
-    long lastIndex = controller.getLastIndex();
-    runWhen(
-        cluster.getSimulation(),
-        () -> controller.getLastIndex() > lastIndex,
+    cluster.runAtNextControllerEntry(
         () -> absentNodes.forEach(wereDown ? SimulatedNode::kill : cluster::partitionFromNodes));
     var scenario = new Scenario(cluster, new Workload(cluster, 3, replicaCount));
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
@@ -164,14 +151,6 @@ class LostNodeScenarioTest {
     assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
         .isEqualTo(5);
     replaceNodesAndVerify(scenario);
-  }
-
-  private static void runWhen(Simulation simulation, BooleanSupplier condition, Runnable action) {
-    if (condition.getAsBoolean()) {
-      action.run();
-    } else {
-      simulation.schedule(Duration.ofNanos(50_000), () -> runWhen(simulation, condition, action));
-    }
   }
 
   private static void loseOtherNodes(Scenario scenario, SimulatedNode survivor) {

@@ -29,6 +29,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsInWhichNodeMissesTheTablesCreationKeepThePromises() {
+    LongStream.range(95, 100).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
