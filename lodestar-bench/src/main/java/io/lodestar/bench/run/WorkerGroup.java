@@ -6,9 +6,9 @@ import io.lodestar.bench.load.Assignment;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
 import io.lodestar.bench.load.Worker;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -18,15 +18,17 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Calls all workers of a run in parallel, and keeps the first errors that they report. */
+/** Calls all workers of a run in parallel, and keeps the first error of each kind. */
 final class WorkerGroup implements AutoCloseable {
-  private static final int MAX_ERROR_COUNT = 20;
+  private static final int MAX_ERROR_COUNT = 50;
   private static final int CLOCK_PROBE_COUNT = 20;
 
   private final List<Worker> workers;
   private final Consumer<String> progress;
   private final ExecutorService executor = Executors.newCachedThreadPool();
-  private final Set<String> errors = new LinkedHashSet<>();
+
+  /** By their text without numbers, so that one repeated error cannot hide the later ones. */
+  private final Map<String, String> errors = new LinkedHashMap<>();
 
   WorkerGroup(List<Worker> workers, Consumer<String> progress) {
     this.workers = workers;
@@ -76,7 +78,8 @@ final class WorkerGroup implements AutoCloseable {
     List<Sample> samples = callAll(index -> workers.get(index).takeSample());
     for (int index = 0; index < samples.size(); index++) {
       for (String error : samples.get(index).errors()) {
-        if (errors.size() < MAX_ERROR_COUNT && errors.add(error)) {
+        if (errors.size() < MAX_ERROR_COUNT
+            && errors.putIfAbsent(error.replaceAll("[0-9]+", ""), error) == null) {
           progress.accept("error: " + error);
         }
       }
@@ -91,7 +94,7 @@ final class WorkerGroup implements AutoCloseable {
   }
 
   List<String> getErrors() {
-    return List.copyOf(errors);
+    return List.copyOf(errors.values());
   }
 
   private <T> List<T> callAll(IntFunction<T> call) {

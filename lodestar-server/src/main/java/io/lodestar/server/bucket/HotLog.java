@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.server.replication.Replica;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,11 +12,16 @@ import java.util.function.LongConsumer;
 /** Reads a replica's applied changes back from its log, and decides where that log may be cut. */
 final class HotLog {
   private static final int SEARCH_READ_BYTES = 256 << 10;
+  private static final int MAX_RESUME_INDEX_COUNT = 4;
 
   private final int bucket;
   private final Replica replica;
   private final LogState state;
   private final HotLogIndex index;
+
+  /** For the end offsets of the last reads, the next entry's index. Eldest first. */
+  private final Long2LongLinkedOpenHashMap resumeIndexes = new Long2LongLinkedOpenHashMap(0);
+
   private long tieredOffset;
   private boolean closed;
 
@@ -65,8 +71,10 @@ final class HotLog {
     if (estimateBytesFrom(fromOffset) <= maxBytes) {
       index.add(end);
     }
+    // From the preceding sample, a small read would mostly repeat the one before it.
+    long sampleIndex = index.findFloor(LogPosition::endOffset, fromOffset).index() + 1;
     readEntries(
-        index.findFloor(LogPosition::endOffset, fromOffset).index() + 1,
+        Math.max(sampleIndex, resumeIndexes.remove(fromOffset)),
         end.index(),
         fromOffset,
         maxBytes,
@@ -138,6 +146,10 @@ final class HotLog {
           if (batches.isEmpty()) {
             readEntries(entries.nextIndex(), toIndex, fromOffset, maxBytes, callback);
           } else {
+            resumeIndexes.put(batches.getLast().getEndOffset(), entries.nextIndex());
+            if (resumeIndexes.size() > MAX_RESUME_INDEX_COUNT) {
+              resumeIndexes.removeFirstLong();
+            }
             callback.accept(batches);
           }
         });

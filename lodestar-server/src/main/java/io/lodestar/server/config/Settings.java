@@ -260,9 +260,9 @@ public final class Settings {
       defineComputed(
           "stream.cache-size",
           ofSize("0"),
-          "4% of the heap, at most 256MiB",
-          config -> Math.min(config.getMachine().heapBytes() / 25, 256L << 20),
-          "The node's heap budget for the encoded stream blocks of the last 10 s, from which readers catch up after a stall.");
+          "5% of the heap, at most 1GiB",
+          config -> Math.min(config.getMachine().heapBytes() / 20, 1L << 30),
+          "The node's heap budget for the encoded stream blocks of the last minute, from which readers catch up after a stall.");
 
   public static final Setting<Long> INDEX_MEMORY =
       defineComputed(

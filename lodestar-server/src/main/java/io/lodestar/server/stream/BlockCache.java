@@ -3,23 +3,21 @@ package io.lodestar.server.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The blocks of the last few seconds. A reader that stalls briefly is sent the same bytes as the
- * others got, so a pause of many readers costs no log read and no encoding.
- */
+/** Recently encoded blocks, which spare a reader that is behind a log read and an encoding. */
 final class BlockCache {
-  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A cached block. Older ones have lower sequence numbers. */
   static final class Entry {
     final long sequence;
-    private final long creationNanos;
+    final long creationNanos;
 
     /** Null once evicted, which spares eviction a visit to the index of each bucket. */
     private @Nullable SharedBlock block;
@@ -43,16 +41,18 @@ final class BlockCache {
 
   private final EventLoop loop;
   private final long capacityBytes;
+  private final long maxAgeNanos;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Map<Key, RangeIndex> indexes = new HashMap<>();
   private long byteCount;
   private long nextSequence;
-  private long lastSweepNanos;
+  private long lastPurgeNanos;
 
-  BlockCache(EventLoop loop, long capacityBytes) {
+  BlockCache(EventLoop loop, long capacityBytes, Duration maxAge) {
+    maxAgeNanos = maxAge.toNanos();
     this.loop = loop;
     this.capacityBytes = capacityBytes;
-    lastSweepNanos = loop.getNanoTime();
+    lastPurgeNanos = loop.getNanoTime();
   }
 
   void addBlock(Channel channel, SharedBlock block) {
@@ -81,13 +81,13 @@ final class BlockCache {
     long nowNanos = loop.getNanoTime();
     while (!entries.isEmpty()
         && (byteCount > capacityBytes
-            || nowNanos - entries.getFirst().creationNanos > MAX_AGE_NANOS)) {
+            || nowNanos - entries.getFirst().creationNanos > maxAgeNanos)) {
       Entry entry = entries.remove();
       byteCount -= entry.getBlock().byteCount;
       entry.block = null;
     }
-    if (entries.isEmpty() || nowNanos - lastSweepNanos > MAX_AGE_NANOS) {
-      lastSweepNanos = nowNanos;
+    if (entries.isEmpty() || nowNanos - lastPurgeNanos > PURGE_INTERVAL_NANOS) {
+      lastPurgeNanos = nowNanos;
       indexes.values().removeIf(RangeIndex::isEmpty);
     }
   }

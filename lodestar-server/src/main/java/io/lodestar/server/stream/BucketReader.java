@@ -46,6 +46,11 @@ final class BucketReader {
     return !removed && nextOffset < feed.getEndOffset();
   }
 
+  /** Returns the number of published changes that are still to be sent. */
+  long countLag() {
+    return limitOffset(feed.getEndOffset()) - nextOffset;
+  }
+
   /** Returns the unsent offsets below {@code limitOffset}, which exceeds the next offset. */
   OffsetRange getUnsentRange(long limitOffset) {
     return new OffsetRange(bucket, nextOffset, limitOffset(limitOffset));

@@ -29,6 +29,8 @@ final class Channel {
   /** The subscribers that need a log read, longest waiting first. */
   private final LinkedHashSet<Subscriber> waitingSubscribers = new LinkedHashSet<>();
 
+  private long publishedChangeCount;
+
   Channel(Key key) {
     this.key = key;
   }
@@ -41,6 +43,16 @@ final class Channel {
 
   Key getKey() {
     return key;
+  }
+
+  void recordPublication(SharedBlock block) {
+    block.precedingChangeCount = publishedChangeCount;
+    publishedChangeCount += block.changeCount;
+  }
+
+  /** Returns the number of changes in the published blocks from {@code block} on. */
+  long countChangesFrom(SharedBlock block) {
+    return publishedChangeCount - block.precedingChangeCount;
   }
 
   boolean isEmpty() {

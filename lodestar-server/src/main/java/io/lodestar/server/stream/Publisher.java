@@ -47,7 +47,8 @@ final class Publisher {
   }
 
   /**
-   * A channel whose readers are all further behind than the cache reaches has no use for a block.
+   * Readers that are behind get blocks too. Without them, they would have to read the log until a
+   * whole read fits between two publications, which under load may never happen.
    */
   private void assignUpdate(
       Inbox.Update update, Map<Channel, List<Inbox.Update>> updatesByChannel) {
@@ -57,9 +58,7 @@ final class Publisher {
     Channel assignedChannel = null;
     for (BucketReader reader : update.feed.getReaders()) {
       Channel channel = reader.getSubscriber().getChannel();
-      if (channel != assignedChannel
-          && (reader.getNextOffset() >= update.batches.getFirst().baseOffset()
-              || cache.findBlock(reader) != null)) {
+      if (channel != assignedChannel && isExpectedToRead(reader, update.batches.getFirst())) {
         assignedChannel = channel;
         List<Inbox.Update> assigned =
             updatesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>());
@@ -68,6 +67,16 @@ final class Publisher {
         }
       }
     }
+  }
+
+  /** A backfill is typically so far behind that it will get the batch from history. */
+  private boolean isExpectedToRead(BucketReader reader, ChangeBatch batch) {
+    if (reader.getNextOffset() >= batch.baseOffset()) {
+      return true;
+    }
+    return reader.limitOffset(Long.MAX_VALUE) > batch.baseOffset()
+        && (!reader.getSubscriber().getChannel().getKey().prefersHistory()
+            || cache.findBlock(reader) != null);
   }
 
   private void publishToChannel(Channel channel, List<Inbox.Update> updates) {
@@ -82,6 +91,7 @@ final class Publisher {
     BitSet columns = Channel.joinProjections(subscribers);
     for (ChangeBlock encoded : getEncoder(schema).encodeBlocks(batches, columns)) {
       var block = new SharedBlock(encoded, schema, columns, feeds);
+      channel.recordPublication(block);
       cache.addBlock(channel, block);
       subscribers.forEach(subscriber -> subscriber.offerBlock(block));
     }

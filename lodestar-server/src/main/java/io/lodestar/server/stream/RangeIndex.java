@@ -20,12 +20,16 @@ final class RangeIndex {
   /** Evicted ranges are removed when the list has doubled. */
   private int purgeSize;
 
+  /** The ranges below this index are evicted. */
+  private int firstIndex;
+
   private BlockCache.@Nullable Entry newestEntry;
 
   void addRange(OffsetRange range, BlockCache.Entry entry) {
     if (ranges.size() > purgeSize) {
       ranges.removeIf(indexed -> indexed.entry.isEvicted());
       purgeSize = 2 * ranges.size();
+      firstIndex = 0;
     }
     newestEntry = entry;
     var added = new IndexedRange(range.startOffset(), range.endOffset(), entry);
@@ -34,6 +38,7 @@ final class RangeIndex {
       ranges.add(added);
       return;
     }
+    firstIndex = 0;
     int index = Collections.binarySearch(ranges, added, BY_END_OFFSET);
     if (index >= 0) {
       ranges.set(index, added);
@@ -47,10 +52,15 @@ final class RangeIndex {
     if (newestEntry == null) {
       return null;
     }
+    while (firstIndex < ranges.size() && ranges.get(firstIndex).entry.isEvicted()) {
+      firstIndex++;
+    }
     int index =
         Collections.binarySearch(
             ranges, new IndexedRange(offset, offset + 1, newestEntry), BY_END_OFFSET);
-    for (index = index >= 0 ? index : -index - 1; index < ranges.size(); index++) {
+    for (index = Math.max(firstIndex, index >= 0 ? index : -index - 1);
+        index < ranges.size();
+        index++) {
       IndexedRange range = ranges.get(index);
       if (!range.entry.isEvicted()) {
         return range.startOffset <= offset ? range.entry : null;

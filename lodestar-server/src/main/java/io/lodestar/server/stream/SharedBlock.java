@@ -23,6 +23,9 @@ final class SharedBlock {
   final long changeCount;
   final long byteCount;
 
+  /** For a published block, the number of changes that its channel published before it. */
+  long precedingChangeCount;
+
   private final BitSet columns;
 
   SharedBlock(

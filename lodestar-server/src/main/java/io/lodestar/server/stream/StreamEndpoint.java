@@ -33,7 +33,7 @@ final class StreamEndpoint {
 
   private final EventLoop loop;
   private final Inbox inbox;
-  private final BlockCache cache;
+  private final CatchUpCache cache;
   private final Publisher publisher;
   private final FrameAssembler frameAssembler = new FrameAssembler();
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
@@ -56,9 +56,10 @@ final class StreamEndpoint {
     this.loop = loop;
     inbox =
         new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));
-    cache = new BlockCache(loop, cacheBytes);
-    publisher = new Publisher(cache, compression);
-    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache, compression);
+    cache = new CatchUpCache(loop, cacheBytes);
+    publisher = new Publisher(cache.getPublishedBlocks(), compression);
+    catchUpScheduler =
+        new CatchUpScheduler(loop, encodingExecutor, cache.getLogBlocks(), compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
     lastPublicationNanos = loop.getNanoTime();
@@ -76,7 +77,7 @@ final class StreamEndpoint {
     return catchUpScheduler;
   }
 
-  BlockCache getCache() {
+  CatchUpCache getCache() {
     return cache;
   }
 

@@ -172,18 +172,27 @@ final class Subscriber implements ConnectionListener {
   long countLag() {
     long lag = 0;
     for (BucketReader reader : laggingReaders.values()) {
-      lag += reader.getUnsentRange(reader.getFeed().getEndOffset()).countChanges();
+      lag += reader.countLag();
     }
     return lag;
   }
 
-  /** Returns the feeds of up to {@code maxCount} lagging buckets, which take turns. */
+  /**
+   * Returns the feeds of up to {@code maxCount} lagging buckets, which take turns. Buckets that
+   * published blocks continue wait for the others to get that far, if there are others.
+   */
   List<BucketFeed> selectLaggingFeeds(int maxCount) {
-    List<BucketFeed> feeds = new ArrayList<>();
-    while (feeds.size() < Math.min(maxCount, laggingReaders.size())) {
-      feeds.add(laggingReaders.getAndMoveToLast(laggingReaders.firstIntKey()).getFeed());
+    BlockCache published = endpoint.getCache().getPublishedBlocks();
+    List<BucketReader> selected =
+        laggingReaders.values().stream()
+            .filter(reader -> published.findBlock(reader) == null)
+            .limit(maxCount)
+            .toList();
+    if (selected.isEmpty()) {
+      selected = laggingReaders.values().stream().limit(maxCount).toList();
     }
-    return feeds;
+    selected.forEach(reader -> laggingReaders.putAndMoveToLast(reader.getBucket(), reader));
+    return selected.stream().map(BucketReader::getFeed).toList();
   }
 
   void removeReader(BucketReader reader) {
@@ -200,26 +209,15 @@ final class Subscriber implements ConnectionListener {
   }
 
   private void catchUp() {
-    for (SharedBlock block = findCachedBlock(); block != null && offerBlock(block); ) {
-      block = findCachedBlock();
+    boolean hasSent = true;
+    while (hasSent && canSend()) {
+      hasSent = endpoint.getCache().offerNextBlock(this, laggingReaders.values());
     }
     catchUpPending = false;
     if (!laggingReaders.isEmpty() && canSend()) {
       getChannel().addWaitingSubscriber(this);
       endpoint.getCatchUpScheduler().enqueue(getChannel());
     }
-  }
-
-  /** Returns the oldest cached block that continues one of the lagging buckets. */
-  private @Nullable SharedBlock findCachedBlock() {
-    BlockCache.Entry oldest = null;
-    for (BucketReader reader : laggingReaders.values()) {
-      BlockCache.Entry entry = endpoint.getCache().findBlock(reader);
-      if (entry != null && (oldest == null || entry.sequence < oldest.sequence)) {
-        oldest = entry;
-      }
-    }
-    return oldest == null ? null : oldest.getBlock();
   }
 
   private void sendSelection(List<OffsetRange> ranges, @Nullable BucketReader[] continued) {

@@ -13,6 +13,7 @@ import io.lodestar.server.bucket.Epoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -23,6 +24,7 @@ final class FakeChangelog implements Changelog {
   boolean leading = true;
   int readCount;
   long readChangeCount;
+  Executor readExecutor = Runnable::run;
 
   private final int bucket;
   private final ChangelogListener listener;
@@ -118,7 +120,7 @@ final class FakeChangelog implements Changelog {
         readChangeCount += batch.changeCount();
       }
     }
-    callback.accept(result);
+    readExecutor.execute(() -> callback.accept(result));
   }
 
   @Override

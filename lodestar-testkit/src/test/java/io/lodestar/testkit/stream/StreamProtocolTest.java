@@ -149,6 +149,38 @@ class StreamProtocolTest {
   }
 
   @Test
+  void lateReaderLeavesTheLogEvenIfEachReadSpansSeveralPublications() {
+    delayLogReads(Duration.ofMillis(100));
+    commitRounds(100, 100);
+    Reader reader = openReader(StreamOptions.DEFAULT);
+    commitRounds(100, 100);
+    int readCount = countLogReads();
+    commitRounds(100, 100);
+    awaitCaughtUp(reader);
+    assertThat(countLogReads()).isEqualTo(readCount).isPositive();
+  }
+
+  @Test
+  void readerWhoseBucketsAreAtDifferentBlocksReplaysTheCache() {
+    Reader live = openReader(StreamOptions.DEFAULT);
+    commitRounds(200, 100);
+    simulation.runFor(Duration.ofSeconds(20));
+    var start = new StreamStart.AtOffsets(Map.of(0, 10L, 1, 30L, 2, 50L, 3, 70L));
+    awaitCaughtUp(openReader(StreamOptions.DEFAULT.withStart(start)));
+    awaitCaughtUp(live);
+    assertThat(countLogReads()).isZero();
+  }
+
+  @Test
+  void singleLaggingBucketIsReadFromTheLogAndNotReplayedWithTheOthers() {
+    openReader(StreamOptions.DEFAULT);
+    commitRounds(200, 100);
+    var start = new StreamStart.AtOffsets(Map.of(0, 600L, 1, 0L, 2, 600L, 3, 600L));
+    awaitCaughtUp(openReader(StreamOptions.DEFAULT.withStart(start)));
+    assertThat(changelogs.get(1).readChangeCount).isEqualTo(600);
+  }
+
+  @Test
   void stalledReaderBuffersABoundedAmountAndDoesNotHoldBackOthers() {
     Reader stalled = openReader(StreamOptions.DEFAULT);
     Reader active = openReader(StreamOptions.DEFAULT.withColumns(List.of("id")));
@@ -329,6 +361,11 @@ class StreamProtocolTest {
           reader.drainChanges();
           return condition.getAsBoolean();
         });
+  }
+
+  private void delayLogReads(Duration delay) {
+    changelogs.forEach(
+        changelog -> changelog.readExecutor = task -> serverLoop.schedule(delay.toNanos(), task));
   }
 
   private int countLogReads() {
