@@ -65,7 +65,7 @@ final class BulkLoader extends RowIterator {
               bucket.state(),
               /* generation= */ 1,
               CacheCoverage.PARTIAL);
-      engine.commit(List.of(update), List.of(bucket.partition()));
+      engine.beginCommit(List.of(update), List.of(bucket.partition())).runStep(Long.MAX_VALUE);
     }
   }
 

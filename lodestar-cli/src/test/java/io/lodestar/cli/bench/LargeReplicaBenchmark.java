@@ -109,7 +109,7 @@ class LargeReplicaBenchmark {
     ClusterSpec spec =
         ClusterSpec.ofNodes(1)
             .withCpuList(1, System.getProperty("cores", "0-3"))
-            .withJvmOptions(List.of("-Xmx4g", "-Xms4g", "-XX:-AlwaysPreTouch"))
+            .withJvmOptions(List.of("-Xmx4g", "-Xms4g"))
             .withSetting("shards", Integer.toString(SHARD_COUNT))
             .withSetting("index.direct-io", "true");
     try (ProcessCluster cluster = ProcessCluster.start(directory, spec)) {

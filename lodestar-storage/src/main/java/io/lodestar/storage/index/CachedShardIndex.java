@@ -19,6 +19,7 @@ final class CachedShardIndex implements ShardIndex {
   private static final Logger LOG = LoggerFactory.getLogger(CachedShardIndex.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_FLUSH_STEP_LENGTH = 256 << 10;
 
   /** What one commit makes durable. {@code buckets} and {@code updates} are parallel. */
   private record Flush(
@@ -26,7 +27,8 @@ final class CachedShardIndex implements ShardIndex {
       List<IndexEngine.Update> updates,
       List<IndexEngine.Partition> droppedPartitions,
       List<Runnable> callbacks,
-      long dirtyBytes) {}
+      long dirtyBytes,
+      boolean competesWithReads) {}
 
   private final EventLoop loop;
   private final IndexEngine engine;
@@ -38,6 +40,8 @@ final class CachedShardIndex implements ShardIndex {
   private final AccessBatch batch;
   private final long writeBufferBytes;
   private final long maxUnflushedPutBytes;
+  private final FlushPacer flushPacer;
+  private final long flushStepLength;
 
   /** Null if the stored rows are too many to be worth loading. */
   private final @Nullable CacheWarmer warmer;
@@ -52,6 +56,7 @@ final class CachedShardIndex implements ShardIndex {
   private long putBytesAtLastFlush;
   private long flushCount;
   private long missCount;
+  private long missCountAtLastFlush;
   private volatile boolean isClosed;
 
   CachedShardIndex(
@@ -71,6 +76,8 @@ final class CachedShardIndex implements ShardIndex {
     this.flushExecutor = flushExecutor;
     writeBufferBytes = options.getWriteBufferBytes();
     maxUnflushedPutBytes = options.getMaxUnflushedPutBytes();
+    flushPacer = new FlushPacer(writeBufferBytes, loop.getNanoTime());
+    flushStepLength = Math.min(MAX_FLUSH_STEP_LENGTH, writeBufferBytes / 8);
     cache = new RowCache(options, scanExecutor, this::flushIfBufferIsFull);
     batch = new AccessBatch(cache);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
@@ -235,20 +242,25 @@ final class CachedShardIndex implements ShardIndex {
     }
     batch.drain();
     isFlushRequested = false;
-    Flush flush =
-        new Flush(
-            new ArrayList<>(),
-            new ArrayList<>(),
-            takeAll(droppedPartitions),
-            takeAll(flushCallbacks),
-            cache.getActiveDirtyBytes());
+    List<CachedBucketIndex> changedBuckets = new ArrayList<>();
+    List<IndexEngine.Update> updates = new ArrayList<>();
     for (CachedBucketIndex bucket : buckets.values()) {
       IndexEngine.Update update = bucket.beginFlush();
       if (update != null) {
-        flush.buckets().add(bucket);
-        flush.updates().add(update);
+        changedBuckets.add(bucket);
+        updates.add(update);
       }
     }
+    Flush flush =
+        new Flush(
+            changedBuckets,
+            updates,
+            takeAll(droppedPartitions),
+            takeAll(flushCallbacks),
+            cache.getActiveDirtyBytes(),
+            missCount > missCountAtLastFlush);
+    missCountAtLastFlush = missCount;
+    flushPacer.startFlush(flush.dirtyBytes(), loop.getNanoTime());
     cache.freezeGeneration();
     putBytesAtLastFlush = batch.getTotalPutBytes();
     runningFlush = flush;
@@ -256,15 +268,42 @@ final class CachedShardIndex implements ShardIndex {
   }
 
   private void submitCommit(Flush flush) {
-    flushExecutor.execute(skipIfClosed(() -> commitFlush(flush)));
+    if (flush.updates().isEmpty() && flush.droppedPartitions().isEmpty()) {
+      executeOnLoop(() -> endFlush(flush));
+    } else {
+      submitStep(flush, engine.beginCommit(flush.updates(), flush.droppedPartitions()));
+    }
   }
 
-  private void commitFlush(Flush flush) {
+  /** Starts the next step of {@code commit}, after a pause if it is ahead of its schedule. */
+  private void continueCommit(Flush flush, IndexEngine.Commit commit) {
+    long pauseNanos =
+        flushPacer.computePauseNanos(
+            commit.getProgress(), cache.getActiveDirtyBytes(), loop.getNanoTime());
+    if (pauseNanos > 0 && isPaced(flush)) {
+      loop.schedule(pauseNanos, skipIfClosed(() -> submitStep(flush, commit)));
+    } else {
+      submitStep(flush, commit);
+    }
+  }
+
+  private void submitStep(Flush flush, IndexEngine.Commit commit) {
+    long stepLength = isPaced(flush) ? flushStepLength : Long.MAX_VALUE;
+    flushExecutor.execute(skipIfClosed(() -> runStep(flush, commit, stepLength)));
+  }
+
+  /** Returns whether lookups read from disk, and no caller or write is about to wait for flush. */
+  private boolean isPaced(Flush flush) {
+    return flush.competesWithReads()
+        && flush.callbacks().isEmpty()
+        && flushCallbacks.isEmpty()
+        && cache.getActiveDirtyBytes() < writeBufferBytes - writeBufferBytes / 8;
+  }
+
+  private void runStep(Flush flush, IndexEngine.Commit commit, long stepLength) {
     try {
-      if (!flush.updates().isEmpty() || !flush.droppedPartitions().isEmpty()) {
-        engine.commit(flush.updates(), flush.droppedPartitions());
-      }
-      executeOnLoop(() -> endFlush(flush));
+      boolean isComplete = commit.runStep(stepLength);
+      executeOnLoop(isComplete ? () -> endFlush(flush) : () -> continueCommit(flush, commit));
     } catch (IOException e) {
       executeOnLoop(
           () -> {

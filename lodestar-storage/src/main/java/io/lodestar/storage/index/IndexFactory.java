@@ -21,6 +21,11 @@ public final class IndexFactory {
    */
   private static final int MAX_WRITE_READ_DEPTH = 32;
 
+  /**
+   * Writes have a longer latency limit, so their reads wait here instead of ahead of a lookup's.
+   */
+  private static final int INITIAL_WRITE_BATCH_SIZE = 4;
+
   private static final int SCAN_THREAD_COUNT = 4;
 
   private final Environment environment;
@@ -57,8 +62,9 @@ public final class IndexFactory {
           loop,
           engine,
           options,
-          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH),
-          new ReadQueue(loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH),
+          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH, ReadQueue.MAX_BATCH_SIZE),
+          new ReadQueue(
+              loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH, INITIAL_WRITE_BATCH_SIZE),
           scanExecutor,
           environment.newBackgroundExecutor("index-flush", 1));
     } catch (IOException | RuntimeException e) {

@@ -3,6 +3,7 @@ package io.lodestar.storage.index;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLookup;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -28,16 +29,25 @@ final class ReadQueue {
   /** Bounds a task, so that shards share the threads and the loop handles other events. */
   private static final int MAX_TASK_REQUEST_COUNT = 256;
 
-  /** One worker submits while the other waits. More would split the reads into smaller batches. */
-  private static final int BATCHING_WORKER_COUNT = 2;
+  static final int MAX_BATCH_SIZE = 16;
+
+  /**
+   * Batches grow once the waiting reads fill this many, as they do on a device with high latency.
+   */
+  private static final int BACKLOG_BATCH_COUNT = 12;
+
+  /** More waiting reads than this take several milliseconds, so merges yield to them. */
+  private static final int MAX_UNREPORTED_BACKLOG = 64;
 
   private final EventLoop loop;
   private final IndexEngine engine;
   private final Executor executor;
+  private final int initialBatchSize;
   private final int maxBatchSize;
   private final int maxWorkerCount;
   private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
   private final Queue<Request> completed = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger waitingCount = new AtomicInteger();
   private final AtomicInteger workerCount = new AtomicInteger();
   private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
   private final AtomicBoolean isCompletionScheduled = new AtomicBoolean();
@@ -47,12 +57,17 @@ final class ReadQueue {
 
   private volatile boolean isClosed;
 
-  /** At most {@code maxDepth} reads are in progress at once. */
-  ReadQueue(EventLoop loop, IndexEngine engine, Executor executor, int maxDepth) {
+  /**
+   * At most {@code maxDepth} reads are in progress at once. A batch may have {@code
+   * initialBatchSize} reads, and more while many are waiting.
+   */
+  ReadQueue(
+      EventLoop loop, IndexEngine engine, Executor executor, int maxDepth, int initialBatchSize) {
     this.loop = loop;
     this.engine = engine;
     this.executor = executor;
-    maxBatchSize = Math.min(engine.getMaxLookupCount(), maxDepth / BATCHING_WORKER_COUNT);
+    maxBatchSize = Math.min(engine.getMaxLookupCount(), MAX_BATCH_SIZE);
+    this.initialBatchSize = Math.min(initialBatchSize, maxBatchSize);
     maxWorkerCount = maxDepth / maxBatchSize;
   }
 
@@ -74,6 +89,7 @@ final class ReadQueue {
   }
 
   private void publishBurst() {
+    waitingCount.addAndGet(burst.size());
     waiting.addAll(burst);
     burst.clear();
     startWorkerIfNeeded();
@@ -98,18 +114,27 @@ final class ReadQueue {
         count += requests.size()) {
       requests.clear();
       lookups.clear();
-      for (Request request;
-          requests.size() < maxBatchSize && (request = waiting.poll()) != null; ) {
+      int batchSize =
+          Math.clamp(waitingCount.get() / BACKLOG_BATCH_COUNT, initialBatchSize, maxBatchSize);
+      for (Request request; requests.size() < batchSize && (request = waiting.poll()) != null; ) {
         requests.add(request);
         lookups.add(request.getLookup());
       }
       startWorkerIfNeeded();
-      engine.readRows(lookups);
-      completed.addAll(requests);
-      scheduleCompletions();
+      if (waitingCount.addAndGet(-requests.size()) > MAX_UNREPORTED_BACKLOG) {
+        engine.reportReadBacklog();
+      }
+      engine.readRows(lookups, indexes -> completeRequests(requests, indexes));
     }
     workerCount.decrementAndGet();
     startWorkerIfNeeded();
+  }
+
+  private void completeRequests(List<Request> requests, IntList indexes) {
+    for (int i = 0; i < indexes.size(); i++) {
+      completed.add(requests.get(indexes.getInt(i)));
+    }
+    scheduleCompletions();
   }
 
   private void scheduleCompletions() {

@@ -242,6 +242,38 @@ final class RunIndexTest extends IndexContract {
     checkAllRows(harness, buckets);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"time", "request", "power loss"})
+  void pausesFlushWhileLookupsReadFromDisk(String ending) throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(1 << 20, random);
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    fillBuckets(harness, buckets, 5000);
+    checkAllRows(harness, buckets);
+    harness.getEnvironment().runOneSecond();
+    long flushCount = harness.getIndex().getStatistics().flushCount();
+    for (int id = 0; id < 1000; id++) {
+      buckets.get(id % 2).putRow(new RowKey(id, id), 200);
+    }
+    buckets.getFirst().index.requestFlush();
+    harness.getEnvironment().runUntilIdle();
+    assertThat(harness.getIndex().getStatistics().flushCount()).isEqualTo(flushCount);
+    checkAllRows(harness, buckets);
+
+    switch (ending) {
+      case "time" -> harness.getEnvironment().runOneSecond();
+      case "request" -> harness.flush();
+      default -> {
+        disk.losePower(random);
+        harness.open();
+        buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+      }
+    }
+    assertThat(harness.getIndex().getStatistics().flushCount() > flushCount)
+        .isEqualTo(!ending.equals("power loss"));
+    checkAllRows(harness, buckets);
+  }
+
   private static void updateLowerHalf(
       IndexHarness harness,
       List<ModelBucket> buckets,

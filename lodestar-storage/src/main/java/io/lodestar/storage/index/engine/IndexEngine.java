@@ -1,7 +1,9 @@
 package io.lodestar.storage.index.engine;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The durable, sorted storage of one shard's rows, in {@link RowLayout}. Thread-safe. */
@@ -43,6 +45,18 @@ public interface IndexEngine extends AutoCloseable {
       long generation,
       CacheCoverage coverage) {}
 
+  /** A commit that advances in steps, on one thread at a time. */
+  interface Commit {
+    /**
+     * Writes about {@code stepLength} bytes, and returns whether the commit is complete. Blocks. An
+     * exception ends the commit.
+     */
+    boolean runStep(long stepLength) throws IOException;
+
+    /** Returns the share of the rows that is written, from 0 to 1. */
+    double getProgress();
+  }
+
   /** The engine's part of the index statistics. */
   record Statistics(
       long metadataBytes,
@@ -58,18 +72,23 @@ public interface IndexEngine extends AutoCloseable {
   Partition createPartition(long groupId);
 
   /**
-   * Atomically and durably applies {@code updates} and deletes {@code droppedPartitions}. Blocks.
-   * Commits do not overlap. After an exception, the same commit may be retried.
+   * Returns a commit that atomically and durably applies {@code updates} and deletes {@code
+   * droppedPartitions}. Does not block. Commits do not overlap. After an exception, a new commit
+   * may repeat the arguments.
    */
-  void commit(List<Update> updates, List<Partition> droppedPartitions) throws IOException;
+  Commit beginCommit(List<Update> updates, List<Partition> droppedPartitions);
 
   /** Returns how many lookups one call of {@link #readRows} may have, all of which then overlap. */
   int getMaxLookupCount();
 
   /**
    * Sets the outcome of each lookup, as of the commits that have completed or a later one. Blocks.
+   * {@code onOutcomes} receives the indexes of lookups as they are decided, on the calling thread.
    */
-  void readRows(List<RowLookup> lookups);
+  void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes);
+
+  /** Slows merges for a moment, because reads are waiting for the device. Does not block. */
+  void reportReadBacklog();
 
   /** Returns whether merges are so far behind that writes must wait. Does not block. */
   boolean isBacklogged();

@@ -2,15 +2,17 @@ package io.lodestar.storage.index.runs;
 
 import it.unimi.dsi.fastutil.HashCommon;
 
-/** A Bloom filter over sort keys whose probe reads one word. About 1% false positives. */
+/**
+ * A Bloom filter over sort keys whose probe reads one word. False positives are 1.9% with 10 bits
+ * per key, 0.5% with 16 and 0.15% with 24.
+ */
 final class BloomFilter {
-  private static final int BITS_PER_KEY = 12;
   private static final int BITS_SET_PER_KEY = 5;
 
   private BloomFilter() {}
 
-  static long getWordCount(long keyCount) {
-    return Math.ceilDiv(keyCount * BITS_PER_KEY, Long.SIZE);
+  static long getWordCount(long keyCount, int bitsPerKey) {
+    return Math.ceilDiv(keyCount * bitsPerKey, Long.SIZE);
   }
 
   static long hashSortKey(long sortKey) {

@@ -37,7 +37,7 @@ final class Merge implements AutoCloseable {
   boolean runStep(RunWriter writer, FilterCache filters, long stepLength) throws IOException {
     if (!isStarted) {
       isStarted = true;
-      writer.beginRun(getLength(inputs), filters.getFilterWordCount(estimateRowCount()));
+      writer.beginRun(getLength(inputs), filters.getFilterWordCount(partition, estimateRowCount()));
     }
     for (long length = 0; length < stepLength; length += rows.getLength()) {
       if (!rows.advance()) {

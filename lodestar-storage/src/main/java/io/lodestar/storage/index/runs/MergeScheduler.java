@@ -1,15 +1,14 @@
 package io.lodestar.storage.index.runs;
 
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -23,23 +22,15 @@ import org.slf4j.LoggerFactory;
 final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
   private static final long[] SIZE_CLASS_LIMITS = {128L << 20, 4L << 30, Long.MAX_VALUE};
-  private static final long STEP_LENGTH = 512 << 10;
-
-  /** The longest pause after a step, as a multiple of the step's duration. */
-  private static final double MAX_PAUSE_RATIO = 3;
-
-  /** Pauses shorten from the first of these run counts of a bucket, and end at the second. */
-  private static final int MAX_FULLY_PACED_RUN_COUNT = 20;
-
-  private static final int MIN_UNPACED_RUN_COUNT = 36;
+  private static final long STEP_LENGTH = 256 << 10;
 
   /** A job takes merges up to this input length, so that small ones share a manifest write. */
   private static final long JOB_LENGTH = 128 << 20;
 
   private static final int MAX_JOB_MERGE_COUNT = 256;
 
-  private final EventLoop loop;
-  private final Executor executor;
+  private final PausingExecutor executor;
+  private final MergePacer pacer;
   private final RunDirectory directory;
   private final RunCatalog catalog;
   private final FilterCache filters;
@@ -49,16 +40,15 @@ final class MergeScheduler {
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
   private volatile boolean isClosed;
 
+  /** By size class, the input length of the merges without a job. Confined to the executor. */
+  private final long[] waitingLengths = new long[SIZE_CLASS_LIMITS.length];
+
   /** Whether a bucket takes too much space. Confined to the executor. */
   private boolean isOverdue;
 
   MergeScheduler(
-      EventLoop loop,
-      Executor executor,
-      RunDirectory directory,
-      RunCatalog catalog,
-      FilterCache filters) {
-    this.loop = loop;
+      PausingExecutor executor, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
+    pacer = new MergePacer(executor.getNanoTime());
     this.executor = executor;
     this.directory = directory;
     this.catalog = catalog;
@@ -72,6 +62,15 @@ final class MergeScheduler {
 
   long getMergedBytes() {
     return mergedBytes.get();
+  }
+
+  void onFlushCommitted() {
+    pacer.recordFlush(executor.getNanoTime());
+    schedulePlanning();
+  }
+
+  void reportReadBacklog() {
+    pacer.recordReadBacklog(executor.getNanoTime());
   }
 
   /** Looks for work. May be called on any thread. */
@@ -108,6 +107,12 @@ final class MergeScheduler {
     } catch (IOException e) {
       LOG.warn("Cannot plan index merges", e);
     }
+    Arrays.fill(waitingLengths, 0);
+    for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
+      long length =
+          Merge.getLength(MergePolicy.chooseRuns(candidate.getKey(), candidate.getValue()));
+      waitingLengths[getSizeClass(length)] += length;
+    }
   }
 
   private void planJob(
@@ -136,20 +141,20 @@ final class MergeScheduler {
     }
     if (!merges.isEmpty()) {
       hasJob[sizeClass] = true;
-      executor.execute(new Job(sizeClass, merges));
+      executor.execute(new Job(sizeClass, merges, jobLength));
     }
   }
 
-  private void scheduleStep(Job job, long lastStepNanos) {
-    double share =
-        (double) (MIN_UNPACED_RUN_COUNT - catalog.getMaxRunCount())
-            / (MIN_UNPACED_RUN_COUNT - MAX_FULLY_PACED_RUN_COUNT);
-    long pauseNanos = (long) (MAX_PAUSE_RATIO * Math.min(1, share) * lastStepNanos);
-    if (pauseNanos > 0 && !isOverdue && !isClosed) {
-      loop.execute(() -> loop.schedule(pauseNanos, () -> executor.execute(job)));
-    } else {
-      executor.execute(job);
-    }
+  private void scheduleStep(Job job, long stepStartNanos) {
+    long nowNanos = executor.getNanoTime();
+    long pauseNanos =
+        pacer.computePauseNanos(
+            STEP_LENGTH,
+            nowNanos - stepStartNanos,
+            waitingLengths[job.sizeClass] + job.inputLength,
+            catalog.getMaxRunCount(),
+            nowNanos);
+    executor.executeAfter(isOverdue || isClosed ? 0 : pauseNanos, job);
   }
 
   private static int getSizeClass(long length) {
@@ -169,11 +174,13 @@ final class MergeScheduler {
   private final class Job implements Runnable {
     private final int sizeClass;
     private final List<Merge> merges;
+    private final long inputLength;
     private final RunWriter writer =
         new RunWriter(directory, filters.getBudgetBytes(), /* bypassesCache= */ false);
     private int finishedCount;
 
-    Job(int sizeClass, List<Merge> merges) {
+    Job(int sizeClass, List<Merge> merges, long inputLength) {
+      this.inputLength = inputLength;
       this.sizeClass = sizeClass;
       this.merges = merges;
     }
@@ -184,13 +191,13 @@ final class MergeScheduler {
         return;
       }
       Merge merge = merges.get(finishedCount);
-      long startNanos = loop.getNanoTime();
+      long startNanos = executor.getNanoTime();
       try {
         if (merge.runStep(writer, filters, STEP_LENGTH)) {
           finishedCount++;
         }
         if (finishedCount < merges.size()) {
-          scheduleStep(this, loop.getNanoTime() - startNanos);
+          scheduleStep(this, startNanos);
           return;
         }
         commitOutputs();

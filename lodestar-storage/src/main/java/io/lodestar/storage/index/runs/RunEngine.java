@@ -6,14 +6,15 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
-import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLookup;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +50,18 @@ public final class RunEngine implements IndexEngine {
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
     directory =
-        new RunDirectory(runDisk, path, environment.newBackgroundExecutor("index-delete", 1));
+        new RunDirectory(
+            runDisk,
+            path,
+            new PausingExecutor(loop, environment.newBackgroundExecutor("index-delete", 1)));
     catalog = new RunCatalog(environment, disk, path);
     filters = new FilterCache(filterBudgetBytes);
     merges =
         new MergeScheduler(
-            loop, environment.newBackgroundExecutor("index-merge", 1), directory, catalog, filters);
+            new PausingExecutor(loop, environment.newBackgroundExecutor("index-merge", 1)),
+            directory,
+            catalog,
+            filters);
   }
 
   @Override
@@ -98,25 +105,18 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
-  public void commit(List<Update> updates, List<Partition> droppedPartitions) throws IOException {
+  public Commit beginCommit(List<Update> updates, List<Partition> droppedPartitions) {
     boolean bypassesCache = updates.stream().noneMatch(update -> update.coverage().isPartial());
-    try (RunWriter writer = new RunWriter(directory, filters.getBudgetBytes(), bypassesCache)) {
-      for (Update update : updates) {
-        writeRun(writer, update);
-      }
-      List<Run> newRuns = writer.finish();
-      catalog.commit(
-          newRuns,
-          runsByPartition -> {
-            droppedPartitions.forEach(
-                partition -> runsByPartition.remove((RunPartition) partition));
-            for (int i = 0; i < updates.size(); i++) {
-              addRun(runsByPartition, updates.get(i), newRuns.get(i));
-            }
-          });
-      flushedBytes.add(writer.getWrittenLength());
-    }
-    merges.schedulePlanning();
+    return new RunCommit(
+        updates,
+        droppedPartitions,
+        new RunWriter(directory, filters.getBudgetBytes(), bypassesCache),
+        filters,
+        catalog,
+        writtenLength -> {
+          flushedBytes.add(writtenLength);
+          merges.onFlushCommitted();
+        });
   }
 
   @Override
@@ -125,8 +125,13 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
-  public void readRows(List<RowLookup> lookups) {
-    blockReadCount.add(RunSearch.searchAll(runDisk, lookups));
+  public void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
+    blockReadCount.add(RunSearch.searchAll(runDisk, lookups, onOutcomes));
+  }
+
+  @Override
+  public void reportReadBacklog() {
+    merges.reportReadBacklog();
   }
 
   @Override
@@ -174,24 +179,5 @@ public final class RunEngine implements IndexEngine {
       runs.forEach(Run::release);
       throw e;
     }
-  }
-
-  private static void addRun(Map<RunPartition, List<Run>> runsByPartition, Update update, Run run) {
-    RunPartition partition = (RunPartition) update.partition();
-    partition.coverage = update.coverage();
-    List<Run> runs = runsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
-    runs.removeIf(old -> old.getGeneration() <= update.coverage().supersededGeneration());
-    runs.addFirst(run);
-  }
-
-  private void writeRun(RunWriter writer, Update update) throws IOException {
-    writer.beginRun(
-        update.length() + update.state().length, filters.getFilterWordCount(update.rowCount()));
-    try (RowIterator rows = update.rows().get()) {
-      while (rows.advance()) {
-        writer.addRow(rows);
-      }
-    }
-    writer.endRun(update.state(), update.generation());
   }
 }

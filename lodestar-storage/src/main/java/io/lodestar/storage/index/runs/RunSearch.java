@@ -5,6 +5,8 @@ import io.lodestar.storage.disk.FileRead;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup's walk through the runs of its bucket, newest first, one block read at a time. */
@@ -21,6 +24,7 @@ final class RunSearch {
   /** Block buffers, in as many sets as batches were ever searched at once. */
   private static final Deque<List<byte[]>> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
 
+  private final int index;
   private final RowLookup lookup;
   private final RunPartition partition;
   private final long filterHash;
@@ -30,7 +34,8 @@ final class RunSearch {
   private int block;
   private byte[] buffer;
 
-  private RunSearch(RowLookup lookup, byte[] sharedBuffer) {
+  private RunSearch(int index, RowLookup lookup, byte[] sharedBuffer) {
+    this.index = index;
     this.lookup = lookup;
     this.sharedBuffer = sharedBuffer;
     buffer = sharedBuffer;
@@ -40,17 +45,18 @@ final class RunSearch {
   }
 
   /** Completes {@code lookups}, overlapping their reads, and returns the number of blocks read. */
-  static int searchAll(Disk disk, List<RowLookup> lookups) {
+  static int searchAll(Disk disk, List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
     List<byte[]> buffers = Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), ArrayList::new);
     List<RunSearch> searches = new ArrayList<>(lookups.size());
     for (int i = 0; i < lookups.size(); i++) {
       if (i == buffers.size()) {
         buffers.add(new byte[BUFFER_LENGTH]);
       }
-      searches.add(new RunSearch(lookups.get(i), buffers.get(i)));
+      searches.add(new RunSearch(i, lookups.get(i), buffers.get(i)));
     }
     int readCount = 0;
     while (!searches.isEmpty()) {
+      IntList decidedIndexes = new IntArrayList(searches.size());
       List<RunSearch> reading = new ArrayList<>(searches.size());
       List<FileRead> reads = new ArrayList<>(searches.size());
       for (RunSearch search : searches) {
@@ -58,15 +64,24 @@ final class RunSearch {
         if (read != null) {
           reading.add(search);
           reads.add(read);
+        } else {
+          decidedIndexes.add(search.index);
         }
       }
       disk.readAll(reads);
       readCount += reads.size();
       searches.clear();
       for (int i = 0; i < reads.size(); i++) {
-        if (!reading.get(i).finishRead(reads.get(i))) {
-          searches.add(reading.get(i));
+        RunSearch search = reading.get(i);
+        if (search.finishRead(reads.get(i))) {
+          decidedIndexes.add(search.index);
+        } else {
+          searches.add(search);
         }
+      }
+      // These do not wait for the further reads that a false positive costs another lookup.
+      if (!decidedIndexes.isEmpty()) {
+        onOutcomes.accept(decidedIndexes);
       }
     }
     IDLE_BUFFERS.addFirst(buffers);

@@ -1,0 +1,119 @@
+package io.lodestar.storage.index.runs;
+
+import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.RowIterator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One flush: a new run for each update, and then the manifest. */
+final class RunCommit implements IndexEngine.Commit {
+  private final List<IndexEngine.Update> updates;
+  private final List<IndexEngine.Partition> droppedPartitions;
+  private final RunWriter writer;
+  private final FilterCache filters;
+  private final RunCatalog catalog;
+  private final LongConsumer onCommitted;
+  private final long totalLength;
+  private long addedLength;
+  private int finishedCount;
+  private @Nullable RowIterator rows;
+
+  /** {@code onCommitted} receives the length of the new files. */
+  RunCommit(
+      List<IndexEngine.Update> updates,
+      List<IndexEngine.Partition> droppedPartitions,
+      RunWriter writer,
+      FilterCache filters,
+      RunCatalog catalog,
+      LongConsumer onCommitted) {
+    this.updates = updates;
+    this.droppedPartitions = droppedPartitions;
+    this.writer = writer;
+    this.filters = filters;
+    this.catalog = catalog;
+    this.onCommitted = onCommitted;
+    totalLength = updates.stream().mapToLong(IndexEngine.Update::length).sum();
+  }
+
+  @Override
+  public boolean runStep(long stepLength) throws IOException {
+    boolean isPaused = false;
+    try {
+      isPaused = !writeRuns(stepLength);
+      if (!isPaused) {
+        commitRuns();
+      }
+      return !isPaused;
+    } finally {
+      if (!isPaused) {
+        closeRows();
+        writer.close();
+      }
+    }
+  }
+
+  @Override
+  public double getProgress() {
+    return (double) addedLength / Math.max(1, totalLength);
+  }
+
+  /** Returns whether all runs are written. */
+  private boolean writeRuns(long stepLength) throws IOException {
+    long startLength = addedLength;
+    for (; finishedCount < updates.size(); finishedCount++) {
+      IndexEngine.Update update = updates.get(finishedCount);
+      RowIterator source = rows == null ? beginRun(update) : rows;
+      while (source.advance()) {
+        writer.addRow(source);
+        addedLength += source.getLength();
+        if (addedLength - startLength >= stepLength) {
+          return false;
+        }
+      }
+      closeRows();
+      writer.endRun(update.state(), update.generation());
+    }
+    return true;
+  }
+
+  private RowIterator beginRun(IndexEngine.Update update) throws IOException {
+    writer.beginRun(
+        update.length() + update.state().length,
+        filters.getFilterWordCount((RunPartition) update.partition(), update.rowCount()));
+    rows = update.rows().get();
+    return rows;
+  }
+
+  private void closeRows() {
+    if (rows != null) {
+      rows.close();
+      rows = null;
+    }
+  }
+
+  private void commitRuns() throws IOException {
+    List<Run> newRuns = writer.finish();
+    catalog.commit(
+        newRuns,
+        runsByPartition -> {
+          droppedPartitions.forEach(partition -> runsByPartition.remove((RunPartition) partition));
+          for (int i = 0; i < updates.size(); i++) {
+            addRun(runsByPartition, updates.get(i), newRuns.get(i));
+          }
+        });
+    onCommitted.accept(writer.getWrittenLength());
+  }
+
+  private static void addRun(
+      Map<RunPartition, List<Run>> runsByPartition, IndexEngine.Update update, Run run) {
+    RunPartition partition = (RunPartition) update.partition();
+    partition.coverage = update.coverage();
+    List<Run> runs = runsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    runs.removeIf(old -> old.getGeneration() <= update.coverage().supersededGeneration());
+    runs.addFirst(run);
+  }
+}
