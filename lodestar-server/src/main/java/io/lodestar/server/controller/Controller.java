@@ -71,6 +71,7 @@ public final class Controller {
         AdminRpcs.CREATE_TABLE, (current, request) -> current.tables().createTable(request));
     registerRpc(AdminRpcs.DROP_TABLE, (current, request) -> current.tables().dropTable(request));
     registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
+    registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
         AdminRpcs.SET_TABLE_OPTIONS, (current, request) -> current.tables().setOptions(request));
   }
@@ -107,6 +108,11 @@ public final class Controller {
         .waitForFirstReports()
         .thenCompose(_ -> replica.confirmLeadership())
         .thenApply(_ -> buildStatus(leadership));
+  }
+
+  private CompletableFuture<TableInfo> restoreColumns(Leader current, TableInfo stored) {
+    RandomGenerator random = node.controlLoop().getRandom();
+    return current.tables().restoreColumns(new UUID(random.nextLong(), random.nextLong()), stored);
   }
 
   private ClusterStatus buildStatus(Leadership leadership) {
@@ -190,9 +196,7 @@ public final class Controller {
             new RpcException(
                 RpcError.NOT_LEADER, "node " + node.self().id() + " does not lead the controller"));
       }
-      RandomGenerator random = node.controlLoop().getRandom();
-      return leader.tables.restoreColumns(
-          new UUID(random.nextLong(), random.nextLong()), published);
+      return Controller.this.restoreColumns(leader, published);
     }
 
     @Override

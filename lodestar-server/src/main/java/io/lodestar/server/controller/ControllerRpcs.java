@@ -5,6 +5,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Address;
@@ -128,6 +129,10 @@ public final class ControllerRpcs {
   public static final RpcMethod<AdminRpcs.RemoveNode, Empty> REMOVE_NODE =
       RpcMethod.of(
           "controller.removeNode", AdminRpcs.RemoveNode.class, Empty.class, Permission.NODE);
+
+  /** Adds the columns of the given definition that the table lacks. Idempotent. */
+  public static final RpcMethod<TableInfo, TableInfo> RESTORE_COLUMNS =
+      RpcMethod.of("controller.restoreColumns", TableInfo.class, TableInfo.class, Permission.NODE);
 
   private ControllerRpcs() {}
 

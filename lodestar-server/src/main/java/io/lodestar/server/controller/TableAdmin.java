@@ -82,15 +82,20 @@ final class TableAdmin {
         table -> table.withSchema(table.schema().withColumn(request.column())));
   }
 
-  CompletableFuture<TableInfo> restoreColumns(UUID requestId, TableInfo published) {
-    return updateTable(
-        requestId,
-        published.name(),
-        table ->
-            table.uuid().equals(published.uuid())
-                    && table.schema().getColumnCount() < published.schema().getColumnCount()
-                ? table.withSchema(published.schema())
-                : table);
+  /** Adds the columns that history or a bucket's log holds, and that a forced recovery forgot. */
+  CompletableFuture<TableInfo> restoreColumns(UUID requestId, TableInfo stored) {
+    TableInfo current = leadership.getMetadata().getTable(stored.name()).info();
+    return lacksColumns(current, stored)
+        ? updateTable(
+            requestId,
+            stored.name(),
+            table -> lacksColumns(table, stored) ? table.withSchema(stored.schema()) : table)
+        : CompletableFuture.completedFuture(current);
+  }
+
+  private static boolean lacksColumns(TableInfo table, TableInfo stored) {
+    return table.uuid().equals(stored.uuid())
+        && table.schema().getColumnCount() < stored.schema().getColumnCount();
   }
 
   CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {

@@ -65,6 +65,7 @@ final class Services {
             shardTiering,
             storage.options());
     shard.addChangelogListener(shardTiering);
+    new ColumnRestorer(node, shard).scheduleCheck();
     streams.attachShard(shard);
     rebuilds.attachShard(shard);
     AuditService.attachShard(

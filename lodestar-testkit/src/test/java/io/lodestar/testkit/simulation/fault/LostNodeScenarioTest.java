@@ -4,6 +4,7 @@ import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.Table;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.metadata.GroupIds;
@@ -60,6 +61,41 @@ class LostNodeScenarioTest {
     scenario.await(admin.getAdmin().addColumnAsync(table, Column.parse("price INT")));
     scenario.await(scenario.client.write(Scenario.setStock(KEY, 5)));
     scenario.runMillis(8000);
+
+    loseOtherNodes(scenario, survivor);
+
+    RecordingClient client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
+    assertThat(client.getTable().getSchema().getColumnIndex("price")).isEqualTo(5);
+    assertThat(scenario.readStock(client)).isEqualTo(5);
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void columnThatOnlySurvivingLogHoldsIsRestored() {
+    var scenario =
+        new Scenario(16, 3, Map.of("tiering.interval", "20s", "balance.enabled", "false"));
+    scenario.stopLoad();
+    SimulatedNode controller = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    SimulatedNode leader = scenario.cluster.getNode(controller.getId() % 3 + 1);
+    SimulatedNode survivor = scenario.cluster.getNode(leader.getId() % 3 + 1);
+    scenario.makeLeader(leader);
+    // History must not learn of the column, and the survivor only through the bucket's log.
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.network.partition(survivor.getHostName(), List.of(controller.getHostName()));
+    String name = scenario.workload.getTable().name();
+    // This client is discarded with the lost nodes, so it cannot retry the call.
+    scenario.client.getClient().client().getAdmin().addColumnAsync(name, Column.parse("price INT"));
+    scenario.runMillis(100);
+    Table table = scenario.otherClient.getTable();
+    scenario.await(table.getContext().refreshInfo());
+    scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 5)));
+    scenario.runMillis(100);
+    assertThat(
+            survivor.findMetadata().orElseThrow().getTable(name).info().schema().getColumnCount())
+        .isEqualTo(5);
+    assertThat(survivor.listBuckets())
+        .anyMatch(bucket -> bucket.getTable().schema().getColumnCount() == 6);
+    scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
 
     loseOtherNodes(scenario, survivor);
 
