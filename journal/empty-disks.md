@@ -22,7 +22,12 @@ group counted as a lost disk, since groups had always started with all replicas.
 wiped, the bucket waited for an operator. An empty replica no longer counts if its node's WAL is
 intact and its stored metadata did not know the table.
 
-What remains: if one replica is down and a second restarts before the first election, the bucket
+The same holds for any replica that a node opens after its first linearizable read of the metadata:
+the node was not a host then, so no log relies on an earlier replica there.
+
+What remains: a node that stores the metadata of a new table and crashes before its WAL has the
+empty replica looks like one that was wiped and has joined again. If a second replica loses its disk
+before the first has caught up, the bucket waits for an operator. If one replica is down and a second restarts before the first election, the bucket
 waits, as it does whenever one replica is down and another is recovering.
 
 ## Survivors without a log

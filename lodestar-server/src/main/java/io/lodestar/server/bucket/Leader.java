@@ -107,7 +107,7 @@ final class Leader {
     this.replica = replica;
     this.state = state;
     entry = new EntryBuilder(state.getPosition());
-    proposer = new Proposer(replica, context.loop(), entry, overlay);
+    proposer = new Proposer(replica, context.loop(), entry, overlay, state.getPosition());
     sessions = new SessionOverlay(state.getSessions());
     loader = new RowLoader(rows, overlay, table, bucket, this::drainQueue);
     evaluator = new Evaluator(table.schema(), overlay, loader, entry);

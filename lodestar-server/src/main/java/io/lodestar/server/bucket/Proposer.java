@@ -27,10 +27,19 @@ final class Proposer {
   private final Overlay overlay;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /**
+   * After a clock has been ahead, entries repeat their predecessor's timestamp. This differs
+   * between terms, so that {@link EpochStarter} can still tell an uncommitted tail from history.
+   */
+  private final long minTimestampMicros;
+
   private int unsealedWaiterCount;
   private boolean sealRequested;
 
-  Proposer(Replica replica, EventLoop loop, EntryBuilder entry, Overlay overlay) {
+  Proposer(
+      Replica replica, EventLoop loop, EntryBuilder entry, Overlay overlay, LogPosition start) {
+    minTimestampMicros = start.timestampMicros() + replica.getTerm();
     this.replica = replica;
     this.loop = loop;
     this.entry = entry;
@@ -60,7 +69,7 @@ final class Proposer {
     if (entry.getLength() == 0 && unsealedWaiterCount == 0) {
       return;
     }
-    byte[] payload = entry.seal(loop.getCurrentTimeMicros());
+    byte[] payload = entry.seal(Math.max(minTimestampMicros, loop.getCurrentTimeMicros()));
     overlay.relocate(payload);
     proposals.addLast(new Proposal(replica.propose(payload), unsealedWaiterCount));
     unsealedWaiterCount = 0;

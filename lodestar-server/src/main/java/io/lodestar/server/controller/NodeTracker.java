@@ -51,7 +51,9 @@ public final class NodeTracker {
     leaders
         .values()
         .removeIf(
-            leader -> metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId())));
+            leader ->
+                metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId()))
+                    || metadata.hasNodeLeft(leader.nodeId()));
     loads.retainGroups(leaders.keySet());
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
@@ -158,7 +160,11 @@ public final class NodeTracker {
     for (LeaderReport leader : changed) {
       session.ledGroups.add(leader.groupId());
       ReportedLeader known = leaders.get(leader.groupId());
-      if (known == null || known.endNanos().isPresent() || known.report().term() <= leader.term()) {
+      // A survivor may lead in a lower term than a lost node did.
+      if (known == null
+          || known.endNanos().isPresent()
+          || report.lostNodeIds().contains(known.nodeId())
+          || known.report().term() <= leader.term()) {
         leaders.put(leader.groupId(), new ReportedLeader(nodeId, leader, OptionalLong.empty()));
         loads.recordLoad(leader.groupId(), leader.load(), session.arrivalNanos);
       }

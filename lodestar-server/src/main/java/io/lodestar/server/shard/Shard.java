@@ -189,7 +189,7 @@ public final class Shard {
       }
     }
     metadataVersion = metadata.version();
-    if (lastEarlierTableId != Integer.MAX_VALUE) {
+    if (isMetadataCurrent()) {
       reportSurvivors(metadata);
     }
   }
@@ -233,13 +233,14 @@ public final class Shard {
       Placement placement = RaftPlacements.convert(table.buckets().get(number));
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
-        boolean isStored = wal.getGroup(groupId) != null;
+        // Once the metadata is current, a stored group that is not open is a tombstone.
+        boolean isEmpty = wal.getGroup(groupId) == null || isMetadataCurrent();
         bucket =
             host.openReplica(
                 groupId,
                 placement,
                 replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
-        if (!isStored) {
+        if (isEmpty) {
           classifyEmptyReplica(bucket, placement);
         }
         buckets.put(groupId, bucket);
@@ -252,14 +253,14 @@ public final class Shard {
   }
 
   /**
-   * An empty replica counts as one that has lost its data, unless its table is new to this node.
+   * An empty replica counts as one that has lost its data, unless its group is new to this node.
    */
   private void classifyEmptyReplica(Bucket bucket, Placement placement) {
     int tableId = bucket.getTable().id();
     if (placement.bootstrap() && tableId > lastEarlierTableId) {
       bucket.getReplica().markFirstIncarnation();
-    } else if (tableId > lastTableIdAtStart && !wal.hasLostData()) {
-      // The group may have started while this node was down or cut off.
+    } else if (isMetadataCurrent() || (tableId > lastTableIdAtStart && !wal.hasLostData())) {
+      // The group is moving here, or started while this node was down or cut off.
       bucket.getReplica().clearKnownDataLoss();
     }
   }
@@ -299,6 +300,10 @@ public final class Shard {
       host.removeReplica(groupId);
     }
     index.dropBucket(groupId);
+  }
+
+  private boolean isMetadataCurrent() {
+    return lastEarlierTableId != Integer.MAX_VALUE;
   }
 
   private boolean isHosted(ClusterMetadata metadata, long groupId) {

@@ -11,17 +11,23 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery after an operator has declared nodes lost. */
 class LostNodeScenarioTest {
@@ -105,12 +111,19 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
-  @Test
-  void uncommittedTailGivesWayToHistoryOfTheSameLength() {
+  /** After a clock has been ahead, later entries cannot take their timestamps from a clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncommittedTailGivesWayToHistoryOfTheSameLength(boolean clockWasAhead) {
     var scenario = new Scenario(13, 3, Map.of("wal.retained-size", "0"));
     scenario.stopLoad();
     scenario.runMillis(1000);
     SimulatedNode survivor = scenario.awaitLeader();
+    if (clockWasAhead) {
+      survivor.getHost().setClockOffset(Duration.ofHours(1));
+      scenario.measureWrite();
+      survivor.getHost().setClockOffset(Duration.ZERO);
+    }
     scenario.cluster.partitionFromNodes(survivor);
     scenario.client.write(Scenario.setStock(KEY, 1));
     scenario.runMillis(100);
@@ -186,6 +199,41 @@ class LostNodeScenarioTest {
 
     assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
         .isEqualTo(5);
+    replaceNodesAndVerify(scenario);
+  }
+
+  /** The new replica waits for the absent one, so it has no log either. */
+  @Test
+  void newReplicaOfUnfinishedMoveDoesNotCountAsLostDisk() {
+    var cluster = new SimulatedCluster(new Simulation(14), 4, Map.of("balance.enabled", "false"));
+    SimulatedNode absent = cluster.getNode(3);
+    cluster.runAtNextControllerEntry(() -> cluster.partitionFromNodes(absent));
+    var scenario = new Scenario(cluster, new Workload(cluster, 3, 3));
+    scenario.stopLoad();
+    cluster.addNode();
+    List<SimulatedNode> spares =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(absent) && node.findReplica(scenario.groupId).isEmpty())
+            .toList();
+    // Their processes are then younger than the table.
+    spares.forEach(SimulatedNode::kill);
+    spares.forEach(SimulatedNode::start);
+    scenario.runMillis(5000);
+    SimulatedNode follower = scenario.listFollowers().getFirst();
+    SimulatedNode leader = scenario.awaitLeader();
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), follower.getId(), false);
+    scenario.await(
+        scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
+    Supplier<Optional<Replica>> newReplica =
+        () ->
+            spares.stream()
+                .flatMap(node -> node.findReplica(scenario.groupId).stream())
+                .findFirst();
+    cluster.pollUntil("the move starts", () -> newReplica.get().isPresent());
+    assertThat(newReplica.get().orElseThrow().getLastIndex()).isZero();
+
+    loseNodes(scenario, List.of(leader, follower), List.of(absent));
+
     replaceNodesAndVerify(scenario);
   }
 

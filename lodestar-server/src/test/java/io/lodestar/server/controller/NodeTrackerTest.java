@@ -1,0 +1,62 @@
+package io.lodestar.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.server.controller.ControllerRpcs.FullReport;
+import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.placement.BucketLoad;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Which of two nodes that report leading a bucket counts as its leader. */
+class NodeTrackerTest {
+  private static final long GROUP_ID = GroupIds.of(1, 0);
+
+  private final ClusterMetadata metadata = MetadataHistory.generateVersions(1, 2).getLast();
+  private final NodeTracker tracker =
+      new NodeTracker(new ManualEventLoop(new SplittableRandom(1)), metadata);
+
+  NodeTrackerTest() {
+    reportLeadership(1, 5, List.of());
+  }
+
+  @Test
+  void reportOfLowerTermIsIgnored() {
+    reportLeadership(2, 2, List.of());
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(1);
+  }
+
+  @Test
+  void survivorInLowerTermReplacesNodeThatItReportsAsLost() {
+    reportLeadership(2, 2, List.of(1));
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(2);
+  }
+
+  @Test
+  void survivorInLowerTermReplacesNodeThatIsRecordedAsLost() {
+    var editor = new MetadataEditor(metadata);
+    editor.putNode(metadata.getMember(1).info(), NodeState.LOST);
+    tracker.updateMetadata(editor.build());
+
+    reportLeadership(2, 2, List.of());
+
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(2);
+  }
+
+  private void reportLeadership(int nodeId, long term, List<Integer> lostNodeIds) {
+    NodeInfo node = metadata.getMember(nodeId).info();
+    tracker.recordReport(
+        new FullReport(
+            new NodeReport(node, metadata.version(), 0, 0, 0, 0, lostNodeIds),
+            List.of(new LeaderReport(GROUP_ID, term, List.of(nodeId), 1, BucketLoad.UNKNOWN))));
+  }
+}
