@@ -15,8 +15,11 @@ public interface RaftContext {
   /**
    * Asks {@code nodeId} for {@link RaftReplica#confirmsLeader} in a round that starts after this
    * call. A positive answer goes to {@link RaftReplica#onLeadershipConfirmed}.
+   *
+   * @param isSpare whether the other nodes that are asked make a quorum. The request may then wait
+   *     until one of those is late or declines.
    */
-  void requestConfirmation(int nodeId);
+  void requestConfirmation(int nodeId, boolean isSpare);
 
   /** Returns a number above that of every confirmation round that has started. */
   long getNextRound();

@@ -28,7 +28,7 @@ final class ReadQueue {
       return;
     }
     if (waitingReads.isEmpty() || waitingReads.getLast().round < round) {
-      requestConfirmations(leader, round);
+      requestConfirmations(leader, round, state.membership.getQuorumSize() - 1);
     }
     waitingReads.add(read);
   }
@@ -42,7 +42,7 @@ final class ReadQueue {
     if (waitingReads.isEmpty()) {
       return false;
     }
-    requestConfirmations(leader, waitingReads.getLast().round);
+    requestConfirmations(leader, waitingReads.getLast().round, Integer.MAX_VALUE);
     return true;
   }
 
@@ -78,11 +78,30 @@ final class ReadQueue {
     }
   }
 
-  private void requestConfirmations(Leader leader, long round) {
-    for (Progress follower : leader.getReplicator().getFollowers()) {
+  /** Asks every voter, and all but {@code neededCount} of them as spares. */
+  private void requestConfirmations(Leader leader, long round, int neededCount) {
+    Progress[] followers = leader.getReplicator().getFollowers();
+    for (Progress follower : followers) {
       if (follower.voter && follower.confirmedRound < round) {
-        state.context.requestConfirmation(follower.nodeId);
+        state.context.requestConfirmation(
+            follower.nodeId, countPreferredVoters(followers, follower) >= neededCount);
       }
     }
+  }
+
+  /**
+   * Ranks by the ids that follow this node's, so that its groups agree and share their requests.
+   */
+  private int countPreferredVoters(Progress[] followers, Progress follower) {
+    int count = 0;
+    for (Progress other : followers) {
+      if (other.voter
+          && !other.probing
+          && Integer.compareUnsigned(other.nodeId - state.selfId, follower.nodeId - state.selfId)
+              < 0) {
+        count++;
+      }
+    }
+    return count;
   }
 }

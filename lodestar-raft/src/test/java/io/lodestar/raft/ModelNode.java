@@ -143,7 +143,7 @@ final class ModelNode implements RaftContext {
   }
 
   @Override
-  public void requestConfirmation(int nodeId) {
+  public void requestConfirmation(int nodeId, boolean isSpare) {
     long term = raft.getTerm();
     long round = ++cluster.lastRound;
     cluster.transmit(

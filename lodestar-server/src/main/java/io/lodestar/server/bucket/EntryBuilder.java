@@ -7,7 +7,7 @@ import io.lodestar.core.schema.Schema;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
 final class EntryBuilder {
-  private static final int MAX_RETAINED_CAPACITY = 16 << 10;
+  private static final int MAX_RETAINED_CAPACITY = 32 << 10;
 
   private final ByteWriter changes = new ByteWriter();
   private final ByteWriter records = new ByteWriter();

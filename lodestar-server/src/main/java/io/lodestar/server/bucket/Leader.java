@@ -45,13 +45,22 @@ final class Leader {
     }
 
     @Override
+    public long prefetch() {
+      return run.tag()
+          + run.firstSequence()
+          + run.operationsLength()
+          + startNanos
+          + (session == null ? 0 : session.nextSequence);
+    }
+
+    @Override
     public void onApplied() {
       Session committed = requireNonNull(state.getSessions().find(run.sessionId()));
       for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
           answered < run.getEndSequence();
           answered++) {
         Responses.writeWriteResult(
-            responder.getFrame(),
+            responder.getResultFrame(),
             run.tag(),
             answered,
             committed.getStatus(answered),

@@ -1,55 +1,48 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.Bytes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a leader's own unapplied changes. It belongs to the leader role and is discarded with
  * it, so a write that is later truncated reaches no index and no before-image.
  *
- * <p>Rows point into the encoded changes, and so cost no copy.
+ * <p>The changes are a ring indexed by offset, and point into their encoding. Each hash slot chains
+ * its changes from the newest down to the first applied offset, so applying unlinks nothing.
  */
 final class Overlay {
-  /** An unapplied change, in a chain of those whose keys have the same hash. */
-  private static final class Change {
-    long keyHash;
-    long offset;
-    boolean isDelete;
-    byte[] array;
-    int keyOffset;
-    int keyLength;
-    int valueOffset;
-    int valueLength;
-    @Nullable Change older;
-    @Nullable Change newer;
+  private static final int MIN_CAPACITY = 16;
+  private static final int MAX_RETAINED_CAPACITY = 1024;
+  private static final int SLOTS_PER_CHANGE = 2;
+  private static final long NO_OFFSET = -1;
+  private static final byte[] EMPTY = new byte[0];
 
-    Change(byte[] array) {
-      this.array = array;
-    }
+  // The fields of a change.
+  private static final int KEY_HASH = 0;
+  private static final int OLDER_OFFSET = 1;
+
+  /** Twice the position of the sized key in the change's array, plus one for a delete. */
+  private static final int LOCATION = 2;
+
+  private static final int FIELD_COUNT = 3;
+
+  private long[] newestOffsets = new long[0];
+  private long[] fields = new long[0];
+  private byte[][] arrays = new byte[0][];
+  private long startOffset;
+  private long endOffset;
+
+  Overlay() {
+    resize(MIN_CAPACITY);
   }
-
-  private final Long2ObjectOpenHashMap<Change> newestByHash = new Long2ObjectOpenHashMap<>();
-  private final ArrayDeque<Change> changes = new ArrayDeque<>();
 
   /** Points {@code result} at the key's newest unapplied state, or returns false if it has none. */
   boolean find(long keyHash, byte[] key, int keyOffset, int keyLength, RowImage result) {
-    for (Change change = newestByHash.get(keyHash); change != null; change = change.older) {
-      if (Arrays.equals(
-          change.array,
-          change.keyOffset,
-          change.keyOffset + change.keyLength,
-          key,
-          keyOffset,
-          keyOffset + keyLength)) {
-        result.set(
-            change.isDelete ? RowImage.ABSENT : change.offset,
-            change.array,
-            change.valueOffset,
-            change.valueLength);
+    for (long offset = newestOffsets[getSlot(keyHash)];
+        offset >= startOffset;
+        offset = getField(offset, OLDER_OFFSET)) {
+      if (getField(offset, KEY_HASH) == keyHash
+          && readIfKeyMatches(offset, key, keyOffset, keyLength, result)) {
         return true;
       }
     }
@@ -57,59 +50,100 @@ final class Overlay {
   }
 
   /**
-   * Adds the change at {@code offset}, whose sized key, then sized value, start at {@code
-   * sizedKeyOffset}.
+   * Adds the change at {@code offset}, which follows the previous one. Its sized key, then its
+   * sized value, start at {@code sizedKeyOffset}.
    */
   void add(long keyHash, long offset, boolean isDelete, byte[] array, int sizedKeyOffset) {
-    Change change = new Change(array);
-    change.keyHash = keyHash;
-    change.offset = offset;
-    change.isDelete = isDelete;
-    change.keyLength = Bytes.getVarInt(array, sizedKeyOffset);
-    change.keyOffset = sizedKeyOffset + Bytes.getVarIntLength(change.keyLength);
-    int sizedValueOffset = change.keyOffset + change.keyLength;
-    change.valueLength = Bytes.getVarInt(array, sizedValueOffset);
-    change.valueOffset = sizedValueOffset + Bytes.getVarIntLength(change.valueLength);
-    change.older = newestByHash.put(keyHash, change);
-    if (change.older != null) {
-      change.older.newer = change;
+    if (startOffset == endOffset) {
+      startOffset = offset;
+    } else if (endOffset - startOffset == arrays.length) {
+      resize(2 * arrays.length);
     }
-    changes.addLast(change);
+    endOffset = offset + 1;
+    link(offset, keyHash, 2L * sizedKeyOffset + (isDelete ? 1 : 0), array);
   }
 
   /** Moves the changes of a newly sealed entry from the reusable buffer to its payload. */
   void relocate(byte[] payload) {
-    Iterator<Change> iterator = changes.descendingIterator();
-    for (int remaining = Entries.getChangeCount(payload); remaining > 0; remaining--) {
-      Change change = iterator.next();
-      change.array = payload;
-      change.keyOffset += Entries.HEADER_LENGTH;
-      change.valueOffset += Entries.HEADER_LENGTH;
+    for (long offset = endOffset - Entries.getChangeCount(payload); offset < endOffset; offset++) {
+      int index = getIndex(offset);
+      arrays[index] = payload;
+      fields[index * FIELD_COUNT + LOCATION] += 2 * Entries.HEADER_LENGTH;
     }
   }
 
   /** Removes the changes from {@code offset} on, those of a batch that failed halfway. */
   void rollBack(long offset) {
-    while (!changes.isEmpty() && changes.getLast().offset >= offset) {
-      Change change = changes.removeLast();
-      if (change.older == null) {
-        newestByHash.remove(change.keyHash);
-      } else {
-        change.older.newer = null;
-        newestByHash.put(change.keyHash, change.older);
-      }
+    while (endOffset > Math.max(offset, startOffset)) {
+      endOffset--;
+      newestOffsets[getSlot(getField(endOffset, KEY_HASH))] = getField(endOffset, OLDER_OFFSET);
+      arrays[getIndex(endOffset)] = EMPTY;
     }
   }
 
-  /** Removes the changes below {@code endOffset}, which the index now has. */
-  void removeApplied(long endOffset) {
-    while (!changes.isEmpty() && changes.getFirst().offset < endOffset) {
-      Change change = changes.removeFirst();
-      if (change.newer == null) {
-        newestByHash.remove(change.keyHash);
-      } else {
-        change.newer.older = null;
-      }
+  /** Removes the changes below {@code appliedEndOffset}, which the index now has. */
+  void removeApplied(long appliedEndOffset) {
+    while (startOffset < Math.min(appliedEndOffset, endOffset)) {
+      arrays[getIndex(startOffset++)] = EMPTY;
     }
+    if (startOffset == endOffset && arrays.length > MAX_RETAINED_CAPACITY) {
+      resize(MAX_RETAINED_CAPACITY);
+    }
+  }
+
+  private boolean readIfKeyMatches(
+      long offset, byte[] key, int keyOffset, int keyLength, RowImage result) {
+    byte[] array = arrays[getIndex(offset)];
+    long location = getField(offset, LOCATION);
+    int ownKeyLength = Bytes.getVarInt(array, (int) (location >>> 1));
+    int keyStart = (int) (location >>> 1) + Bytes.getVarIntLength(ownKeyLength);
+    int keyEnd = keyStart + ownKeyLength;
+    if (!Arrays.equals(array, keyStart, keyEnd, key, keyOffset, keyOffset + keyLength)) {
+      return false;
+    }
+    int valueLength = Bytes.getVarInt(array, keyEnd);
+    result.set(
+        (location & 1) == 0 ? offset : RowImage.ABSENT,
+        array,
+        keyEnd + Bytes.getVarIntLength(valueLength),
+        valueLength);
+    return true;
+  }
+
+  private void link(long offset, long keyHash, long location, byte[] array) {
+    int index = getIndex(offset);
+    int slot = getSlot(keyHash);
+    arrays[index] = array;
+    fields[index * FIELD_COUNT + KEY_HASH] = keyHash;
+    fields[index * FIELD_COUNT + OLDER_OFFSET] = newestOffsets[slot];
+    fields[index * FIELD_COUNT + LOCATION] = location;
+    newestOffsets[slot] = offset;
+  }
+
+  private void resize(int capacity) {
+    long[] oldFields = fields;
+    byte[][] oldArrays = arrays;
+    fields = new long[capacity * FIELD_COUNT];
+    arrays = new byte[capacity][];
+    newestOffsets = new long[capacity * SLOTS_PER_CHANGE];
+    Arrays.fill(newestOffsets, NO_OFFSET);
+    for (long offset = startOffset; offset < endOffset; offset++) {
+      int index = (int) offset & (oldArrays.length - 1);
+      int start = index * FIELD_COUNT;
+      link(offset, oldFields[start + KEY_HASH], oldFields[start + LOCATION], oldArrays[index]);
+    }
+  }
+
+  private long getField(long offset, int field) {
+    return fields[getIndex(offset) * FIELD_COUNT + field];
+  }
+
+  private int getIndex(long offset) {
+    return (int) offset & (arrays.length - 1);
+  }
+
+  /** Uses the middle bits, since a bucket's keys can agree in the bits that selected the bucket. */
+  private int getSlot(long keyHash) {
+    return (int) (keyHash >>> 20) & (newestOffsets.length - 1);
   }
 }

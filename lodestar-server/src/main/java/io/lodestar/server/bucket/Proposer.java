@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /** Proposes a leader's entries, and tells those who wait for one when it is applied. */
 final class Proposer {
@@ -14,6 +15,13 @@ final class Proposer {
 
     /** The leader stepped down; the entry may still commit. */
     void onAbandoned();
+
+    /**
+     * Reads what {@link #onApplied} will, which has left the CPU cache, and returns any sum of it.
+     */
+    default long prefetch() {
+      return 0;
+    }
   }
 
   /** An entry is cut at this size, which keeps the pipeline to the followers full. */
@@ -36,6 +44,9 @@ final class Proposer {
 
   private int unsealedWaiterCount;
   private boolean sealRequested;
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the reads.
+  private long prefetchSum;
 
   Proposer(
       Replica replica, EventLoop loop, EntryBuilder entry, Overlay overlay, LogPosition start) {
@@ -82,6 +93,10 @@ final class Proposer {
         "applied index=%s, but the oldest proposal has index=%s",
         position.index(),
         proposal.index());
+    Iterator<Waiter> iterator = waiters.iterator();
+    for (int remaining = proposal.waiterCount(); remaining > 0; remaining--) {
+      prefetchSum += iterator.next().prefetch();
+    }
     overlay.removeApplied(position.endOffset());
     for (int remaining = proposal.waiterCount(); remaining > 0; remaining--) {
       waiters.removeFirst().onApplied();

@@ -10,6 +10,11 @@ public interface Responder {
    */
   ByteWriter getFrame();
 
+  /**
+   * Like {@link #getFrame}, but the frame may wait for the results of the shard's other buckets.
+   */
+  ByteWriter getResultFrame();
+
   /** Returns whether the client has too many unread responses to be sent a row now. */
   boolean isCongested();
 

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Feeds a replica's committed entries to its state machine, from memory or from disk. */
 final class EntryApplier {
   /** The bytes that one group applies before other work on the loop gets a turn. */
-  private static final int BATCH_BYTES = 512 << 10;
+  private static final int BATCH_BYTES = 32 << 10;
+
+  private static final int READ_BYTES = 512 << 10;
 
   /** Counted for each entry besides its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -74,7 +76,7 @@ final class EntryApplier {
     log.readEntriesForCatchUp(
         fromIndex,
         raft.getApplicableIndex(),
-        BATCH_BYTES,
+        READ_BYTES,
         entries -> {
           loading = false;
           loadedEntries.clear();

@@ -32,6 +32,9 @@ final class HostedReplica implements Replica {
   /** Leaves room for the headers within a WAL record and a frame. */
   private static final int MAX_PAYLOAD_BYTES = 30 << 20;
 
+  /** A follower that is further behind is catching up, or its entries would leave the cache. */
+  private static final int MAX_DELAYED_ENTRY_COUNT = 12;
+
   /** One bit for each {@link ReplicaQueue} that holds this replica. */
   int queueFlags;
 
@@ -100,11 +103,16 @@ final class HostedReplica implements Replica {
 
   /** Brings the state machine, the announcements and the waiting reads up to date with the core. */
   void process() {
-    process(/* applies= */ raft.isLeader());
+    process(/* applies= */ false);
+  }
+
+  /** Like {@link #process}, and applies one batch of the committed entries. */
+  void applyEntries() {
+    process(/* applies= */ true);
   }
 
   /** Unless it {@code applies} committed entries, it queues them for a later call. */
-  void process(boolean applies) {
+  private void process(boolean applies) {
     StateMachine machine = getStateMachine();
     updateAnnouncement();
     if (servingTerm != 0 && !isServingTermCurrent()) {
@@ -116,11 +124,9 @@ final class HostedReplica implements Replica {
       machine.installSnapshot(snapshot.index(), snapshot.payload());
     }
     if (!applies) {
-      if (raft.getAppliedIndex() < raft.getApplicableIndex()) {
-        host.scheduleApplying(this);
-      }
+      requestApplying();
     } else if (applier.applyBatch(canApply, commandConsumer)) {
-      wake();
+      host.scheduleApplying(this);
     }
     Configuration configuration = raft.getCommittedConfiguration();
     if (configuration.index() != reportedConfigurationIndex
@@ -148,10 +154,12 @@ final class HostedReplica implements Replica {
 
   /** Answers reads ahead of the entries that other replicas have yet to apply. */
   void processReads() {
-    if (isServingTermCurrent()) {
-      deliverReads();
-    } else {
+    if (!isServingTermCurrent()) {
       wake();
+    } else if (countUnappliedEntries() > 0) {
+      applyEntries();
+    } else {
+      deliverReads();
     }
   }
 
@@ -361,6 +369,19 @@ final class HostedReplica implements Replica {
     return raft.isLeader() && raft.getTerm() == servingTerm;
   }
 
+  private long countUnappliedEntries() {
+    return raft.getApplicableIndex() - raft.getAppliedIndex();
+  }
+
+  private void requestApplying() {
+    long entryCount = countUnappliedEntries();
+    if (entryCount > (raft.isLeader() ? 0 : MAX_DELAYED_ENTRY_COUNT)) {
+      host.scheduleApplying(this);
+    } else if (entryCount > 0) {
+      host.delayApplying(this);
+    }
+  }
+
   private void deliverReads() {
     raft.deliverReads();
     lease.deliverReads();
@@ -374,7 +395,7 @@ final class HostedReplica implements Replica {
     if (servingTerm != 0) {
       addBacklog(-payload.length);
     }
-    host.countAppliedBytes(payload.length);
+
     getStateMachine().apply(index, payload);
   }
 

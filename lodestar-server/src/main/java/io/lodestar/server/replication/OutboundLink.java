@@ -12,6 +12,7 @@ import io.lodestar.raft.MessageCodec;
 import io.lodestar.raft.RaftOptions;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,8 @@ final class OutboundLink implements ConnectionListener {
 
   private record Connections(Connection heartbeats, Connection messages) {}
 
+  private record Round(long startNanos, int confirmationCount) {}
+
   private final Peers peers;
   private final RaftOptions options;
   private final NodeInfo node;
@@ -42,6 +45,7 @@ final class OutboundLink implements ConnectionListener {
   private final ByteWriter messageFrame = new ByteWriter();
   private final ByteWriter heartbeatFrame = new ByteWriter();
   private final ByteReader reader = new ByteReader();
+  private final ArrayDeque<Round> unansweredRounds = new ArrayDeque<>();
 
   // Each maps a group id to a term. A change to term 0 withdraws an announcement.
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
@@ -53,8 +57,7 @@ final class OutboundLink implements ConnectionListener {
   /** A new link counts as reachable until it fails. */
   private boolean reachable = true;
 
-  private int unansweredRounds;
-  private long lastHeartbeatNanos;
+  private boolean confirmationNeeded;
   private int ticksSinceAnswer;
   private int ticksSinceHeartbeat;
   private int ticksSinceUse;
@@ -88,7 +91,7 @@ final class OutboundLink implements ConnectionListener {
         new Connections(peers.connect(node, endpoint, this), peers.connect(node, endpoint, this));
     connections.heartbeats.send(hello);
     connections.messages.send(hello);
-    unansweredRounds = 0;
+
     ticksSinceAnswer = 0;
     unsentChanges.clear();
     unsentChanges.putAll(ledGroups);
@@ -125,15 +128,34 @@ final class OutboundLink implements ConnectionListener {
     }
   }
 
-  void addConfirmation(long groupId, long term) {
+  void addConfirmation(long groupId, long term, boolean isSpare) {
     if (connections != null) {
       unsentConfirmations.put(groupId, term);
+      confirmationNeeded |= !isSpare;
     }
+    if (!isSpare && (connections == null || !reachable)) {
+      peers.getHeartbeats().requestSpareConfirmations();
+    }
+  }
+
+  /** Makes the next {@link #flushHeartbeat} send the spare confirmations too. */
+  void promoteSpareConfirmations() {
+    confirmationNeeded = !unsentConfirmations.isEmpty();
+  }
+
+  /** Returns how long the oldest confirmation has been unanswered, or -1 if none is. */
+  long getConfirmationAgeNanos(long nowNanos) {
+    for (Round round : unansweredRounds) {
+      if (round.confirmationCount() > 0 || confirmationNeeded) {
+        return nowNanos - round.startNanos();
+      }
+    }
+    return -1;
   }
 
   void flushHeartbeat() {
     if (!unsentChanges.isEmpty()
-        || (!unsentConfirmations.isEmpty() && unansweredRounds < MAX_UNANSWERED_ROUNDS)) {
+        || (confirmationNeeded && unansweredRounds.size() < MAX_UNANSWERED_ROUNDS)) {
       sendHeartbeat();
     }
   }
@@ -157,6 +179,8 @@ final class OutboundLink implements ConnectionListener {
     connections = null;
     messageFrame.clear();
     unsentConfirmations.clear();
+    unansweredRounds.clear();
+    confirmationNeeded = false;
     if (closing != null) {
       closing.heartbeats.close();
       closing.messages.close();
@@ -174,8 +198,12 @@ final class OutboundLink implements ConnectionListener {
       throw new MalformedDataException("frame type=" + type + " is not a heartbeat reply");
     }
     long round = reader.readVarLong();
-    if (--unansweredRounds == 0) {
-      peers.getRoundTrip().addSample(peers.getNanoTime() - lastHeartbeatNanos);
+    Round answered = unansweredRounds.poll();
+    if (answered == null) {
+      throw new MalformedDataException("a reply to round=" + round + " answers no heartbeat");
+    }
+    if (unansweredRounds.isEmpty()) {
+      peers.getRoundTrip().addSample(peers.getNanoTime() - answered.startNanos());
     }
     ticksSinceAnswer = 0;
     if (!reachable) {
@@ -183,13 +211,16 @@ final class OutboundLink implements ConnectionListener {
       logger.info("Node {} endpoint {} is reachable", node.id(), endpoint);
       peers.getListener().onPeerReset(node.id());
     }
-    while (reader.hasRemaining()) {
+    int confirmedCount = 0;
+    for (; reader.hasRemaining(); confirmedCount++) {
       peers
           .getListener()
           .onLeadershipConfirmed(node.id(), reader.readVarLong(), reader.readVarLong(), round);
     }
-    if (!unsentConfirmations.isEmpty()) {
-      peers.requestHeartbeats();
+    if (confirmedCount < answered.confirmationCount()) {
+      peers.getHeartbeats().requestSpareConfirmations();
+    } else if (confirmationNeeded) {
+      peers.getHeartbeats().requestHeartbeats();
     }
   }
 
@@ -214,6 +245,7 @@ final class OutboundLink implements ConnectionListener {
 
   private void fail(String reason) {
     close();
+    peers.getHeartbeats().requestSpareConfirmations();
     ticksSinceAnswer = 0;
     if (reachable) {
       reachable = false;
@@ -229,11 +261,12 @@ final class OutboundLink implements ConnectionListener {
     heartbeatFrame.clear();
     heartbeatFrame.writeByte(FrameType.PEER_HEARTBEAT);
     heartbeatFrame.writeVarLong(peers.startRound());
+    unansweredRounds.add(new Round(peers.getNanoTime(), unsentConfirmations.size()));
+    confirmationNeeded = false;
     drainTerms(unsentChanges);
     drainTerms(unsentConfirmations);
     connections.heartbeats.send(heartbeatFrame);
-    unansweredRounds++;
-    lastHeartbeatNanos = peers.getNanoTime();
+
     ticksSinceHeartbeat = 0;
   }
 

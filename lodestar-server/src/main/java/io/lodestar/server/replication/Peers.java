@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The links between this shard and its peer shards, opened on first use. */
 final class Peers {
-  private static final int HEARTBEAT_BURST = 2;
 
   /** A node and the link to each of its shards. */
   private record PeerNode(NodeInfo info, @Nullable OutboundLink[] links) {}
@@ -37,7 +36,7 @@ final class Peers {
   private final IntFunction<@Nullable NodeInfo> directory;
   private final RaftOptions options;
   private final PeerListener listener;
-  private final PacedTask heartbeatTask;
+  private final HeartbeatSender heartbeats;
   private final Int2ObjectMap<PeerNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private final List<OutboundLink> outboundLinks = new ArrayList<>();
   private final Long2ObjectMap<InboundLink> inboundLinks = new Long2ObjectLinkedOpenHashMap<>();
@@ -63,12 +62,8 @@ final class Peers {
     this.directory = directory;
     this.options = options.raft();
     this.listener = listener;
-    heartbeatTask =
-        new PacedTask(
-            loop,
-            options.confirmationIntervalNanos(),
-            HEARTBEAT_BURST,
-            () -> outboundLinks.forEach(OutboundLink::flushHeartbeat));
+    heartbeats =
+        new HeartbeatSender(loop, options.confirmationIntervalNanos(), outboundLinks, roundTrip);
   }
 
   PeerListener getListener() {
@@ -139,8 +134,8 @@ final class Peers {
     return ++lastRound;
   }
 
-  void requestHeartbeats() {
-    heartbeatTask.request();
+  HeartbeatSender getHeartbeats() {
+    return heartbeats;
   }
 
   void flushMessages() {

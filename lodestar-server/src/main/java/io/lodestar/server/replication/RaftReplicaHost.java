@@ -13,6 +13,7 @@ import io.lodestar.raft.Message.RecoveryRequest;
 import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
+import io.lodestar.server.replication.ReplicaQueue.Kind;
 import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.Wal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -34,12 +35,6 @@ public final class RaftReplicaHost implements ReplicaHost {
   /** One write on an idle shard takes this many flushes at most: its entry and acknowledgments. */
   private static final int FLUSH_BURST = 4;
 
-  /** Nothing waits for followers to apply, so they take turns and let lookups pass in between. */
-  private static final int APPLY_SLICE_BYTES = 32 << 10;
-
-  /** A slice also covers this share of the waiting followers, so that none falls far behind. */
-  private static final int APPLY_SLICE_DIVISOR = 8;
-
   /** How many election timeouts a graceful stop waits for its handovers. */
   private static final int HANDOVER_TIMEOUTS = 3;
 
@@ -53,21 +48,22 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final PacedTask processTask;
   private final PacedTask flushTask;
   private final Long2ObjectMap<HostedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
-  private final ReplicaQueue processQueue = new ReplicaQueue(0);
-  private final ReplicaQueue flushQueue = new ReplicaQueue(1);
-  private final ReplicaQueue nextSyncQueue = new ReplicaQueue(2);
-  private final ReplicaQueue currentSyncQueue = new ReplicaQueue(3);
-  private final ReplicaQueue tickQueue = new ReplicaQueue(4);
-  private final ReplicaQueue sealQueue = new ReplicaQueue(5);
-  private final ReplicaQueue readQueue = new ReplicaQueue(6);
-  private final ReplicaQueue applyQueue = new ReplicaQueue(7);
-  private final PacedTask applyTask;
+  private final ReplicaQueue processQueue = new ReplicaQueue(Kind.PROCESS);
+  private final ReplicaQueue flushQueue = new ReplicaQueue(Kind.FLUSH);
+  private final ReplicaQueue nextSyncQueue = new ReplicaQueue(Kind.NEXT_SYNC);
+  private final ReplicaQueue currentSyncQueue = new ReplicaQueue(Kind.CURRENT_SYNC);
+  private final ReplicaQueue tickQueue = new ReplicaQueue(Kind.TICK);
+  private final ReplicaQueue sealQueue = new ReplicaQueue(Kind.SEAL);
+  private final ReplicaQueue readQueue = new ReplicaQueue(Kind.READ);
+  private final ApplyQueue leaderApplyQueue;
+  private final ApplyQueue followerApplyQueue;
+  private final ApplyDelay applyDelay;
   private final SealPacer sealPacer;
   private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
   private long backlogBytes;
-  private long sliceBytes;
+
   private long electionCount;
   private boolean flushing;
   private boolean syncing;
@@ -97,7 +93,9 @@ public final class RaftReplicaHost implements ReplicaHost {
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
     disk = new DiskMonitor(wal, options.stallTicks());
     processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
-    applyTask = new PacedTask(loop, 0, 1, this::applySlice);
+    leaderApplyQueue = new ApplyQueue(loop, Kind.LEADER_APPLY);
+    followerApplyQueue = new ApplyQueue(loop, Kind.FOLLOWER_APPLY);
+    applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
     sealPacer = new SealPacer(loop, options.sealIntervalNanos(), this::requestFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
@@ -159,6 +157,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   @Override
   public long getBacklogBytes() {
     return backlogBytes;
+  }
+
+  @Override
+  public void runAfterApplying(Runnable task) {
+    leaderApplyQueue.runAfterPass(task);
   }
 
   @Override
@@ -227,12 +230,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   void scheduleApplying(HostedReplica replica) {
-    applyQueue.add(replica);
-    applyTask.request();
+    (replica.getRaft().isLeader() ? leaderApplyQueue : followerApplyQueue).add(replica);
   }
 
-  void countAppliedBytes(int byteCount) {
-    sliceBytes += byteCount;
+  void delayApplying(HostedReplica follower) {
+    applyDelay.add(follower);
   }
 
   void scheduleFlush(HostedReplica replica) {
@@ -246,17 +248,6 @@ public final class RaftReplicaHost implements ReplicaHost {
     sealPacer.recordRequest();
     if (sealPacer.isDue()) {
       requestFlush();
-    }
-  }
-
-  private void applySlice() {
-    sliceBytes = 0;
-    int maxRemainingCount = applyQueue.size() - applyQueue.size() / APPLY_SLICE_DIVISOR;
-    applyQueue.drainWhile(
-        () -> sliceBytes < APPLY_SLICE_BYTES || applyQueue.size() > maxRemainingCount,
-        replica -> replica.process(/* applies= */ true));
-    if (!applyQueue.isEmpty()) {
-      applyTask.request();
     }
   }
 

@@ -42,7 +42,7 @@ final class ReplicaContext implements RaftContext {
       }
     }
     announcedLinks = links;
-    peers.requestHeartbeats();
+    peers.getHeartbeats().requestHeartbeats();
   }
 
   @Override
@@ -57,11 +57,13 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
-  public void requestConfirmation(int nodeId) {
+  public void requestConfirmation(int nodeId, boolean isSpare) {
     OutboundLink link = peers.getLink(nodeId, groupId);
     if (link != null) {
-      link.addConfirmation(groupId, replica.getTerm());
-      peers.requestHeartbeats();
+      link.addConfirmation(groupId, replica.getTerm(), isSpare);
+    }
+    if (!isSpare) {
+      peers.getHeartbeats().requestHeartbeats();
     }
   }
 

@@ -52,6 +52,9 @@ public interface ReplicaHost {
   /** Returns the sum of {@link Replica#getBacklogBytes}. */
   long getBacklogBytes();
 
+  /** Runs {@code task} once the leaders that are applying entries have each had their turn. */
+  void runAfterApplying(Runnable task);
+
   /**
    * Hands over every group that this shard leads, and stops campaigning. Runs {@code onDone} once
    * it leads no group that has another reachable voter, or after a few seconds.

@@ -1,17 +1,30 @@
 package io.lodestar.server.replication;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Replicas that wait for one step of the host, each at most once, in order of arrival. */
 final class ReplicaQueue {
+  /** A host has one queue of each kind, with its own bit in {@link HostedReplica#queueFlags}. */
+  enum Kind {
+    PROCESS,
+    READ,
+    LEADER_APPLY,
+    FOLLOWER_APPLY,
+    APPLY_DELAY,
+    SEAL,
+    FLUSH,
+    NEXT_SYNC,
+    CURRENT_SYNC,
+    TICK
+  }
+
   private final int flag;
   private final ArrayDeque<HostedReplica> waiting = new ArrayDeque<>();
 
-  /** {@code bit} is this queue's own bit in {@link HostedReplica#queueFlags}. */
-  ReplicaQueue(int bit) {
-    flag = 1 << bit;
+  @SuppressWarnings("EnumOrdinal") // The bits never leave the process.
+  ReplicaQueue(Kind kind) {
+    flag = 1 << kind.ordinal();
   }
 
   boolean isEmpty() {
@@ -33,17 +46,17 @@ final class ReplicaQueue {
    * Removes and visits the open replicas. Those that the action adds again wait for the next call.
    */
   void drain(Consumer<HostedReplica> action) {
-    drainWhile(() -> true, action);
+    for (int remaining = waiting.size(); remaining > 0; remaining--) {
+      visitFirst(action);
+    }
   }
 
-  /** Like {@link #drain}, but leaves the rest waiting once {@code condition} is false. */
-  void drainWhile(BooleanSupplier condition, Consumer<HostedReplica> action) {
-    for (int remaining = waiting.size(); remaining > 0 && condition.getAsBoolean(); remaining--) {
-      HostedReplica replica = waiting.remove();
-      replica.queueFlags &= ~flag;
-      if (!replica.isClosed()) {
-        action.accept(replica);
-      }
+  /** Removes the first replica, and visits it if it is open. */
+  void visitFirst(Consumer<HostedReplica> action) {
+    HostedReplica replica = waiting.remove();
+    replica.queueFlags &= ~flag;
+    if (!replica.isClosed()) {
+      action.accept(replica);
     }
   }
 }

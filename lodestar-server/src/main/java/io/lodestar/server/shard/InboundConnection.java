@@ -28,7 +28,7 @@ final class InboundConnection implements ConnectionListener {
     this.shard = shard;
     this.dispatcher = dispatcher;
     this.handlers = handlers;
-    responses = new ResponseBuffer(shard.getLoop(), connection);
+    responses = new ResponseBuffer(shard.getLoop(), shard.getReplicaHost(), connection);
   }
 
   @Override

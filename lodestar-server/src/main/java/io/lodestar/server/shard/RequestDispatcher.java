@@ -6,6 +6,7 @@ import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
@@ -29,10 +30,12 @@ final class RequestDispatcher {
   private final Wal wal;
   private final ReplicaHost host;
   private final ByteReader input = new ByteReader();
-  private final List<WriteRun> runs = new ArrayList<>();
+  private final WriteBacklog backlog;
   private long overloadRefusalCount;
 
-  RequestDispatcher(LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
+  RequestDispatcher(
+      EventLoop loop, LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
+    backlog = new WriteBacklog(loop);
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;
@@ -44,11 +47,16 @@ final class RequestDispatcher {
 
   void dispatchWrites(Caller caller, Responder responder, byte[] frame) {
     // The whole frame is decoded first, so a malformed one has no effect.
-    runs.clear();
+    List<WriteRun> runs = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
-      WriteRun run = WriteRun.read(input);
-      runs.add(run);
+      runs.add(WriteRun.read(input));
+    }
+    backlog.addFrame(frame.length, () -> submitRuns(caller, responder, runs));
+  }
+
+  private void submitRuns(Caller caller, Responder responder, List<WriteRun> runs) {
+    for (WriteRun run : runs) {
       Bucket bucket = buckets.apply(run.groupId());
       if (bucket != null) {
         bucket.announceWrites(run);
@@ -74,7 +82,6 @@ final class RequestDispatcher {
         bucket.submitWrites(responder, run);
       }
     }
-    runs.clear();
   }
 
   void dispatchLookups(Caller caller, Responder responder, byte[] frame) {

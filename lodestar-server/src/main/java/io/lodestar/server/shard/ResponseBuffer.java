@@ -5,6 +5,7 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Responder;
+import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayDeque;
 
 /** Collects the responses to one connection, and sends them as one frame per loop iteration. */
@@ -13,32 +14,39 @@ final class ResponseBuffer implements Responder {
   private static final int MAX_RETAINED_CAPACITY = 32 << 10;
 
   private final EventLoop loop;
+  private final ReplicaHost host;
   private final Connection connection;
   private final ByteWriter frame = new ByteWriter();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Runnable flushTask = this::runScheduledFlush;
+  private final Runnable resultFlushTask = this::flushResults;
   private boolean flushScheduled;
+  private boolean resultFlushScheduled;
   private boolean readingPaused;
   private boolean closed;
 
-  ResponseBuffer(EventLoop loop, Connection connection) {
+  ResponseBuffer(EventLoop loop, ReplicaHost host, Connection connection) {
+    this.host = host;
     this.loop = loop;
     this.connection = connection;
   }
 
   @Override
   public ByteWriter getFrame() {
-    if (frame.getLength() >= TARGET_FRAME_BYTES) {
-      flush();
-    }
-    if (frame.getLength() == 0) {
-      frame.writeByte(FrameType.RESPONSE);
-    }
     if (!flushScheduled) {
       flushScheduled = true;
       loop.execute(flushTask);
     }
-    return frame;
+    return openFrame();
+  }
+
+  @Override
+  public ByteWriter getResultFrame() {
+    if (!resultFlushScheduled) {
+      resultFlushScheduled = true;
+      loop.execute(() -> host.runAfterApplying(resultFlushTask));
+    }
+    return openFrame();
   }
 
   @Override
@@ -64,6 +72,21 @@ final class ResponseBuffer implements Responder {
   void onClose() {
     closed = true;
     onWritable();
+  }
+
+  private ByteWriter openFrame() {
+    if (frame.getLength() >= TARGET_FRAME_BYTES) {
+      flush();
+    }
+    if (frame.getLength() == 0) {
+      frame.writeByte(FrameType.RESPONSE);
+    }
+    return frame;
+  }
+
+  private void flushResults() {
+    resultFlushScheduled = false;
+    flush();
   }
 
   private void runScheduledFlush() {

@@ -1,0 +1,70 @@
+package io.lodestar.server.replication;
+
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.LatencyEstimate;
+import java.util.List;
+
+/**
+ * Paces the heartbeats that carry announcements and confirmations. A read asks only the voters that
+ * make a quorum, which saves half of the packets, and the spare voters once one of those is late.
+ */
+final class HeartbeatSender {
+  private static final int BURST_COUNT = 2;
+
+  /** A confirmation is late after this long, or after two round trips if that is longer. */
+  private static final long MIN_LATE_NANOS = 700_000;
+
+  private final EventLoop loop;
+  private final List<OutboundLink> links;
+  private final LatencyEstimate roundTrip;
+  private final PacedTask sendTask;
+  private boolean lateCheckScheduled;
+
+  /** {@code links} is a live view. */
+  HeartbeatSender(
+      EventLoop loop, long intervalNanos, List<OutboundLink> links, LatencyEstimate roundTrip) {
+    this.loop = loop;
+    this.links = links;
+    this.roundTrip = roundTrip;
+    sendTask = new PacedTask(loop, intervalNanos, BURST_COUNT, this::sendHeartbeats);
+  }
+
+  void requestHeartbeats() {
+    sendTask.request();
+  }
+
+  /** Asks the spare voters too, because one that was needed is unreachable or has declined. */
+  void requestSpareConfirmations() {
+    links.forEach(OutboundLink::promoteSpareConfirmations);
+    sendTask.request();
+  }
+
+  private void sendHeartbeats() {
+    links.forEach(OutboundLink::flushHeartbeat);
+    checkLateness();
+  }
+
+  /**
+   * Asks the spare voters if a confirmation is late, and otherwise checks again when it will be.
+   */
+  private void checkLateness() {
+    long nowNanos = loop.getNanoTime();
+    long ageNanos = -1;
+    for (OutboundLink link : links) {
+      ageNanos = Math.max(ageNanos, link.getConfirmationAgeNanos(nowNanos));
+    }
+    long remainingNanos = Math.max(MIN_LATE_NANOS, 2 * roundTrip.getNanos()) - ageNanos;
+    if (remainingNanos <= 0) {
+      links.forEach(OutboundLink::promoteSpareConfirmations);
+      links.forEach(OutboundLink::flushHeartbeat);
+    } else if (ageNanos >= 0 && !lateCheckScheduled) {
+      lateCheckScheduled = true;
+      loop.schedule(
+          remainingNanos,
+          () -> {
+            lateCheckScheduled = false;
+            checkLateness();
+          });
+    }
+  }
+}

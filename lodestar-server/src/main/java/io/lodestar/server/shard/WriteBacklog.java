@@ -1,0 +1,39 @@
+package io.lodestar.server.shard;
+
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.replication.SlicedTask;
+import java.util.ArrayDeque;
+
+/** The write frames that have been read but not evaluated, so that lookups can overtake them. */
+final class WriteBacklog {
+  /** Above this, a frame is evaluated for each one that is read, which slows the clients down. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private record Frame(int byteCount, Runnable evaluation) {}
+
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+  private final SlicedTask task;
+  private long byteCount;
+
+  WriteBacklog(EventLoop loop) {
+    task = new SlicedTask(loop, this::evaluateNext);
+  }
+
+  void addFrame(int frameLength, Runnable evaluation) {
+    frames.add(new Frame(frameLength, evaluation));
+    byteCount += frameLength;
+    while (byteCount > MAX_BYTES) {
+      boolean unused = evaluateNext();
+    }
+    task.request();
+  }
+
+  private boolean evaluateNext() {
+    Frame frame = frames.poll();
+    if (frame != null) {
+      byteCount -= frame.byteCount();
+      frame.evaluation().run();
+    }
+    return !frames.isEmpty();
+  }
+}
