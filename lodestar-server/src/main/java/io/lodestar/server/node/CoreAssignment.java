@@ -3,7 +3,9 @@ package io.lodestar.server.node;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.storage.disk.SystemCalls;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,13 +22,23 @@ record CoreAssignment(List<Integer> shardCores, List<Integer> otherCores) {
             && !config.get(Settings.WORKER)
             && SystemCalls.IS_SUPPORTED
         ? divide(
-            CpuAffinity.readAllowedCores(),
+            sortByInterrupts(CpuAffinity.readAllowedCores(), DeviceInterrupts.readCounts()),
             config.getMachine().coreCount(),
             config.get(Settings.SHARD_COUNT))
         : UNPINNED;
   }
 
-  /** A {@code usableCoreCount} below the allowed cores is a quota: other processes share them. */
+  /** Puts the most interrupted cores first. A disk's only queue can take a quarter of its core. */
+  static List<Integer> sortByInterrupts(List<Integer> cores, Map<Integer, Long> interruptCounts) {
+    return cores.stream()
+        .sorted(Comparator.comparingLong(core -> -interruptCounts.getOrDefault(core, 0L)))
+        .toList();
+  }
+
+  /**
+   * Shards get the last cores. A {@code usableCoreCount} below the allowed cores is a quota: other
+   * processes share them.
+   */
   static CoreAssignment divide(List<Integer> allowedCores, int usableCoreCount, int shardCount) {
     int otherCount = allowedCores.size() - shardCount;
     return usableCoreCount != allowedCores.size() || otherCount < shardCount

@@ -3,6 +3,7 @@ package io.lodestar.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CoreAssignmentTest {
@@ -19,5 +20,21 @@ class CoreAssignmentTest {
     assertThat(CoreAssignment.divide(CORES, 3, 1).shardCores()).isEmpty();
     assertThat(CoreAssignment.divide(CORES, 4, 3).shardCores()).isEmpty();
     assertThat(CoreAssignment.divide(List.of(0), 1, 1).shardCores()).isEmpty();
+  }
+
+  @Test
+  void keepsShardsOffTheCoreThatHandlesTheDisk() {
+    Map<Integer, Long> counts =
+        DeviceInterrupts.parseCounts(
+            List.of(
+                "        CPU0  CPU1  CPU2  CPU5",
+                " 36:       0     0     0  9000  PCI-MSIX  virtio1-req.0",
+                " 38:       0     7     0     0  PCI-MSIX  virtio2-input.0",
+                "LOC:   99999     1     1     1  Local timer interrupts",
+                "ERR:       0"));
+
+    List<Integer> cores = CoreAssignment.sortByInterrupts(List.of(0, 1, 2, 5), counts);
+
+    assertThat(CoreAssignment.divide(cores, 4, 2).shardCores()).containsExactly(0, 2);
   }
 }
