@@ -117,10 +117,14 @@ public final class Bucket implements StateMachine, Changelog {
     }
   }
 
+  /** Starts to load the session of {@code run} into the CPU cache. Calls in a row overlap. */
+  public void announceSession(WriteRun run) {
+    state.getSessions().prefetch(run.sessionId());
+  }
+
   /** Tells the index which keys {@code run} will read, before any run of its frame is submitted. */
   public void announceWrites(WriteRun run) {
     if (leader != null) {
-      state.getSessions().prefetch(run.sessionId());
       announcer.announce(run);
     }
   }

@@ -8,6 +8,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
  */
 final class LogState {
   private static final int FORMAT_VERSION = 2;
+  private static final int TYPICAL_RUN_COUNT = 24;
 
   private final SessionTable sessions;
   private LogPosition position;
@@ -76,7 +79,7 @@ final class LogState {
       return applyEpoch(Epoch.read(records), records.readBoolean());
     }
     if (index > sessionIndex) {
-      prefetchSessions(Entries.getRecords(payload));
+      sessions.prefetchAll(listSessionIds(Entries.getRecords(payload)));
       applyRecords(records, Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
@@ -146,26 +149,28 @@ final class LogState {
   }
 
   /** Stops at the first record of a rare kind. */
-  private void prefetchSessions(ByteReader input) {
+  private static LongList listSessionIds(ByteReader input) {
+    LongList ids = new LongArrayList(TYPICAL_RUN_COUNT);
     while (input.hasRemaining()) {
       int kind = input.readByte();
       if (kind == Entries.SESSION) {
-        sessions.prefetch(input.readLong());
+        ids.add(input.readLong());
         input.skip(Long.BYTES);
         input.readVarLong();
         input.readVarLong();
         input.readVarLong();
       } else if (kind != Entries.RESULT) {
-        return;
+        break;
       } else {
         WriteStatus status = WriteStatus.fromCode(input.readByte());
         if (status == WriteStatus.APPLIED) {
           input.readVarLong();
         } else if (status == WriteStatus.REJECTED) {
-          return;
+          break;
         }
       }
     }
+    return ids;
   }
 
   private void applyRecords(ByteReader input, long baseOffset, long nowNanos) {

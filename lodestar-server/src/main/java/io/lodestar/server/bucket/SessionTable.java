@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,13 @@ final class SessionTable {
     Session session = recentSessions[getRecentSlot(id)];
     if (session != null) {
       prefetchSum += session.readCacheLines();
+    }
+  }
+
+  /** Cache misses overlap only within a short loop like this one. */
+  void prefetchAll(LongList ids) {
+    for (int index = 0; index < ids.size(); index++) {
+      prefetch(ids.getLong(index));
     }
   }
 

@@ -14,6 +14,7 @@ import io.lodestar.server.bucket.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +57,23 @@ final class RequestDispatcher {
   }
 
   private void submitRuns(Caller caller, Responder responder, List<WriteRun> runs) {
-    for (WriteRun run : runs) {
-      Bucket bucket = buckets.apply(run.groupId());
-      if (bucket != null) {
-        bucket.announceWrites(run);
+    @Nullable Bucket[] targets = new Bucket[runs.size()];
+    Arrays.setAll(targets, index -> buckets.apply(runs.get(index).groupId()));
+    // Cache misses overlap only within a short loop.
+    for (int index = 0; index < targets.length; index++) {
+      if (targets[index] instanceof Bucket bucket) {
+        bucket.announceSession(runs.get(index));
+      }
+    }
+    for (int index = 0; index < targets.length; index++) {
+      if (targets[index] instanceof Bucket bucket) {
+        bucket.announceWrites(runs.get(index));
       }
     }
     String overload = describeOverload();
-    for (WriteRun run : runs) {
-      Bucket bucket = buckets.apply(run.groupId());
+    for (int index = 0; index < targets.length; index++) {
+      WriteRun run = runs.get(index);
+      Bucket bucket = targets[index];
       if (bucket == null) {
         Responses.writeWriteRefusal(
             responder.getFrame(), run, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);

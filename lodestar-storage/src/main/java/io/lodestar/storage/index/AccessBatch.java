@@ -8,9 +8,9 @@ import io.lodestar.storage.index.engine.RowLayout;
  * CPU cache twice, and a batch lets those misses overlap.
  */
 final class AccessBatch {
-  private static final int MAX_PUT_COUNT = 32;
+  private static final int MAX_PUT_COUNT = 64;
   private static final int MAX_PROBE_COUNT = 64;
-  private static final int MAX_ROWS_LENGTH = 16 << 10;
+  private static final int MAX_ROWS_LENGTH = 24 << 10;
 
   private final RowCache cache;
 

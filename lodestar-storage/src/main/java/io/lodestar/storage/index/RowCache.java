@@ -121,7 +121,7 @@ final class RowCache {
     for (int i = 0; i < addressCount; i++) {
       sum += memory.touchRecord(hashes[i]);
     }
-    touchSum = sum;
+    touchSum += sum;
   }
 
   /** Like {@link #touchRecords}, but omits the values. */
@@ -132,7 +132,7 @@ final class RowCache {
     for (int i = 0; i < addressCount; i++) {
       sum += memory.touchKey(hashes[i]);
     }
-    touchSum = sum;
+    touchSum += sum;
   }
 
   /** Replaces hashes with the addresses of their first records, and returns the number of those. */
@@ -150,7 +150,7 @@ final class RowCache {
         hashes[addressCount++] = table.getAddress(hashes[i], slot);
       }
     }
-    touchSum = sum;
+    touchSum += sum;
     return addressCount;
   }
 
@@ -247,7 +247,7 @@ final class RowCache {
     int count = 0;
     int endOffset = Math.min(startOffset + EVICTION_BATCH_LENGTH, chunk.length);
     // Each record's header locates the next one, so the scan alone would miss one line at a time.
-    touchSum = RecordMemory.touchRange(array, startOffset, endOffset);
+    touchSum += RecordMemory.touchRange(array, startOffset, endOffset);
     while (count < EVICTION_BATCH_SIZE && scanOffset < endOffset) {
       if (RecordLayout.getStatus(array, scanOffset) != RecordLayout.DEAD) {
         evictionOffsets[count] = scanOffset;
@@ -259,7 +259,7 @@ final class RowCache {
     for (int i = 0; i < count; i++) {
       sum += table.touchSlot(evictionHashes[i]);
     }
-    touchSum = sum;
+    touchSum += sum;
     boolean isOverCapacity = getMemoryBytes() > capacityBytes;
     boolean keepsAll = hasSpareCapacity() && !isOverCapacity;
     for (int i = 0; i < count; i++) {
