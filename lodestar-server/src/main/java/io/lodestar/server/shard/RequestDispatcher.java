@@ -61,12 +61,14 @@ final class RequestDispatcher {
     Arrays.setAll(targets, index -> buckets.apply(runs.get(index).groupId()));
     // Cache misses overlap only within a short loop.
     for (int index = 0; index < targets.length; index++) {
-      if (targets[index] instanceof Bucket bucket) {
+      Bucket bucket = targets[index];
+      if (bucket != null) {
         bucket.announceSession(runs.get(index));
       }
     }
     for (int index = 0; index < targets.length; index++) {
-      if (targets[index] instanceof Bucket bucket) {
+      Bucket bucket = targets[index];
+      if (bucket != null) {
         bucket.announceWrites(runs.get(index));
       }
     }
