@@ -39,7 +39,7 @@ and 20 faults. The profile is flat: the largest item is JSON for the control pla
 | 3025924, 3027058, 3059585, 3060403, 3078924 | A bucket stayed unavailable after two nodes were declared lost | The survivor had been cut off since the table's creation, so it had no log and no configuration ([empty disks](empty-disks.md)). |
 | 3032838 | Two replicas were marked as having lost data, although their logs were complete | The first had caught up and reported itself healthy, but a full disk kept its cleared mark from being stored. The second disk was then restored, and a crash brought the first mark back. A replica now counts as recovering until the cleared mark is durable. |
 | 125 of 1,000 seeds of a new schedule | A client failed for ever with "table was dropped" | A node that had been cut off since before the table existed answered `NOT_FOUND`. No earlier schedule had hidden the checked table from a node. Seeds that end in 95 to 99 now do, if they have a spare node. |
-| 1 of 1,500 seeds of an uncommitted schedule that crashes survivors during a forced recovery | Lookups timed out for ever | A column had reached a follower through the bucket's log, but not through the metadata, before the controller's majority was lost. No client could decode those rows. A shard now reports such columns (`ColumnRestorer`). |
+| 1 of 1,500 seeds of a schedule that crashes survivors during a forced recovery, as seeds that end in 87 to 97 now do | Lookups timed out for ever | A column had reached a follower through the bucket's log, but not through the metadata, before the controller's majority was lost. No client could decode those rows. A shard now reports such columns (`ColumnRestorer`). |
 | 4 of 3,000 seeds of that schedule, with more kinds of fault before the loss | **History had two rows for one key** | A new epoch compared the survivor's tail with history by end offset and timestamp. After a clock had been ahead, both branches repeated the same timestamp. A leader's timestamps now start `term` microseconds above the log's last, so branches differ. |
 | 1 of those | A sole survivor never got new replicas | It led in a lower term than the lost leader had, and the controller kept that leader's report. |
 | 1 of those | A bucket stayed unavailable | The new replica of an unfinished move counted as a lost disk ([empty disks](empty-disks.md)). |

@@ -1,19 +1,13 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
-import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,10 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RandomRun {
   private static final Logger logger = LoggerFactory.getLogger(RandomRun.class);
-
-  /** What the survivor of a lost majority may have missed, besides writes. */
-  private static final Set<FaultKind> CHANGES_BEFORE_LOSS =
-      Set.of(FaultKind.NEW_COLUMN, FaultKind.NEW_TABLE, FaultKind.BLOB_ERRORS);
 
   /** What a run exercised. {@code fingerprint} is the same in every run of one seed. */
   public record Summary(
@@ -68,9 +58,11 @@ public final class RandomRun {
     int replicaCount = nodeCount == 5 && random.nextInt(3) == 0 ? 5 : 3;
     Map<String, String> settings = drawSettings(random);
     Set<FaultKind> kinds = drawFaultKinds(random);
-    // No random draw decides this, so the other seeds keep their schedules.
+    // No random draw decides these two, so the other seeds keep their schedules.
     boolean missesCreation = seed % 100 >= 95 && replicaCount == 3 && nodeCount > 3;
-    boolean losesMajority = missesCreation || (replicaCount == 3 && random.nextInt(10) == 0);
+    boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
+    boolean losesMajority =
+        missesCreation || hasFaultsDuringLoss || (replicaCount == 3 && random.nextInt(10) == 0);
     if (losesMajority) {
       // A move in progress could leave a group with no survivor.
       settings.put("repair.delay", "10m");
@@ -92,18 +84,15 @@ public final class RandomRun {
         kinds);
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
-    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+    var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
     Workload workload =
         missesCreation
-            ? createTableWithoutLaggingNode(cluster, nodes)
+            ? loss.createTableWithoutLaggingNode()
             : Workload.createOnHealthyCluster(cluster, random.nextInt(1, 5), replicaCount);
     FaultSchedule faults;
     try {
       if (losesMajority) {
-        if (!missesCreation) {
-          Collections.shuffle(nodes, random);
-        }
-        loseMajority(cluster, workload, shape, nodes);
+        loss.run(workload, shape);
       }
       var load = new RandomLoad(simulation, workload, shape);
       faults =
@@ -128,59 +117,6 @@ public final class RandomRun {
         faults.getFaultCount(),
         TimeUnit.NANOSECONDS.toMillis(simulation.getNanoTime()),
         simulation.getFingerprint());
-  }
-
-  /** Shuffles {@code nodes}, and cuts off the third just before it would learn of the table. */
-  private static Workload createTableWithoutLaggingNode(
-      SimulatedCluster cluster, List<SimulatedNode> nodes) {
-    SplittableRandom random = cluster.getSimulation().getRandom();
-    SimulatedNode controllerLeader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
-    do {
-      Collections.shuffle(nodes, random);
-    } while (nodes.get(2).equals(controllerLeader));
-    cluster.runAtNextControllerEntry(() -> cluster.partitionFromNodes(nodes.get(2)));
-    var workload = new Workload(cluster, random.nextInt(1, 5), 3);
-    cluster.getSimulation().runFor(Duration.ofSeconds(2));
-    return workload;
-  }
-
-  /**
-   * Destroys the first two {@code nodes} under load while the third lags, declares them lost, and
-   * replaces them. Writes may be lost, but published history must stay, and the three views must
-   * agree afterwards.
-   */
-  private static void loseMajority(
-      SimulatedCluster cluster,
-      Workload workload,
-      RandomLoad.Shape shape,
-      List<SimulatedNode> nodes) {
-    Simulation simulation = cluster.getSimulation();
-    SplittableRandom random = simulation.getRandom();
-    List<SimulatedNode> victims = nodes.subList(0, 2);
-    SimulatedNode laggingNode = nodes.get(2);
-    var load = new RandomLoad(simulation, workload, shape);
-    var changes = new FaultSchedule(cluster, workload, CHANGES_BEFORE_LOSS, Duration.ofSeconds(2));
-    simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
-    cluster.partitionFromNodes(laggingNode);
-    simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
-
-    logger.info("Destroying {} while {} lags", victims, laggingNode);
-    victims.forEach(SimulatedNode::destroy);
-    simulation.getNetwork().resetConnections(laggingNode.getHostName(), 1);
-    load.stop();
-    changes.stop();
-    workload.discardClients();
-    simulation.getNetwork().heal();
-    simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
-    for (SimulatedNode victim : victims) {
-      var request = new AdminRpcs.RemoveNode(victim.getId(), true);
-      workload.await(
-          victim + " is declared lost",
-          workload.getAdminClient().getContext().callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
-    }
-    victims.forEach(_ -> cluster.addNode());
-    cluster.pollUntil("every group has three replicas again", () -> cluster.isFullyReplicated(3));
-    workload.restartAdminClient();
   }
 
   private static Map<String, String> drawSettings(RandomGenerator random) {

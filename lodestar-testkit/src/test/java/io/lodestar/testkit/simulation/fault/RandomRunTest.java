@@ -29,8 +29,8 @@ class RandomRunTest {
   }
 
   @Test
-  void seedsInWhichNodeMissesTheTablesCreationKeepThePromises() {
-    LongStream.range(95, 100).parallel().forEach(RandomRunTest::runSeed);
+  void seedsWithHarderLossesOfMajorityKeepThePromises() {
+    LongStream.range(87, 100).parallel().forEach(RandomRunTest::runSeed);
   }
 
   @Test
