@@ -27,6 +27,37 @@ average of 40, with 100,000 keys, 14 kills stalled for under 0.6 s, three hit wh
 victim was down, and three soon after its return (1.4, 4.8 and 5.1 s). A commit then needs the
 returning node's acknowledgment, so the stall is its catch-up time.
 
+Repeated on a quiet VM, 20 kills with 100,000 keys stalled for 0.08 to 0.38 s. That VM also killed a
+second node at the moment when the first victim logged that its storage was open. The stalls were
+1.3 to 1.6 s, in which a cold JVM on two cores replayed its WAL and fetched about 10 s of log. No
+protocol change can hide that: until then only one current disk is running, and a write needs two.
+With the second kill 2 to 6 s after the first victim's launch, the stalls were up to 7.8 s, most of
+it the JVM's start.
+
+## A disk that is slow but not stalled
+
+A run with 10 disk operations a second had three unexplained periods with a p99 of 1 s. The first
+guess was the generator, which shared that disk. With the slow node on a VM of its own they
+remained, and its log showed why. Most of its fsyncs took less than the 1.5 s that counted as a
+stall. It kept its buckets for 20 s at a p99 of 0.5 to 1.1 s, handed them over after one longer fsync,
+and took them back 11 s later.
+
+| Option | Result |
+|---|---|
+| A lower stall timeout | Not built. Disks that are all slow, or one that several nodes share, would cause elections under overload. |
+| **Compare with the followers** | Chosen. A leader hands over after three syncs in a row during each of which a follower synced newer entries in four ticks. |
+| **Stay unhealthy while syncs are slow** | Chosen too. Any sync above 150 ms renews the penalty, for at most 10 minutes. |
+
+With both, the node handed over after 2 s and stayed a follower; p99 was then at most 37 ms.
+Reverting either fails `leaderWithSlowerDiskThanFollowersHandsOverUntilItRecovers`. Offering 1.5 million
+writes/s for a minute to nodes that served 410,000 caused no election.
+
+## A real failed fsync
+
+The node's data directory was on ext4 on a loop device. `chattr +i` on the backing file makes the
+kernel fail its writes with EIO, and `chattr -i` repairs it. The process exited with code 70, and
+restarted on the same mount without manual edits. No request failed and no promise was violated.
+
 ## Leaders returned to a cold node
 
 `balance.leader-delay` counted from the failover, so a node that had been down for longer got all of
