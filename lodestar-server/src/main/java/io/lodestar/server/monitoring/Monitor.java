@@ -14,11 +14,11 @@ import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.shard.Shard;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmThreadsMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -26,6 +26,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -65,7 +66,12 @@ public final class Monitor {
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
-    JvmThreadsMetrics.builder().register(registry);
+    // The library's thread metrics search for deadlocks, which stops all threads for up to 10 ms.
+    GaugeWithCallback.builder()
+        .name("jvm_threads_current")
+        .help("The number of live threads.")
+        .callback(gauge -> gauge.call(ManagementFactory.getThreadMXBean().getThreadCount()))
+        .register(registry);
     ProcessMetrics.builder().register(registry);
     registry.register((MultiCollector) this::collectMetrics);
     http.addHandler("/metrics", this::sendMetrics);

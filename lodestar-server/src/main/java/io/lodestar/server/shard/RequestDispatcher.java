@@ -6,7 +6,6 @@ import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
@@ -35,8 +34,8 @@ final class RequestDispatcher {
   private long overloadRefusalCount;
 
   RequestDispatcher(
-      EventLoop loop, LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
-    backlog = new WriteBacklog(loop);
+      WriteBacklog backlog, LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
+    this.backlog = backlog;
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;

@@ -94,7 +94,9 @@ public final class Shard {
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
-    dispatcher = new RequestDispatcher(loop, buckets::get, wal, host);
+    dispatcher =
+        new RequestDispatcher(
+            new WriteBacklog(loop, options.requestBytes() / 8), buckets::get, wal, host);
     retention = new LogRetention(loop, wal, buckets.values(), options);
   }
 

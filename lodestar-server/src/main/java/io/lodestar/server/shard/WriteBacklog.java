@@ -6,23 +6,26 @@ import java.util.ArrayDeque;
 
 /** The write frames that have been read but not evaluated, so that lookups can overtake them. */
 final class WriteBacklog {
-  /** Above this, a frame is evaluated for each one that is read, which slows the clients down. */
-  private static final int MAX_BYTES = 1 << 20;
 
   private record Frame(int byteCount, Runnable evaluation) {}
 
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
   private final SlicedTask task;
+  private final long maxBytes;
   private long byteCount;
 
-  WriteBacklog(EventLoop loop) {
+  /**
+   * Above {@code maxBytes}, frames are evaluated as they are read, which slows the clients down.
+   */
+  WriteBacklog(EventLoop loop, long maxBytes) {
+    this.maxBytes = maxBytes;
     task = new SlicedTask(loop, this::evaluateNext);
   }
 
   void addFrame(int frameLength, Runnable evaluation) {
     frames.add(new Frame(frameLength, evaluation));
     byteCount += frameLength;
-    while (byteCount > MAX_BYTES) {
+    while (byteCount > maxBytes) {
       boolean unused = evaluateNext();
     }
     task.request();
