@@ -6,21 +6,18 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.ManualEventLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallSchedulerTest {
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final List<Integer> startedCalls = new ArrayList<>();
-  private final CallScheduler scheduler = new CallScheduler(new TaskLoop(), new SlowServer());
-  private long nowNanos;
+  private final CallScheduler scheduler = new CallScheduler(loop, new SlowServer());
 
   @Test
   void yieldsAfterEachSliceAndStartsNewestCallsFirst() {
@@ -28,7 +25,7 @@ class CallSchedulerTest {
     assertThat(startedCalls).containsExactly(0, 1);
     assertThat(callers.subList(2, 6)).noneMatch(caller -> caller.reading);
 
-    tasks.remove().run();
+    loop.runNextTask();
     assertThat(startedCalls).containsExactly(0, 1, 5, 4);
 
     runTasks();
@@ -57,8 +54,8 @@ class CallSchedulerTest {
   }
 
   private void runTasks() {
-    while (!tasks.isEmpty()) {
-      tasks.remove().run();
+    while (loop.hasDueTask()) {
+      loop.runNextTask();
     }
   }
 
@@ -67,7 +64,7 @@ class CallSchedulerTest {
     @Override
     public void onFrame(Connection connection, byte[] frame) {
       startedCalls.add(((Caller) connection).index);
-      nowNanos += CallScheduler.SLICE_NANOS / 2;
+      loop.advanceTime(Duration.ofNanos(CallScheduler.SLICE_NANOS / 2));
     }
 
     @Override
@@ -97,32 +94,5 @@ class CallSchedulerTest {
 
     @Override
     public void close() {}
-  }
-
-  private final class TaskLoop implements EventLoop {
-    @Override
-    public void execute(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getNanoTime() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getCurrentTimeMicros() {
-      return nowNanos / 1000;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return new SplittableRandom(1);
-    }
   }
 }

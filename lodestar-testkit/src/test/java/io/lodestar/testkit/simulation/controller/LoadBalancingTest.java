@@ -20,13 +20,13 @@ import org.junit.jupiter.api.Test;
 
 /** Covers the whole path from a leader's request counters to a transfer of leadership. */
 class LoadBalancingTest {
-  private static final int NODE_COUNT = 3;
+  private static final int SERVER_COUNT = 3;
   private static final int BUCKET_COUNT = 9;
   private static final int HOT_LOOKUPS_PER_SECOND = 400;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, NODE_COUNT, Map.of("tiering.interval", "30s"));
+      new SimulatedCluster(simulation, SERVER_COUNT, Map.of("tiering.interval", "30s"));
   private final SimulatedAdmin admin = new SimulatedAdmin(cluster);
   private final Table table = admin.createTable("stock", BUCKET_COUNT);
 
@@ -35,7 +35,7 @@ class LoadBalancingTest {
     List<Row> keys = writeOneKeyPerBucket();
     List<Integer> hotBuckets =
         IntStream.range(0, BUCKET_COUNT).filter(bucket -> getLeader(bucket) == 1).boxed().toList();
-    assertThat(hotBuckets).hasSize(NODE_COUNT);
+    assertThat(hotBuckets).hasSize(SERVER_COUNT);
     List<Row> hotKeys = hotBuckets.stream().map(keys::get).toList();
 
     sendLookups(hotKeys, Duration.ofMinutes(4));
