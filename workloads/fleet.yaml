@@ -4,7 +4,7 @@ extends: memory.yaml
 name: fleet
 warmup: 1m
 duration: 15m
-clients: {count: 60}
+clients: {count: 60, real_time: true}
 writes: {rate: 1500000, max_in_flight: 100000}
 lookups: {max_in_flight: 20000}
 tables:

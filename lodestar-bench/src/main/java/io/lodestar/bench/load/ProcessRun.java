@@ -100,6 +100,9 @@ final class ProcessRun implements AutoCloseable {
                 Math.max(MIN_RECEIVER_COUNT, threads.getCoreCount() / CORES_PER_RECEIVER)),
             adapter);
     historyThreads = startClientThreads("history", HISTORY_THREAD_COUNT, adapter);
+    if (workload.clients().realTime()) {
+      senderThreads.runOnEach(ThreadPriority::assignRealTimeToCurrentThread);
+    }
     boolean pinned =
         assignment.hasExclusiveCores()
             && workload.clients().pinned()

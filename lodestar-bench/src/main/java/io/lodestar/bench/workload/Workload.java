@@ -66,7 +66,12 @@ public record Workload(
 
   /** The clients that write and look up. A {@code threads} of 0 is chosen from the core count. */
   public record Clients(
-      int count, int threads, boolean pinned, int maxRowsPerRequest, Map<String, String> options) {
+      int count,
+      int threads,
+      boolean pinned,
+      boolean realTime,
+      int maxRowsPerRequest,
+      Map<String, String> options) {
 
     public Clients {
       checkArgument(count >= 1, "count=%s must be at least 1", count);

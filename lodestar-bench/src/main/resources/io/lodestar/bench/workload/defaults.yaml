@@ -4,7 +4,7 @@ name: workload
 warmup: 10s
 duration: 1m
 interval: 1m
-clients: {count: 1, threads: 0, pinned: true, max_rows_per_request: 100, options: {}}
+clients: {count: 1, threads: 0, pinned: true, real_time: false, max_rows_per_request: 100, options: {}}
 writes: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight: 10000}
 lookups: {rate: 0, per_write: 0, closed_loop: false, batch_size: 1, max_in_flight: 10000}
 burst: {every: 1m, duration: 0, factor: 1}
