@@ -102,9 +102,14 @@ public final class Settings {
       defineComputed(
           "shards",
           ofInteger(1, 64),
-          "half the cores, from 1 to 8",
-          config -> Math.clamp(config.getMachine().coreCount() / 2, 1, 8),
-          "The number of event loops that own replicas. Fixed when the node joins.");
+          "a quarter of the cores, from 2 to 8; 1 below 4 cores",
+          config -> {
+            int coreCount = config.getMachine().coreCount();
+            // Every client connects to every shard, so each one adds packets; see
+            // journal/packet-rate.md.
+            return coreCount < 4 ? 1 : Math.clamp(coreCount / 4, 2, 8);
+          },
+          "The number of event loops that own replicas. Up to half the cores raise a small cluster's peak rate; fewer save packets in a large one. Fixed when the node joins.");
 
   public static final Setting<Boolean> SHARDS_PINNED =
       define(

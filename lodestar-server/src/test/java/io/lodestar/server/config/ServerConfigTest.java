@@ -20,7 +20,7 @@ class ServerConfigTest {
   @Test
   void derivesDefaultsFromMachineAndOtherSettings() {
     ServerConfig config = createConfig(Map.of("address", "localhost:7500"));
-    assertThat(config.get(Settings.SHARD_COUNT)).isEqualTo(3);
+    assertThat(config.get(Settings.SHARD_COUNT)).isEqualTo(2);
     assertThat(config.get(Settings.SEEDS)).containsExactly(new Address("localhost", 7500));
   }
 
