@@ -40,7 +40,7 @@ final class ShardLink implements ConnectionListener {
 
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final byte[] PING = {FrameType.PING};
 
   private final Dispatcher dispatcher;

@@ -160,6 +160,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public long getRoundTripNanos() {
+    return peers.getRoundTrip().getNanos();
+  }
+
+  @Override
   public void runAfterApplying(Runnable task) {
     leaderApplyQueue.runAfterPass(task);
   }

@@ -52,6 +52,9 @@ public interface ReplicaHost {
   /** Returns the sum of {@link Replica#getBacklogBytes}. */
   long getBacklogBytes();
 
+  /** Returns the typical round trip to the peers, or 0 if there are none. */
+  long getRoundTripNanos();
+
   /** Runs {@code task} once the leaders that are applying entries have each had their turn. */
   void runAfterApplying(Runnable task);
 

@@ -15,7 +15,7 @@ final class SealPacer {
   private static final long STEADY_DELAY_PER_GROUP_NANOS = 250_000;
 
   private static final long STEADY_ARRIVAL_NANOS = 1_000_000;
-  private static final long MAX_DELAY_NANOS = 10_000_000;
+  private static final long MAX_DELAY_NANOS = 20_000_000;
 
   private final EventLoop loop;
   private final long loadedDelayNanos;

@@ -7,11 +7,24 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
-/** Collects the responses to one connection, and sends them as one frame per loop iteration. */
+/**
+ * Collects the responses to one connection, and sends them as one frame per loop iteration.
+ *
+ * <p>On a slow network, the results of writes wait up to two round trips after the previous frame,
+ * unless a lookup's answer takes them along. Fewer packets shorten the round trip where packets
+ * cause it (journal/packet-rate.md). A client that waits for each result is never delayed, since
+ * its write takes that long.
+ */
 final class ResponseBuffer implements Responder {
   private static final int TARGET_FRAME_BYTES = 128 << 10;
   private static final int MAX_RETAINED_CAPACITY = 32 << 10;
+
+  private static final long MAX_RESULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A shorter wait would save too few packets to pay for its timer. */
+  private static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final ReplicaHost host;
@@ -20,6 +33,7 @@ final class ResponseBuffer implements Responder {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Runnable flushTask = this::runScheduledFlush;
   private final Runnable resultFlushTask = this::flushResults;
+  private long lastSendNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
   private boolean readingPaused;
@@ -29,6 +43,7 @@ final class ResponseBuffer implements Responder {
     this.host = host;
     this.loop = loop;
     this.connection = connection;
+    lastSendNanos = loop.getNanoTime() - MAX_RESULT_INTERVAL_NANOS;
   }
 
   @Override
@@ -85,8 +100,14 @@ final class ResponseBuffer implements Responder {
   }
 
   private void flushResults() {
-    resultFlushScheduled = false;
-    flush();
+    long intervalNanos = Math.min(2 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
+    long delayNanos = lastSendNanos + intervalNanos - loop.getNanoTime();
+    if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {
+      loop.schedule(delayNanos, resultFlushTask);
+    } else {
+      resultFlushScheduled = false;
+      flush();
+    }
   }
 
   private void runScheduledFlush() {
@@ -97,6 +118,7 @@ final class ResponseBuffer implements Responder {
   private void flush() {
     if (frame.getLength() > 0) {
       connection.send(frame);
+      lastSendNanos = loop.getNanoTime();
     }
     frame.clearAndTrim(MAX_RETAINED_CAPACITY);
     // A client that does not read its responses must not be able to queue more of them.

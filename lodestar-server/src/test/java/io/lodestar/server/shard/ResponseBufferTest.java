@@ -1,0 +1,94 @@
+package io.lodestar.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.server.replication.ReplicaHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ResponseBufferTest {
+  private record SentFrame(long millis, int responseCount) {}
+
+  private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
+  private final List<SentFrame> frames = new ArrayList<>();
+
+  @Test
+  void sendsEveryResultAtOnceOnFastNetwork() {
+    addResults(createBuffer(Duration.ofNanos(200_000)), 3);
+
+    assertThat(frames)
+        .containsExactly(new SentFrame(0, 1), new SentFrame(1, 1), new SentFrame(2, 1));
+  }
+
+  @Test
+  void coalescesResultsForTwoRoundTrips() {
+    addResults(createBuffer(Duration.ofMillis(4)), 5);
+    loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(8, 4));
+  }
+
+  @Test
+  void limitsDelayOnVerySlowNetwork() {
+    addResults(createBuffer(Duration.ofSeconds(1)), 2);
+    loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(20, 1));
+  }
+
+  @Test
+  void sendsLookupAnswerAtOnceWithWaitingResults() {
+    ResponseBuffer buffer = createBuffer(Duration.ofMillis(4));
+    addResults(buffer, 3);
+    buffer.getFrame().writeByte(0);
+    loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(3, 3));
+  }
+
+  /** Adds one result of one byte per millisecond. */
+  private void addResults(ResponseBuffer buffer, int count) {
+    for (int i = 0; i < count; i++) {
+      buffer.getResultFrame().writeByte(0);
+      loop.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  private ResponseBuffer createBuffer(Duration roundTrip) {
+    ReplicaHost host =
+        Reflection.newProxy(
+            ReplicaHost.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("runAfterApplying")) {
+                ((Runnable) arguments[0]).run();
+                return null;
+              }
+              return roundTrip.toNanos();
+            });
+    return new ResponseBuffer(loop, host, new RecordingConnection());
+  }
+
+  private final class RecordingConnection implements Connection {
+    @Override
+    public void send(byte[] frame, int offset, int length) {
+      frames.add(new SentFrame(loop.getNanoTime() / 1_000_000, length - 1));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {}
+  }
+}
