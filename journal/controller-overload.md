@@ -1,0 +1,47 @@
+# A new controller leader must survive its first seconds
+
+## Problem
+
+On 750 nodes the controller changed its leader five times in 14 s. The logs of its three nodes show the same sequence each time: two to six seconds after
+an election, both followers report that the leader does not answer heartbeats, and the leader learns that only afterwards. So its control loop stalled for over a second.
+
+A new leader knows nothing about the nodes. All of them send it a complete report: 50,000 leaders in JSON, for code that is not compiled yet, on a saturated
+machine. The loop read every ready socket before it ran its timers. Nodes that timed out reconnected, and sent the complete report again.
+
+## Experiments
+
+Three real nodes, and one process that stands in for 747 more, with their heartbeats, timeouts and 67 leaders each. The leader is paused for 2 s. The other two
+nodes run for only 25 ms in every 100, on one core each. One election is needed.
+
+| Version | Elections, per run | Until all nodes are answered |
+|---|---|---|
+| Before | 4, 3 | 17 s, 11 s |
+| Calls start in slices of 10 ms, oldest first | 1, 1 | Not within 30 s |
+| Newest first; expired calls are dropped; a complete report is answered at once | 1, 1 | Over 29 s, 25 s |
+| The same with slices of 200 ms | 3, 3 | 20 s, 24 s |
+| Slices of 25 ms, and 10 ms more timeout per node for a complete report | 2, 1 | 7 s, 6 s |
+
+Slices alone made it worse: the leader stayed, but answered only callers that had already timed out. The retries were most of the load, and the longer timeout
+removed them. The last version was kept. It has not run on 750 machines.
+
+## Offers of tiered files
+
+They often took more than their 10 s timeout there. All nodes received their first changes together, so 1,500 offers arrived at about the same time every 30 s. Each needs one request to the
+blob store, for which there were four threads of low priority. That explains it if a request takes 27 ms, which is within that run's round trip p99; it was not measured.
+The requests now have eight threads of their own, and the nodes' first rounds are 40 ms apart.
+
+## What still grows with the square of the node count
+
+With a fixed number of buckets per node, two things are linear on each node, and so quadratic in total.
+
+| Cost per node | At 1,000 nodes and 64,000 buckets | Why it stays |
+|---|---|---|
+| The placement of all buckets | 550 kB on the wire, about twice per new table; 640 B for a later change of 32 buckets | Any node can route clients, and can restore a lost controller. Nodes relay it to each other. |
+| Each table's commit marker, with an offset per bucket | 64,000 offsets every 30 s. It was every 5 s; the interval now grows with the bucket count, up to `tiering.interval`. | A replica deletes WAL only on the evidence of the marker itself. |
+
+Neither is on the path of a request. Both would need partitioning at ten times that size.
+
+## Balancing under skew
+
+The first test of the whole path, in the simulator, failed: of three hot buckets on one of three nodes, two stayed together. The planner went through the buckets in order, and
+light ones filled the third node first. It now takes the heaviest first (`LoadBalancingTest`).
