@@ -1,14 +1,20 @@
 package io.lodestar.server.replication;
 
 import io.lodestar.core.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The replicas that have committed entries to apply. They take turns, in passes over the queue. */
 final class ApplyQueue {
+  /** A callback ends in a socket write of 10 to 20 microseconds, which follows the slice. */
+  private static final int CALLBACKS_PER_ITERATION = 6;
+
   private final ReplicaQueue replicas;
   private final SlicedTask task;
-  private List<Runnable> passCallbacks = new ArrayList<>();
+  private final PacedTask callbackTask;
+  private final List<Runnable> passCallbacks = new ArrayList<>();
+  private final ArrayDeque<Runnable> dueCallbacks = new ArrayDeque<>();
 
   /** The replicas that the current pass has yet to visit. */
   private int remainingCount;
@@ -16,6 +22,7 @@ final class ApplyQueue {
   ApplyQueue(EventLoop loop, ReplicaQueue.Kind kind) {
     replicas = new ReplicaQueue(kind);
     task = new SlicedTask(loop, this::applyNext);
+    callbackTask = new PacedTask(loop, 0, 1, this::runDueCallbacks);
   }
 
   void add(HostedReplica replica) {
@@ -23,13 +30,10 @@ final class ApplyQueue {
     task.request();
   }
 
-  /** Runs {@code callback} at the end of the current pass, or at once between two passes. */
+  /** Runs {@code callback} in a later task, and not before the end of the current pass. */
   void runAfterPass(Runnable callback) {
-    if (remainingCount == 0) {
-      callback.run();
-    } else {
-      passCallbacks.add(callback);
-    }
+    passCallbacks.add(callback);
+    releaseCallbacksBetweenPasses();
   }
 
   private boolean applyNext() {
@@ -40,11 +44,27 @@ final class ApplyQueue {
       remainingCount = replicas.size();
     }
     replicas.visitFirst(HostedReplica::applyEntries);
-    if (--remainingCount == 0 && !passCallbacks.isEmpty()) {
-      List<Runnable> callbacks = passCallbacks;
-      passCallbacks = new ArrayList<>();
-      callbacks.forEach(Runnable::run);
-    }
+    remainingCount--;
+    releaseCallbacksBetweenPasses();
     return !replicas.isEmpty();
+  }
+
+  private void releaseCallbacksBetweenPasses() {
+    if (remainingCount == 0 && !passCallbacks.isEmpty()) {
+      dueCallbacks.addAll(passCallbacks);
+      passCallbacks.clear();
+      callbackTask.request();
+    }
+  }
+
+  private void runDueCallbacks() {
+    // With thousands of clients, a fixed number per iteration would fall behind.
+    int count = Math.max(CALLBACKS_PER_ITERATION, dueCallbacks.size() / 8);
+    for (; count > 0 && !dueCallbacks.isEmpty(); count--) {
+      dueCallbacks.remove().run();
+    }
+    if (!dueCallbacks.isEmpty()) {
+      callbackTask.request();
+    }
   }
 }
