@@ -230,6 +230,13 @@ public final class Settings {
           "10s",
           "How long the preferred leader of a bucket must have been ready before it gets leadership back.");
 
+  public static final Setting<Duration> LEADER_RETURN_RAMP =
+      define(
+          "balance.leader-ramp",
+          ofDuration("0"),
+          "50s",
+          "The further time over which a restarted node regains its buckets under load, a few at first, while it compiles its code.");
+
   // WAL
 
   public static final Setting<Long> WAL_SEGMENT_SIZE =

@@ -27,15 +27,23 @@ final class ShardAgent {
 
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A lighter load is too little to compile the new leader's code, or to overload it. */
+  private static final int MIN_RAMPED_REQUESTS_PER_ROUND = 500;
+
   record Report(List<LeaderReport> leaders, int recoveringCount, int leaderlessCount) {}
 
-  /** A term in which this node leads in place of the preferred leader. */
-  private record Substitution(long term, long nextTransferNanos) {}
+  /**
+   * A term in which this node leads in place of the preferred leader.
+   *
+   * @param wasUnready whether the preferred leader was down or behind in this term
+   */
+  private record Substitution(long term, long nextTransferNanos, boolean wasUnready) {}
 
   private final NodeContext node;
   private final Shard shard;
   private Long2ObjectOpenHashMap<LoadMeter> meters = new Long2ObjectOpenHashMap<>();
   private Map<Long, Substitution> substitutions = Map.of();
+  private long lastRequestCount;
 
   ShardAgent(NodeContext node, Shard shard) {
     this.node = node;
@@ -88,6 +96,7 @@ final class ShardAgent {
     long nowNanos = shard.getLoop().getNanoTime();
     long delayNanos = node.config().get(Settings.LEADER_RETURN_DELAY).toNanos();
     Map<Long, Substitution> current = new HashMap<>();
+    long rampNanos = measureRampNanos();
     int transferCount = 0;
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
@@ -97,19 +106,30 @@ final class ShardAgent {
         continue;
       }
       Substitution substitution = substitutions.get(replica.getGroupId());
-      if (substitution == null
-          || substitution.term() != replica.getTerm()
-          || !replica.canTransferLeadership(placement.replicas().getFirst())) {
-        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos);
-      } else if (nowNanos - substitution.nextTransferNanos() >= 0
+      boolean isUnready = !replica.canTransferLeadership(placement.replicas().getFirst());
+      if (substitution == null || substitution.term() != replica.getTerm() || isUnready) {
+        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos, isUnready);
+      } else if (nowNanos - substitution.nextTransferNanos()
+              >= (substitution.wasUnready()
+                  ? LeadershipRamp.computeDelayNanos(replica.getGroupId(), rampNanos)
+                  : 0)
           && transferCount < MAX_TRANSFERS_PER_ROUND
           && replica.transferLeadership(placement.replicas().getFirst())) {
         transferCount++;
-        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos);
+        substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos, false);
       }
       current.put(replica.getGroupId(), substitution);
     }
     substitutions = current;
     shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
+  }
+
+  /** Returns the duration of the ramp, or 0 if the shard had few requests in the last round. */
+  private long measureRampNanos() {
+    long previousCount = lastRequestCount;
+    lastRequestCount = shard.getBuckets().stream().mapToLong(Bucket::countRequests).sum();
+    return lastRequestCount - previousCount < MIN_RAMPED_REQUESTS_PER_ROUND
+        ? 0
+        : node.config().get(Settings.LEADER_RETURN_RAMP).toNanos();
   }
 }
