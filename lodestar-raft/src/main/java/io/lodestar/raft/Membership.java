@@ -37,7 +37,7 @@ final class Membership {
     return getAt(Math.max(commitIndex, getLatest().index() - 1));
   }
 
-  /** Returns the voters of the latest configuration that are not lost. */
+  /** Returns the {@linkplain #listEffectiveVoters effective voters} of the latest configuration. */
   List<Integer> getVoters() {
     return voters;
   }
@@ -81,18 +81,26 @@ final class Membership {
     add(configuration);
   }
 
-  /**
-   * Lost nodes lower the quorum only when the others are no majority, and then it is all of them,
-   * so that the most complete surviving log always wins.
-   */
   void updateQuorum() {
-    voters = removeLostNodes(getLatest().voters());
-    if (voters.isEmpty()) {
-      voters = removeLostNodes(getLatest().learners());
-      quorumSize = Math.max(1, voters.size());
-    } else {
-      quorumSize = Math.min(getLatest().voters().size() / 2 + 1, voters.size());
-    }
+    voters = listEffectiveVoters(getLatest());
+    quorumSize =
+        hasLostMajority(getLatest())
+            ? Math.max(1, voters.size())
+            : getLatest().voters().size() / 2 + 1;
+  }
+
+  /**
+   * Returns the nodes that can vote and be elected. Lost nodes change the quorum only when the
+   * other voters are no majority. It is then all surviving members, so that the most complete log
+   * always wins; that may be a learner's.
+   */
+  List<Integer> listEffectiveVoters(Configuration configuration) {
+    return removeLostNodes(
+        hasLostMajority(configuration) ? configuration.listMembers() : configuration.voters());
+  }
+
+  private boolean hasLostMajority(Configuration configuration) {
+    return removeLostNodes(configuration.voters()).size() <= configuration.voters().size() / 2;
   }
 
   List<Integer> removeLostNodes(List<Integer> nodeIds) {

@@ -198,7 +198,7 @@ final class Recovery {
       highestTerm = Math.max(highestTerm, response.term());
       // The log of a node that cannot be elected would be a bound that nobody reaches.
       if (members.contains(answer.getKey())
-          && response.latest().isVoter(answer.getKey())
+          && state.membership.listEffectiveVoters(response.latest()).contains(answer.getKey())
           && response.logEnd().isAtLeast(bestLogEnd)) {
         bestLogEnd = response.logEnd();
       }

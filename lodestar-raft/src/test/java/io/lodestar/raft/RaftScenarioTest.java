@@ -233,6 +233,33 @@ class RaftScenarioTest {
     assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
   }
 
+  /** The third node is cut off. It either stays a voter, or is removed without learning that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void learnerWithMostCompleteLogLeadsAfterLossOfMajority(boolean removesThird) {
+    ModelNode learner = cluster.getNode(4);
+    learner.ready = false;
+    cluster.isolate(third.id);
+    cluster.setBlocked(third.id, learner.id, false);
+    cluster.setBlocked(learner.id, third.id, false);
+    setPlacement(new Placement(2, removesThird ? List.of(1, 2, 4) : List.of(1, 2, 3, 4), false));
+    cluster.runTicks(40);
+    long index = cluster.propose(first);
+    cluster.runTicks(4);
+    assertThat(learner.raft.getAppliedIndex()).isEqualTo(index);
+    assertThat(learner.raft.getLatestConfiguration().learners()).containsExactly(learner.id);
+
+    first.crash();
+    second.crash();
+    learner.ready = true;
+    third.setLostNodes(Set.of(first.id, second.id));
+    learner.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(40);
+
+    assertThat(cluster.findLeader()).isSameAs(learner);
+    assertThat(third.raft.isLeader()).isFalse();
+  }
+
   @Test
   void groupMovesToReplicaThatKnowsNoMember() {
     ModelNode fourth = cluster.getNode(4);

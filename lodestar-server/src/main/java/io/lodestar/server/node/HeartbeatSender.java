@@ -225,7 +225,24 @@ final class HeartbeatSender {
                 cache
                     .applyDelta(description.delta())
                     .thenCompose(_ -> cache.addLostNodes(description.lostNodeIds()));
+                pushToPeer(peer, description.metadataVersion());
               }
             });
+  }
+
+  /**
+   * A controller replica that was cut off may not know this node, and so never asks it. If that
+   * replica became the sole survivor, it would undo the moves that this node took part in.
+   */
+  private void pushToPeer(Address peer, long peerVersion) {
+    byte[] delta = peerVersion == 0 ? null : cache.getDelta(peerVersion);
+    if (delta != null) {
+      node.rpcClient()
+          .call(
+              peer,
+              NodeRpcs.PUSH_METADATA,
+              new ControllerRpcs.MetadataUpdate(delta),
+              NodeRpcs.TIMEOUT_NANOS);
+    }
   }
 }

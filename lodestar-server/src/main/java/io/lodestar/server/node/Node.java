@@ -282,7 +282,8 @@ public final class Node {
         config.get(Settings.SEEDS),
         clusterId,
         cache == null ? null : cache.getDelta(knownVersion),
-        cache == null ? List.of() : cache.listUnrecordedLostNodes());
+        cache == null ? List.of() : cache.listUnrecordedLostNodes(),
+        cache == null ? 0 : cache.getMetadata().version());
   }
 
   private CompletableFuture<?> stopOnce() {

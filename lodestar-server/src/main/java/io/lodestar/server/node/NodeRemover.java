@@ -37,6 +37,8 @@ final class NodeRemover {
   void registerRpcs() {
     node.rpcServer().register(AdminRpcs.REMOVE_NODE, this::removeNode);
     node.rpcServer()
+        .register(NodeRpcs.PUSH_METADATA, (update, _) -> cache.applyDelta(update.delta()));
+    node.rpcServer()
         .register(
             NodeRpcs.MARK_LOST,
             (request, _) ->

@@ -23,13 +23,15 @@ final class NodeRpcs {
    * @param node with id {@link NodeInfo#NO_NODE} if the node has not joined and asks for no id
    * @param clusterId null until the node has joined
    * @param delta the metadata after the caller's version, if there is any
+   * @param metadataVersion 0 until the node has joined
    */
   record Description(
       NodeInfo node,
       List<Address> seeds,
       @Nullable UUID clusterId,
       byte @Nullable [] delta,
-      List<Integer> lostNodeIds) {}
+      List<Integer> lostNodeIds,
+      long metadataVersion) {}
 
   /** {@code delta} is the newest metadata that the sender found, if the receiver lacks it. */
   record MarkLost(int nodeId, byte @Nullable [] delta) {}
@@ -44,6 +46,10 @@ final class NodeRpcs {
 
   static final RpcMethod<MarkLost, Empty> MARK_LOST =
       RpcMethod.of("node.markLost", MarkLost.class, Empty.class, Permission.NODE);
+
+  static final RpcMethod<ControllerRpcs.MetadataUpdate, Empty> PUSH_METADATA =
+      RpcMethod.of(
+          "node.pushMetadata", ControllerRpcs.MetadataUpdate.class, Empty.class, Permission.NODE);
 
   /** Answers once the node has received the delta itself. */
   static final RpcMethod<ControllerRpcs.DeltaId, ControllerRpcs.MetadataUpdate> GET_DELTA =

@@ -202,6 +202,21 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
+  @Test
+  void survivorLearnsOfNodeThatJoinedWhileItWasCutOff() {
+    var scenario = new Scenario(18);
+    scenario.stopLoad();
+    SimulatedNode survivor = scenario.cluster.getNode(3);
+    scenario.network.partition(survivor.getHostName(), List.of("node1", "node2", "node4"));
+    SimulatedNode joined = scenario.cluster.addNode();
+    scenario.runMillis(8000);
+
+    loseNodes(scenario, List.copyOf(scenario.cluster.getNodes().subList(0, 2)), List.of(survivor));
+
+    assertThat(survivor.findMetadata().orElseThrow().findNode(joined.getId())).isNotNull();
+    replaceNodesAndVerify(scenario);
+  }
+
   /** The new replica waits for the absent one, so it has no log either. */
   @Test
   void newReplicaOfUnfinishedMoveDoesNotCountAsLostDisk() {
