@@ -30,7 +30,7 @@ Three readers, no cold ones. The rate rises every 30 s. The three seeds have two
 
 1. **The cluster did not form.** The flush limit starved the controller's replication. The seeds were restarted without it, and all 750 nodes reported within 14 s.
 2. **First load: 2.25M writes/s, but p99 12 s.** It was all dispatch lag: a sender sent one batch per loop iteration, which was too few with 750 connections. The controller
-   changed its leader five times in 14 s, about when the first tiered files arrived. The cause was not established. Its snapshots encoded 50,000 placements on the
+   changed its leader five times in 14 s, about when the first tiered files arrived. The cause was [found later](controller-overload.md). Its snapshots encoded 50,000 placements on the
    control loop each time, and no longer do unless the placement has changed.
 3. **Second load: 2.25M to 5.3M writes/s.** No request failed. From 3M/s the slowest generator machines fell behind again. Three seconds before the end, a generator's JVM
    crashed under generational Shenandoah, so the final comparison of acknowledgments and stream did not run. See [the collector](garbage-collector.md).
@@ -41,20 +41,35 @@ more than their 10 s timeout there.
 
 ## 60 servers of 4 cores
 
-One run of 15 minutes and one ramp; both completed. What they showed besides the figures:
+One run of 15 minutes and one ramp, with `shards=1`, no pinning, zstd, and flush limits of 3,000. At 1.5M writes/s, write p99 was 112 ms, lookup p99 94 ms, delivery p99 140 to 250 ms, and the
+round trip's p99 15 ms. At 3M/s they were 203, 167 and 537 ms. No request failed. The dispatch lag's p99 was 2.9 ms. They also showed:
 
 - Readers that start together with a cold JVM fell 39 s behind, and needed 85 s to catch up.
 - After five minutes, the first request rates reached the controller node by node. The early ones looked like outliers, and 3,700 preferred leaders changed in 2 s. Loads
-  now count only once they have settled. That fix has unit tests only.
+  now count only once they have settled.
 - Cold readers reached 0.37M to 0.46M changes/s each, not 1.6M, with their CPU and network mostly idle. An as-of query of 10 buckets took up to 192 s, and the final scan 4 minutes; its thread was waiting
   for one range request whenever it was sampled. Uncompacted history has one small piece per bucket and round.
 
-## The misses, and what to try
+## 60 servers of 8 cores, with default settings
 
-| Miss | Bottleneck | Three attacks |
+This followed [the experiments on a sixth of the fleet](packet-rate.md#second-attempt-no-setting), where such nodes had a write p99 of 61 ms and a lookup p99 of 47 ms.
+
+- **That did not carry over: 125 and 101 ms.** The small cluster had the same connections and frames per node, but a sixth of the destinations per tunnel, which is the likely difference. Its tunnels sent 27,000 packets/s
+  at a round trip of 6 ms; here they reached their limit at 22,000, and 11 ms. So the defaults on 8 cores were no faster than the earlier settings on 4. With one shard and zstd, the same machines had 89 and 54 ms.
+- **The generator.** Its senders had waited for a core behind the tunnel. With real-time priority, the dispatch lag's p99 fell from 3–10 ms to 0.8 ms in the small cluster, and to 1.3 ms here. For two minutes,
+  one generator machine had a steal time of two of its four cores. Delivery rose to 13 s, and the dispatch lag to 2.2 ms, which flags the run.
+- **The blob store.** Its 12 machines of 3 cores sent 950 MB/s in all, much of it to each other, for erasure coding. Three commits failed with read timeouts, and the lag
+  rose to 262 s in the last four minutes. A longer run would probably have exceeded the limit.
+- **The ramp with defaults failed writes** from 2.5M/s: about 6,000 a second, and every reported one in one bucket, until the hot set changed. One of its leader's peers was unreachable at times. The likely cause is
+  the limit of 2 MiB in flight per follower, on a saturated link; it was not confirmed.
+- The controller's leader was the machine that was destroyed. One election replaced it, within 3 s.
+
+## The misses
+
+| Miss | Bottleneck | Attacks that were tried |
 |---|---|---|
-| Write p99 112 ms and lookup p99 94 ms | A lookup is two round trips of p99 15 ms, and waits for its turn at four flush queues: 20 ms at the client, 20 at the response, 6 each way between peers. Servers had 1.6 idle cores. The rehearsals without limits were no faster, so the queues are not the whole cause. | Raise the flush limits until the tunnel takes the idle cores. Confirm leadership without a round trip per lookup. Route a client's requests through a few nodes, so that its connections need no turns. |
-| Delivery p99 140 to 250 ms | The commit, a publication every 20 ms, and a turn among about 80 subscriptions | Give streams a flush limit of their own. Share one connection among a reader's tables. Relay a block through one reader per machine. |
-| Cold readers and as-of queries | Blob requests in sequence, for pieces of about 11,000 changes | Keep tens of requests in flight per reader. Read a tiered file once for all its buckets. Compact within minutes, not an hour. |
-| Latency of a second on one-core nodes | Tunnel, hypervisor and compiler leave under half a core for requests | Start from an ahead-of-time cache. Seal entries less often when the core is full. Use two cores. |
-| The generator above 3M/s on 750 nodes | One thread per client serves 750 connections and 50,000 queues | More clients than 60. Several loops per client. Tick only the queues whose deadline is near. |
+| Write p99 125 ms, lookup p99 101 ms | The tunnel's packet rate. Its two threads are each 70 to 80% busy, and a bare round trip has a p99 of 46 ms. The hardware does not forbid the limits: the same bytes in few packets have 6.6 ms. | Flush limits, fixed and adaptive, at each queue: no clear gain at p99, and lookups up to 17 ms slower in the median. Writes and results that wait by the round trip: a quarter fewer packets, and lookup p99 from 116 to 85 ms with four shards; kept. Fewer shards: 110 to 61 ms for writes from four to two, which is now the default; 89 and 54 ms with one and zstd on the fleet. A lease: lookup p99 from 47 to 38 ms, but unsafe. |
+| Delivery p99 180 to 260 ms | The write's latency, and then a publication every 36 ms | A flush limit for streams: 128 ms against 130. Publication every 20 ms: 123; every 10 ms: 113. One shard and zstd on the fleet: 155 against 190. |
+| Cold readers at 0.55M changes/s; as-of queries of 52 s | Probably the blob store, as above; the readers' machines had idle cores | Only one: 32 requests in flight, which raised it from 0.37M, and cut queries from 192 s. Untried: a larger blob store, and reading a tiered file once for all its buckets. |
+| Latency of a second on one-core nodes | Tunnel, hypervisor and compiler leave under half a core for requests | Flush limits, no optimizing compiler, and background threads at full weight: see the runs above. None came near the limits. |
+| 750 nodes: the final comparison, and the generator above 3M/s | One thread per client serves 750 connections and 50,000 queues | None. The run was not repeated. |
