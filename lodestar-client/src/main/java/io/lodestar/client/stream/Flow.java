@@ -22,11 +22,14 @@ final class Flow implements ConnectionListener {
   /** Counted in checks rather than in time, so that a pause of this process is not a timeout. */
   private static final int MAX_SILENT_CHECK_COUNT = 6;
 
+  private static final int MIN_GRANT_BYTES = 128 << 10;
+
   private final Key key;
   private final StreamSession session;
   private final Connection connection;
   private @Nullable List<OffsetRange> selection;
   private long creditBytes;
+  private long receivedByteCount;
   private int silentCheckCount;
   private boolean closed;
 
@@ -46,10 +49,18 @@ final class Flow implements ConnectionListener {
     connection.send(StreamFrames.encodeAddBucket(range));
   }
 
-  /** Raises the server's credit to {@code windowBytes}, once it has used a quarter of that. */
-  void grantCredit(int windowBytes) {
-    if (creditBytes <= windowBytes - windowBytes / 4) {
-      connection.send(StreamFrames.encodeCredit((int) (windowBytes - creditBytes)));
+  /**
+   * Raises the server's credit to {@code windowBytes}, once it has used {@link #MIN_GRANT_BYTES}.
+   *
+   * @param isAcknowledgment whether a block has just arrived, so that the server can time it
+   */
+  void grantCredit(int windowBytes, boolean isAcknowledgment) {
+    int byteCount = (int) (windowBytes - creditBytes);
+    if (byteCount >= MIN_GRANT_BYTES) {
+      connection.send(
+          isAcknowledgment
+              ? StreamFrames.encodeCredit(byteCount, receivedByteCount)
+              : StreamFrames.encodeCredit(byteCount));
       creditBytes = windowBytes;
     }
   }
@@ -75,6 +86,7 @@ final class Flow implements ConnectionListener {
     switch (frameType) {
       case FrameType.STREAM_CHANGES -> {
         creditBytes -= frame.length;
+        receivedByteCount += frame.length;
         session.handleChanges(this, frame, selection);
         selection = null;
       }

@@ -123,7 +123,7 @@ final class StreamSession {
     List<OffsetRange> ranges = selection != null ? selection : ChangeBlock.readRanges(frame);
     deliver(flow, new Delivery.Block(schema, ranges, frame, selection != null));
     if (!stopped && !queue.isFull()) {
-      flow.grantCredit(getWindowBytes());
+      flow.grantCredit(getWindowBytes(), /* isAcknowledgment= */ true);
     }
   }
 
@@ -287,7 +287,9 @@ final class StreamSession {
 
   private void resume() {
     if (!stopped && !queue.isFull()) {
-      flows.values().forEach(flow -> flow.grantCredit(getWindowBytes()));
+      flows
+          .values()
+          .forEach(flow -> flow.grantCredit(getWindowBytes(), /* isAcknowledgment= */ false));
       history.resume();
     }
   }

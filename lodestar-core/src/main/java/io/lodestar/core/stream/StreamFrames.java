@@ -152,6 +152,15 @@ public final class StreamFrames {
     return new OffsetRange(bucket, startOffset, endOffset);
   }
 
+  /**
+   * Also acknowledges the block that has just completed {@code receivedByteCount} bytes of blocks.
+   */
+  public static ByteWriter encodeCredit(int byteCount, long receivedByteCount) {
+    ByteWriter frame = encodeCredit(byteCount);
+    frame.writeVarLong(receivedByteCount);
+    return frame;
+  }
+
   /** Allows the server to send {@code byteCount} more bytes of change frames. */
   public static ByteWriter encodeCredit(int byteCount) {
     ByteWriter frame = startFrame(FrameType.STREAM_CREDIT);

@@ -3,7 +3,6 @@ package io.lodestar.server.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.runtime.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Recently encoded blocks, which spare a reader that is behind a log read and an encoding. */
 final class BlockCache {
+  private static final long MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A cached block. Older ones have lower sequence numbers. */
@@ -41,15 +41,13 @@ final class BlockCache {
 
   private final EventLoop loop;
   private final long capacityBytes;
-  private final long maxAgeNanos;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Map<Key, RangeIndex> indexes = new HashMap<>();
   private long byteCount;
   private long nextSequence;
   private long lastPurgeNanos;
 
-  BlockCache(EventLoop loop, long capacityBytes, Duration maxAge) {
-    maxAgeNanos = maxAge.toNanos();
+  BlockCache(EventLoop loop, long capacityBytes) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
     lastPurgeNanos = loop.getNanoTime();
@@ -81,7 +79,7 @@ final class BlockCache {
     long nowNanos = loop.getNanoTime();
     while (!entries.isEmpty()
         && (byteCount > capacityBytes
-            || nowNanos - entries.getFirst().creationNanos > maxAgeNanos)) {
+            || nowNanos - entries.getFirst().creationNanos > MAX_AGE_NANOS)) {
       Entry entry = entries.remove();
       byteCount -= entry.getBlock().byteCount;
       entry.block = null;

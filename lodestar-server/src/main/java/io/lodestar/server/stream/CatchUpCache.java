@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * budgets, so that a log read never evicts the blocks that its readers need next.
  */
 final class CatchUpCache {
-  private static final Duration MAX_PUBLISHED_AGE = Duration.ofMinutes(1);
-  private static final Duration MAX_LOG_BLOCK_AGE = Duration.ofSeconds(10);
 
   /** Blocks of this age are so few that they are sent for even one bucket. */
   private static final long RECENT_AGE_NANOS = Duration.ofMillis(250).toNanos();
@@ -26,8 +24,8 @@ final class CatchUpCache {
 
   CatchUpCache(EventLoop loop, long capacityBytes) {
     this.loop = loop;
-    publishedBlocks = new BlockCache(loop, capacityBytes - capacityBytes / 8, MAX_PUBLISHED_AGE);
-    logBlocks = new BlockCache(loop, capacityBytes / 8, MAX_LOG_BLOCK_AGE);
+    publishedBlocks = new BlockCache(loop, capacityBytes - capacityBytes / 4);
+    logBlocks = new BlockCache(loop, capacityBytes / 4);
   }
 
   BlockCache getPublishedBlocks() {
@@ -41,8 +39,11 @@ final class CatchUpCache {
   /** Returns whether a block was sent. {@code readers} are the subscriber's lagging ones. */
   boolean offerNextBlock(Subscriber subscriber, Collection<BucketReader> readers) {
     Coverage logCoverage = logBlocks.isEmpty() ? null : findCoverage(logBlocks, readers);
-    if (logCoverage != null && subscriber.offerBlock(logCoverage.oldest().getBlock())) {
-      return true;
+    if (logCoverage != null) {
+      SharedBlock block = logCoverage.oldest().getBlock();
+      if (subscriber.offerBlock(block, (block.changeCount + 1) / 2)) {
+        return true;
+      }
     }
     Coverage coverage = findCoverage(publishedBlocks, readers);
     if (coverage == null) {

@@ -27,6 +27,9 @@ final class CatchUpScheduler {
   private static final int MAX_BUCKETS_PER_READ = 64;
   private static final int BYTES_PER_READ = 4 << 20;
 
+  /** Pacing is by block, and a cohort is sent each block at the same moment. */
+  private static final int BYTES_PER_BLOCK = 256 << 10;
+
   private final EventLoop loop;
   private final Executor encodingExecutor;
   private final BlockCache cache;
@@ -136,7 +139,7 @@ final class CatchUpScheduler {
         }
       }
       return new BlockEncoder(schema, compression)
-          .encodeBlocks(batches, columns).stream()
+          .encodeBlocks(batches, columns, BYTES_PER_BLOCK).stream()
               .map(block -> new SharedBlock(block, schema, columns, feedsByBucket))
               .toList();
     }

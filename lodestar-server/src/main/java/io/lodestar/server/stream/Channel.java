@@ -90,7 +90,7 @@ final class Channel {
    * at most doubles their time. Separate reads could cost more than the node has, and never end.
    */
   List<Subscriber> takeCohort() {
-    waitingSubscribers.removeIf(subscriber -> !subscriber.canSend() || subscriber.countLag() == 0);
+    waitingSubscribers.removeIf(subscriber -> !subscriber.canCatchUp());
     if (waitingSubscribers.isEmpty()) {
       return List.of();
     }

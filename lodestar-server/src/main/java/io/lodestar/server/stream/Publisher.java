@@ -34,6 +34,7 @@ final class Publisher {
     Map<Channel, List<Inbox.Update>> updatesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
+        update.changeCount = update.endOffset - update.feed.getEndOffset();
         update.feed.advance(update.schema, update.endOffset);
         assignUpdate(update, updatesByChannel);
       }
@@ -41,7 +42,7 @@ final class Publisher {
     updatesByChannel.forEach(this::publishToChannel);
     for (Inbox.Update update : updates) {
       for (BucketReader reader : update.feed.getReaders()) {
-        reader.getSubscriber().updateLag(reader);
+        reader.getSubscriber().recordPublication(reader, update.changeCount);
       }
     }
   }
@@ -93,7 +94,7 @@ final class Publisher {
       var block = new SharedBlock(encoded, schema, columns, feeds);
       channel.recordPublication(block);
       cache.addBlock(channel, block);
-      subscribers.forEach(subscriber -> subscriber.offerBlock(block));
+      subscribers.forEach(subscriber -> subscriber.offerPublication(block));
     }
   }
 

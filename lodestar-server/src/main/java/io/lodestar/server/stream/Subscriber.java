@@ -12,6 +12,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.StreamFrames;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -38,6 +39,12 @@ final class Subscriber implements ConnectionListener {
   /** It goes negative by at most one block. */
   private long creditBytes;
 
+  private final CatchUpPacer pacer;
+  private EventLoop.Timer pacingTimer = () -> {};
+
+  /** The length of all blocks so far. */
+  private long sentByteCount;
+
   private int announcedColumnCount;
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
@@ -45,6 +52,7 @@ final class Subscriber implements ConnectionListener {
   Subscriber(StreamEndpoint endpoint, Connection connection) {
     this.endpoint = endpoint;
     this.connection = connection;
+    pacer = new CatchUpPacer(endpoint.getLoop().getNanoTime());
   }
 
   @Override
@@ -65,6 +73,9 @@ final class Subscriber implements ConnectionListener {
       case FrameType.STREAM_ADD_BUCKET -> addBucket(StreamFrames.decodeAddBucket(body));
       case FrameType.STREAM_CREDIT -> {
         creditBytes += body.readVarInt();
+        if (body.hasRemaining()) {
+          pacer.recordAcknowledgment(body.readVarLong(), endpoint.getLoop().getNanoTime());
+        }
         requestCatchUp();
       }
       default -> throw new MalformedDataException("unexpected frame type " + frameType);
@@ -78,6 +89,7 @@ final class Subscriber implements ConnectionListener {
 
   @Override
   public void onClose(Connection unused, @Nullable Throwable cause) {
+    pacingTimer.cancel();
     List.copyOf(readers.values()).forEach(BucketReader::remove);
     endpoint.removeSubscriber(this, channel);
   }
@@ -98,7 +110,13 @@ final class Subscriber implements ConnectionListener {
     return connection.getCaller().hasPermission(Permission.READ, tableName);
   }
 
-  boolean canSend() {
+  boolean canCatchUp() {
+    return !laggingReaders.isEmpty()
+        && canSend()
+        && pacer.getWaitNanos(endpoint.getLoop().getNanoTime()) == 0;
+  }
+
+  private boolean canSend() {
     return creditBytes > 0 && connection.isWritable();
   }
 
@@ -107,19 +125,41 @@ final class Subscriber implements ConnectionListener {
     return reader != null && reader.getFeed() == feed ? reader : null;
   }
 
-  /** Sends a block if at least half of it is what this subscriber needs next. */
-  @CanIgnoreReturnValue
-  boolean offerBlock(SharedBlock block) {
-    return offerBlock(block, (block.changeCount + 1) / 2);
+  /** Sends a new block if at least half of it is what this subscriber needs next. */
+  void offerPublication(SharedBlock block) {
+    if (canSend()) {
+      sendIfNeeded(block, (block.changeCount + 1) / 2);
+    }
   }
 
   /**
-   * Sends a block if it has {@code minChangeCount} changes that continue this subscriber's offsets.
+   * Sends an older block if it has {@code minChangeCount} changes that continue this subscriber's
+   * offsets, and the pacer allows it.
    */
   @CanIgnoreReturnValue
   boolean offerBlock(SharedBlock block, long minChangeCount) {
-    if (!canSend() || !block.hasColumns(getProjection())) {
-      return false;
+    long initialByteCount = sentByteCount;
+    long changeCount = canCatchUp() ? sendIfNeeded(block, minChangeCount) : 0;
+    if (changeCount > 0) {
+      int byteCount = (int) (sentByteCount - initialByteCount);
+      pacer.recordBlock(changeCount, byteCount, sentByteCount, endpoint.getLoop().getNanoTime());
+    }
+    return changeCount > 0;
+  }
+
+  /** Called after {@code changeCount} changes of the reader's bucket were published. */
+  void recordPublication(BucketReader reader, long changeCount) {
+    if (reader.isLagging() && canSend()) {
+      pacer.recordPublication(changeCount);
+    }
+    updateLag(reader);
+  }
+
+  /** Returns the number of changes by which the block advanced this subscriber. */
+  @CanIgnoreReturnValue
+  private long sendIfNeeded(SharedBlock block, long minChangeCount) {
+    if (!block.hasColumns(getProjection())) {
+      return 0;
     }
     List<OffsetRange> ranges = block.block.getRanges();
     @Nullable BucketReader[] continued = new BucketReader[ranges.size()];
@@ -132,7 +172,7 @@ final class Subscriber implements ConnectionListener {
       }
     }
     if (changeCount < minChangeCount) {
-      return false;
+      return 0;
     }
     if (changeCount < block.changeCount) {
       sendSelection(ranges, continued);
@@ -144,7 +184,7 @@ final class Subscriber implements ConnectionListener {
         reader.advance(reader.limitOffset(ranges.get(i).endOffset()));
       }
     }
-    return true;
+    return changeCount;
   }
 
   void sendEvent(StreamFrames.BucketEvent event) {
@@ -210,13 +250,20 @@ final class Subscriber implements ConnectionListener {
 
   private void catchUp() {
     boolean hasSent = true;
-    while (hasSent && canSend()) {
+    while (hasSent && canCatchUp()) {
       hasSent = endpoint.getCache().offerNextBlock(this, laggingReaders.values());
     }
     catchUpPending = false;
-    if (!laggingReaders.isEmpty() && canSend()) {
+    pacingTimer.cancel();
+    if (laggingReaders.isEmpty() || !canSend()) {
+      return;
+    }
+    long waitNanos = pacer.getWaitNanos(endpoint.getLoop().getNanoTime());
+    if (waitNanos == 0 && !hasSent) {
       getChannel().addWaitingSubscriber(this);
       endpoint.getCatchUpScheduler().enqueue(getChannel());
+    } else {
+      pacingTimer = endpoint.getLoop().schedule(waitNanos, this::requestCatchUp);
     }
   }
 
@@ -238,6 +285,7 @@ final class Subscriber implements ConnectionListener {
     }
     ByteWriter frame = endpoint.getFrameAssembler().assembleFrame(block, getProjection());
     creditBytes -= frame.getLength();
+    sentByteCount += frame.getLength();
     sentSinceHeartbeat = true;
     connection.send(frame);
   }

@@ -33,7 +33,7 @@ class SubscriberFuzzTest {
             new StreamFrames.Subscribe(1, new UUID(1, 2), bits, bits, false).encode(),
             StreamFrames.encodeAddBucket(new OffsetRange(1, 300, Long.MAX_VALUE)),
             StreamFrames.encodeAddBucket(new OffsetRange(2, 0, 5)),
-            StreamFrames.encodeCredit(1 << 20));
+            StreamFrames.encodeCredit(1 << 20, 1000));
     int rejectionCount = 0;
     int roundCount = 50_000;
     for (int round = 0; round < roundCount; round++) {
