@@ -56,12 +56,6 @@ public final class BlockEncoder {
 
   /** Encodes the columns of {@code projection}. Each bucket's batches should be adjacent. */
   public List<ChangeBlock> encodeBlocks(List<ChangeBatch> batches, BitSet projection) {
-    return encodeBlocks(batches, projection, TARGET_BLOCK_BYTES);
-  }
-
-  /** A block ends once its changes had {@code targetBytes} before their encoding. */
-  public List<ChangeBlock> encodeBlocks(
-      List<ChangeBatch> batches, BitSet projection, int targetBytes) {
     ColumnBuffers[] columns =
         Arrays.stream(allColumns)
             .filter(buffers -> projection.get(buffers.column()))
@@ -76,7 +70,7 @@ public final class BlockEncoder {
       for (change.wrap(batch); change.next(); ) {
         addChange(batch.timestampMicros(), columns);
         byteCount += change.getKeyLength() + change.getValueLength() + change.getUndoLength();
-        if (byteCount >= targetBytes || types.getLength() == maxChangeCount) {
+        if (byteCount >= TARGET_BLOCK_BYTES || types.getLength() == maxChangeCount) {
           addRange(batch.bucket(), startOffset, change.getOffset() + 1);
           blocks.add(finishBlock(columns));
           startOffset = change.getOffset() + 1;

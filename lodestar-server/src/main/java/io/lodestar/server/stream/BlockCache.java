@@ -2,11 +2,13 @@ package io.lodestar.server.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Recently encoded blocks, which spare a reader that is behind a log read and an encoding. */
@@ -40,20 +42,21 @@ final class BlockCache {
   private record Key(Channel channel, BucketFeed feed) {}
 
   private final EventLoop loop;
-  private final long capacityBytes;
+  private final LongSupplier capacityBytes;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Map<Key, RangeIndex> indexes = new HashMap<>();
   private long byteCount;
   private long nextSequence;
   private long lastPurgeNanos;
 
-  BlockCache(EventLoop loop, long capacityBytes) {
+  BlockCache(EventLoop loop, LongSupplier capacityBytes) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
     lastPurgeNanos = loop.getNanoTime();
   }
 
-  void addBlock(Channel channel, SharedBlock block) {
+  @CanIgnoreReturnValue
+  Entry addBlock(Channel channel, SharedBlock block) {
     var entry = new Entry(block, nextSequence++, loop.getNanoTime());
     entries.add(entry);
     byteCount += block.byteCount;
@@ -63,12 +66,17 @@ final class BlockCache {
           .addRange(block.block.getRanges().get(i), entry);
     }
     evictBlocks();
+    return entry;
   }
 
   /** Returns a block that holds the reader's next change, or null. */
   @Nullable Entry findBlock(BucketReader reader) {
     RangeIndex index = indexes.get(new Key(reader.getSubscriber().getChannel(), reader.getFeed()));
     return index == null ? null : index.findEntry(reader.getNextOffset());
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   boolean isEmpty() {
@@ -78,7 +86,7 @@ final class BlockCache {
   void evictBlocks() {
     long nowNanos = loop.getNanoTime();
     while (!entries.isEmpty()
-        && (byteCount > capacityBytes
+        && (byteCount > capacityBytes.getAsLong()
             || nowNanos - entries.getFirst().creationNanos > MAX_AGE_NANOS)) {
       Entry entry = entries.remove();
       byteCount -= entry.getBlock().byteCount;

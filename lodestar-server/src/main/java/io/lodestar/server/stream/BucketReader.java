@@ -11,6 +11,10 @@ final class BucketReader {
   private final int bucket;
   private final long endOffset;
   private long nextOffset;
+
+  /** About the timestamp of the last change that was sent; 0 before the first. */
+  private long timestampMicros;
+
   private boolean removed;
 
   BucketReader(Subscriber subscriber, BucketFeed feed, OffsetRange range) {
@@ -35,6 +39,10 @@ final class BucketReader {
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  long getTimestampMicros() {
+    return timestampMicros;
   }
 
   /** Returns whether {@code range} holds the next change. */
@@ -62,7 +70,8 @@ final class BucketReader {
   }
 
   /** Records that the changes below {@code offset} were sent. */
-  void advance(long offset) {
+  void advance(long offset, long newTimestampMicros) {
+    timestampMicros = newTimestampMicros;
     nextOffset = offset;
     if (nextOffset == endOffset) {
       remove();

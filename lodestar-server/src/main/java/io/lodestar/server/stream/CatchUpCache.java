@@ -3,19 +3,29 @@ package io.lodestar.server.stream;
 import io.lodestar.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Continues subscribers that are behind with blocks that are already encoded: those that were
- * published, and those that were read from the log for other subscribers. The two have separate
- * budgets, so that a log read never evicts the blocks that its readers need next.
+ * published, and those that were read from the log for other subscribers. The latter get only the
+ * memory that the former leave, so that a log read never evicts the blocks that its readers need
+ * next.
  */
 final class CatchUpCache {
 
   /** Blocks of this age are so few that they are sent for even one bucket. */
   private static final long RECENT_AGE_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The oldest block that continues a reader; the readers that have a block, and their lag. */
+  /** A short pause of a reader should not delay its changes any longer than it lasted. */
+  private static final long UNPACED_AGE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long MAX_BUCKET_LEAD_MICROS = 2_000_000;
+
+  /**
+   * The oldest published block that continues a reader; the readers that have a block, and their
+   * lag.
+   */
   private record Coverage(BlockCache.Entry oldest, int readerCount, long lag) {}
 
   private final EventLoop loop;
@@ -24,8 +34,8 @@ final class CatchUpCache {
 
   CatchUpCache(EventLoop loop, long capacityBytes) {
     this.loop = loop;
-    publishedBlocks = new BlockCache(loop, capacityBytes - capacityBytes / 4);
-    logBlocks = new BlockCache(loop, capacityBytes / 4);
+    publishedBlocks = new BlockCache(loop, () -> capacityBytes - capacityBytes / 4);
+    logBlocks = new BlockCache(loop, () -> capacityBytes - publishedBlocks.getByteCount());
   }
 
   BlockCache getPublishedBlocks() {
@@ -38,14 +48,51 @@ final class CatchUpCache {
 
   /** Returns whether a block was sent. {@code readers} are the subscriber's lagging ones. */
   boolean offerNextBlock(Subscriber subscriber, Collection<BucketReader> readers) {
-    Coverage logCoverage = logBlocks.isEmpty() ? null : findCoverage(logBlocks, readers);
-    if (logCoverage != null) {
-      SharedBlock block = logCoverage.oldest().getBlock();
-      if (subscriber.offerBlock(block, (block.changeCount + 1) / 2)) {
-        return true;
+    // A log block in the middle of a replay would make the next published ones partly useless.
+    return offerPublishedBlock(subscriber, readers) || offerLogBlock(subscriber, readers);
+  }
+
+  /** Returns the readers that no cached block continues, or all if there are none. */
+  Collection<BucketReader> selectForLogRead(Collection<BucketReader> readers) {
+    List<BucketReader> uncached =
+        readers.stream()
+            .filter(
+                reader ->
+                    publishedBlocks.findBlock(reader) == null
+                        && logBlocks.findBlock(reader) == null)
+            .toList();
+    return uncached.isEmpty() ? readers : uncached;
+  }
+
+  /**
+   * Only the buckets that are furthest behind in time advance. With equal shares, a busy bucket
+   * would fall further behind while the subscriber as a whole gains.
+   */
+  private boolean offerLogBlock(Subscriber subscriber, Collection<BucketReader> readers) {
+    if (logBlocks.isEmpty() || !subscriber.canCatchUp()) {
+      return false;
+    }
+    long minTimestampMicros = Long.MAX_VALUE;
+    for (BucketReader reader : readers) {
+      minTimestampMicros = Math.min(minTimestampMicros, reader.getTimestampMicros());
+    }
+    for (BucketReader reader : readers) {
+      if (reader.getTimestampMicros() - minTimestampMicros <= MAX_BUCKET_LEAD_MICROS) {
+        BlockCache.Entry entry = logBlocks.findBlock(reader);
+        SharedBlock block = entry == null ? null : entry.getBlock();
+        // The rest of a bucket's own block aligns the reader with the blocks that follow.
+        if (block != null
+            && subscriber.offerBlock(
+                block, block.feeds.size() == 1 ? 1 : (block.changeCount + 1) / 2)) {
+          return true;
+        }
       }
     }
-    Coverage coverage = findCoverage(publishedBlocks, readers);
+    return false;
+  }
+
+  private boolean offerPublishedBlock(Subscriber subscriber, Collection<BucketReader> readers) {
+    Coverage coverage = findCoverage(readers);
     if (coverage == null) {
       return false;
     }
@@ -53,13 +100,14 @@ final class CatchUpCache {
     // one of them, so the replay is judged as a whole. Nearly all of it must be needed: each
     // subscriber is sent the excess, whereas they share the cost of a log read.
     SharedBlock block = coverage.oldest().getBlock();
+    long ageNanos = loop.getNanoTime() - coverage.oldest().creationNanos;
     boolean isWorthReplaying =
         8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block)
-            || (coverage.readerCount() == readers.size()
-                && loop.getNanoTime() - coverage.oldest().creationNanos < RECENT_AGE_NANOS);
-    return isWorthReplaying
-        ? subscriber.offerBlock(block, 1)
-        : subscriber.offerBlock(block, block.changeCount - block.changeCount / 8);
+            || (coverage.readerCount() == readers.size() && ageNanos < RECENT_AGE_NANOS);
+    long minChangeCount = isWorthReplaying ? 1 : block.changeCount - block.changeCount / 8;
+    return ageNanos < UNPACED_AGE_NANOS
+        ? subscriber.offerUnpacedBlock(block, minChangeCount)
+        : subscriber.offerBlock(block, minChangeCount);
   }
 
   boolean isEmpty() {
@@ -71,13 +119,12 @@ final class CatchUpCache {
     logBlocks.evictBlocks();
   }
 
-  private static @Nullable Coverage findCoverage(
-      BlockCache cache, Collection<BucketReader> readers) {
+  private @Nullable Coverage findCoverage(Collection<BucketReader> readers) {
     BlockCache.Entry oldest = null;
     int readerCount = 0;
     long lag = 0;
     for (BucketReader reader : readers) {
-      BlockCache.Entry entry = cache.findBlock(reader);
+      BlockCache.Entry entry = publishedBlocks.findBlock(reader);
       if (entry != null) {
         readerCount++;
         lag += reader.countLag();

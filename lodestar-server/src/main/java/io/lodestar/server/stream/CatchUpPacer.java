@@ -15,7 +15,7 @@ final class CatchUpPacer {
   private static final long MAX_CHANGE_ALLOWANCE = 32_768;
 
   private static final double MAX_SPEED = 1.25;
-  private static final double MIN_SPEED = 1.05;
+  private static final double MIN_SPEED = 1.1;
   private static final double SPEED_GAIN_PER_SECOND = 0.04;
 
   // Extra rates, in bytes per second.

@@ -1,11 +1,14 @@
 package io.lodestar.server.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BlockEncoder;
+import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.Compression;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,18 +30,24 @@ final class CatchUpScheduler {
   private static final int MAX_BUCKETS_PER_READ = 64;
   private static final int BYTES_PER_READ = 4 << 20;
 
-  /** Pacing is by block, and a cohort is sent each block at the same moment. */
-  private static final int BYTES_PER_BLOCK = 256 << 10;
+  /**
+   * A bucket's part of a read is one block. Pacing is by block, and a longer one would wait in the
+   * cache until the other buckets have reached its time.
+   */
+  private static final int MAX_BYTES_PER_BUCKET = 128 << 10;
+
+  /** Subscribers are at different offsets in each bucket, so few need all of a mixed block. */
+  private static final int MIN_OWN_BLOCK_BYTES = 16 << 10;
 
   private final EventLoop loop;
   private final Executor encodingExecutor;
-  private final BlockCache cache;
+  private final CatchUpCache cache;
   private final Compression compression;
   private final LinkedHashSet<Channel> waitingChannels = new LinkedHashSet<>();
   private final List<Channel> activeChannels = new ArrayList<>();
 
   CatchUpScheduler(
-      EventLoop loop, Executor encodingExecutor, BlockCache cache, Compression compression) {
+      EventLoop loop, Executor encodingExecutor, CatchUpCache cache, Compression compression) {
     this.compression = compression;
     this.loop = loop;
     this.encodingExecutor = encodingExecutor;
@@ -63,11 +72,12 @@ final class CatchUpScheduler {
     }
   }
 
-  /** One turn of one cohort. */
+  /** One turn of one cohort, from the offsets of its first member. */
   private final class Read {
     private final Channel channel;
     private final List<Subscriber> cohort;
     private final List<BucketFeed> feeds;
+    private final Map<Integer, BucketFeed> feedsByBucket = new HashMap<>();
     private final List<OffsetRange> ranges;
     private final Schema schema;
     private final BitSet columns;
@@ -78,15 +88,17 @@ final class CatchUpScheduler {
       this.channel = channel;
       this.cohort = cohort;
       feeds = cohort.getFirst().selectLaggingFeeds(MAX_BUCKETS_PER_READ);
+      feeds.forEach(feed -> feedsByBucket.put(GroupIds.getBucket(feed.getGroupId()), feed));
       ranges = feeds.stream().map(this::findRange).toList();
       schema = BucketFeed.findNewestSchema(feeds);
-      columns = Channel.joinProjections(cohort);
+      // The subscribers behind the cohort will need the same blocks, with their columns.
+      columns = Channel.joinProjections(channel.listSubscribers());
       results = new ShardTap.ReadResult[feeds.size()];
       pendingCount = new AtomicInteger(feeds.size());
     }
 
     void start() {
-      int maxBytes = BYTES_PER_READ / feeds.size();
+      int maxBytes = Math.min(MAX_BYTES_PER_BUCKET, BYTES_PER_READ / feeds.size());
       boolean prefersHistory = channel.getKey().prefersHistory();
       for (int i = 0; i < feeds.size(); i++) {
         int index = i;
@@ -102,16 +114,7 @@ final class CatchUpScheduler {
 
     /** It ends at the published end at most, so that the cohort can share the next publication. */
     private OffsetRange findRange(BucketFeed feed) {
-      long startOffset = Long.MAX_VALUE;
-      long endOffset = 0;
-      for (Subscriber subscriber : cohort) {
-        BucketReader reader = subscriber.findReader(feed);
-        if (reader != null && reader.isLagging()) {
-          startOffset = Math.min(startOffset, reader.getNextOffset());
-          endOffset = Math.max(endOffset, reader.getUnsentRange(feed.getEndOffset()).endOffset());
-        }
-      }
-      return new OffsetRange(GroupIds.getBucket(feed.getGroupId()), startOffset, endOffset);
+      return requireNonNull(cohort.getFirst().findReader(feed)).getUnsentRange(feed.getEndOffset());
     }
 
     /** Runs on a shard's loop. */
@@ -127,27 +130,43 @@ final class CatchUpScheduler {
     }
 
     private List<SharedBlock> encodeBlocks() {
-      List<ChangeBatch> batches = new ArrayList<>();
-      Map<Integer, BucketFeed> feedsByBucket = new HashMap<>();
+      var encoder = new BlockEncoder(schema, compression);
+      List<SharedBlock> blocks = new ArrayList<>();
+      List<ChangeBatch> smallBatches = new ArrayList<>();
       for (int i = 0; i < results.length; i++) {
         OffsetRange range = ranges.get(i);
-        feedsByBucket.put(range.bucket(), feeds.get(i));
-        for (ChangeBatch batch : results[i].batches()) {
-          if (batch.baseOffset() < range.endOffset()) {
-            batches.add(batch.slice(range.startOffset(), range.endOffset()));
-          }
+        List<ChangeBatch> batches =
+            results[i].batches().stream()
+                .filter(batch -> batch.baseOffset() < range.endOffset())
+                .map(batch -> batch.slice(range.startOffset(), range.endOffset()))
+                .toList();
+        if (batches.stream().mapToLong(ChangeBatch::byteCount).sum() < MIN_OWN_BLOCK_BYTES) {
+          smallBatches.addAll(batches);
+        } else {
+          addBlocks(encoder, batches, blocks);
         }
       }
-      return new BlockEncoder(schema, compression)
-          .encodeBlocks(batches, columns, BYTES_PER_BLOCK).stream()
-              .map(block -> new SharedBlock(block, schema, columns, feedsByBucket))
-              .toList();
+      addBlocks(encoder, smallBatches, blocks);
+      return blocks;
     }
 
+    private void addBlocks(
+        BlockEncoder encoder, List<ChangeBatch> batches, List<SharedBlock> blocks) {
+      long timestampMicros = SharedBlock.findNewestTimestamp(batches);
+      for (ChangeBlock block : encoder.encodeBlocks(batches, columns)) {
+        blocks.add(new SharedBlock(block, schema, columns, feedsByBucket, timestampMicros));
+      }
+    }
+
+    /** The first block guarantees progress. The others are sent from the cache, if they fit. */
     private void finish(List<SharedBlock> blocks) {
-      for (SharedBlock block : blocks) {
-        cache.addBlock(channel, block);
-        cohort.forEach(subscriber -> subscriber.offerBlock(block, 1));
+      List<BlockCache.Entry> entries =
+          blocks.stream().map(block -> cache.getLogBlocks().addBlock(channel, block)).toList();
+      for (int i = 0; i < blocks.size(); i++) {
+        SharedBlock block = blocks.get(i);
+        if (i == 0 || entries.getFirst().isEvicted()) {
+          cohort.forEach(subscriber -> subscriber.offerBlock(block, 1));
+        }
       }
       for (Subscriber subscriber : cohort) {
         releaseUnreadableBuckets(subscriber);

@@ -85,9 +85,9 @@ final class Channel {
   }
 
   /**
-   * Removes and returns the longest waiting subscriber, followed by those whose lag is within a
-   * factor of two of its own. One sweep of the log serves them all: those ahead wait for it, which
-   * at most doubles their time. Separate reads could cost more than the node has, and never end.
+   * Removes and returns the waiting subscribers whose lag is within a factor of two of the longest
+   * waiting one's, furthest behind first. When reads are scarce, those ahead thus wait until one
+   * sweep of the log serves them all. Separate reads could cost more than the node has.
    */
   List<Subscriber> takeCohort() {
     waitingSubscribers.removeIf(subscriber -> !subscriber.canCatchUp());
@@ -95,12 +95,14 @@ final class Channel {
       return List.of();
     }
     long firstLag = waitingSubscribers.getFirst().countLag() + LAG_TOLERANCE;
+    long maxLag = 0;
     List<Subscriber> cohort = new ArrayList<>();
     for (Iterator<Subscriber> iterator = waitingSubscribers.iterator(); iterator.hasNext(); ) {
       Subscriber subscriber = iterator.next();
       long lag = subscriber.countLag() + LAG_TOLERANCE;
       if (lag <= 2 * firstLag && firstLag <= 2 * lag) {
-        cohort.add(subscriber);
+        cohort.add(lag > maxLag ? 0 : cohort.size(), subscriber);
+        maxLag = Math.max(maxLag, lag);
         iterator.remove();
       }
     }

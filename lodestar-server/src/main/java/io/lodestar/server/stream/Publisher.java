@@ -90,11 +90,13 @@ final class Publisher {
     Schema schema = BucketFeed.findNewestSchema(feeds.values());
     List<Subscriber> subscribers = channel.listSubscribers();
     BitSet columns = Channel.joinProjections(subscribers);
+    long timestampMicros = SharedBlock.findNewestTimestamp(batches);
     for (ChangeBlock encoded : getEncoder(schema).encodeBlocks(batches, columns)) {
-      var block = new SharedBlock(encoded, schema, columns, feeds);
+      var block = new SharedBlock(encoded, schema, columns, feeds, timestampMicros);
       channel.recordPublication(block);
       cache.addBlock(channel, block);
-      subscribers.forEach(subscriber -> subscriber.offerPublication(block));
+      subscribers.forEach(
+          subscriber -> subscriber.offerUnpacedBlock(block, (block.changeCount + 1) / 2));
     }
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.ChangeBlock;
@@ -20,6 +21,9 @@ final class SharedBlock {
   /** The source of each range. A later feed of the same bucket may be of another epoch. */
   final List<BucketFeed> feeds;
 
+  /** That of the newest change that was encoded together with this block. */
+  final long timestampMicros;
+
   final long changeCount;
   final long byteCount;
 
@@ -29,7 +33,12 @@ final class SharedBlock {
   private final BitSet columns;
 
   SharedBlock(
-      ChangeBlock block, Schema schema, BitSet columns, Map<Integer, BucketFeed> feedsByBucket) {
+      ChangeBlock block,
+      Schema schema,
+      BitSet columns,
+      Map<Integer, BucketFeed> feedsByBucket,
+      long timestampMicros) {
+    this.timestampMicros = timestampMicros;
     this.block = block;
     this.schema = schema;
     this.columns = columns;
@@ -38,6 +47,14 @@ final class SharedBlock {
         ranges.stream().map(range -> requireNonNull(feedsByBucket.get(range.bucket()))).toList();
     changeCount = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
     byteCount = block.getByteCount() + (long) RANGE_OVERHEAD_BYTES * ranges.size();
+  }
+
+  static long findNewestTimestamp(List<ChangeBatch> batches) {
+    long timestampMicros = 0;
+    for (ChangeBatch batch : batches) {
+      timestampMicros = Math.max(timestampMicros, batch.timestampMicros());
+    }
+    return timestampMicros;
   }
 
   boolean hasColumns(BitSet projection) {

@@ -58,8 +58,7 @@ final class StreamEndpoint {
         new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));
     cache = new CatchUpCache(loop, cacheBytes);
     publisher = new Publisher(cache.getPublishedBlocks(), compression);
-    catchUpScheduler =
-        new CatchUpScheduler(loop, encodingExecutor, cache.getLogBlocks(), compression);
+    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache, compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
     lastPublicationNanos = loop.getNanoTime();

@@ -18,6 +18,7 @@ import io.lodestar.core.stream.StreamFrames;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class Subscriber implements ConnectionListener {
   private final Int2ObjectLinkedOpenHashMap<BucketReader> readers =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Includes the readers that are behind their feed, by bucket, longest waiting first. */
+  /** Includes the readers that are behind their feed, by bucket. */
   private final Int2ObjectLinkedOpenHashMap<BucketReader> laggingReaders =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -125,17 +126,15 @@ final class Subscriber implements ConnectionListener {
     return reader != null && reader.getFeed() == feed ? reader : null;
   }
 
-  /** Sends a new block if at least half of it is what this subscriber needs next. */
-  void offerPublication(SharedBlock block) {
-    if (canSend()) {
-      sendIfNeeded(block, (block.changeCount + 1) / 2);
-    }
+  /**
+   * Sends a block if it has {@code minChangeCount} changes that continue this subscriber's offsets.
+   */
+  @CanIgnoreReturnValue
+  boolean offerUnpacedBlock(SharedBlock block, long minChangeCount) {
+    return canSend() && sendIfNeeded(block, minChangeCount) > 0;
   }
 
-  /**
-   * Sends an older block if it has {@code minChangeCount} changes that continue this subscriber's
-   * offsets, and the pacer allows it.
-   */
+  /** Like {@link #offerUnpacedBlock}, if the pacer allows it. */
   @CanIgnoreReturnValue
   boolean offerBlock(SharedBlock block, long minChangeCount) {
     long initialByteCount = sentByteCount;
@@ -156,7 +155,6 @@ final class Subscriber implements ConnectionListener {
   }
 
   /** Returns the number of changes by which the block advanced this subscriber. */
-  @CanIgnoreReturnValue
   private long sendIfNeeded(SharedBlock block, long minChangeCount) {
     if (!block.hasColumns(getProjection())) {
       return 0;
@@ -181,7 +179,7 @@ final class Subscriber implements ConnectionListener {
     for (int i = 0; i < continued.length; i++) {
       BucketReader reader = continued[i];
       if (reader != null) {
-        reader.advance(reader.limitOffset(ranges.get(i).endOffset()));
+        reader.advance(reader.limitOffset(ranges.get(i).endOffset()), block.timestampMicros);
       }
     }
     return changeCount;
@@ -217,22 +215,13 @@ final class Subscriber implements ConnectionListener {
     return lag;
   }
 
-  /**
-   * Returns the feeds of up to {@code maxCount} lagging buckets, which take turns. Buckets that
-   * published blocks continue wait for the others to get that far, if there are others.
-   */
+  /** Returns the feeds of up to {@code maxCount} buckets to read from the log, oldest first. */
   List<BucketFeed> selectLaggingFeeds(int maxCount) {
-    BlockCache published = endpoint.getCache().getPublishedBlocks();
-    List<BucketReader> selected =
-        laggingReaders.values().stream()
-            .filter(reader -> published.findBlock(reader) == null)
-            .limit(maxCount)
-            .toList();
-    if (selected.isEmpty()) {
-      selected = laggingReaders.values().stream().limit(maxCount).toList();
-    }
-    selected.forEach(reader -> laggingReaders.putAndMoveToLast(reader.getBucket(), reader));
-    return selected.stream().map(BucketReader::getFeed).toList();
+    return endpoint.getCache().selectForLogRead(laggingReaders.values()).stream()
+        .sorted(Comparator.comparingLong(BucketReader::getTimestampMicros))
+        .limit(maxCount)
+        .map(BucketReader::getFeed)
+        .toList();
   }
 
   void removeReader(BucketReader reader) {
@@ -250,7 +239,9 @@ final class Subscriber implements ConnectionListener {
 
   private void catchUp() {
     boolean hasSent = true;
-    while (hasSent && canCatchUp()) {
+    boolean wasAllowed = false;
+    while (hasSent && !laggingReaders.isEmpty() && canSend()) {
+      wasAllowed = canCatchUp();
       hasSent = endpoint.getCache().offerNextBlock(this, laggingReaders.values());
     }
     catchUpPending = false;
@@ -258,11 +249,11 @@ final class Subscriber implements ConnectionListener {
     if (laggingReaders.isEmpty() || !canSend()) {
       return;
     }
-    long waitNanos = pacer.getWaitNanos(endpoint.getLoop().getNanoTime());
-    if (waitNanos == 0 && !hasSent) {
+    if (wasAllowed) {
       getChannel().addWaitingSubscriber(this);
       endpoint.getCatchUpScheduler().enqueue(getChannel());
     } else {
+      long waitNanos = pacer.getWaitNanos(endpoint.getLoop().getNanoTime());
       pacingTimer = endpoint.getLoop().schedule(waitNanos, this::requestCatchUp);
     }
   }

@@ -43,7 +43,7 @@ class CatchUpPacerTest {
     runLink(1, 1e9, 25);
     foreignQueueNanos = 100 * STEP_NANOS;
     runLink(10, 1e9, 25);
-    assertThat(runLink(10, 1e9, 25) / PUBLISHED_BYTES_PER_SECOND).isBetween(1.04, 1.1);
+    assertThat(runLink(10, 1e9, 25) / PUBLISHED_BYTES_PER_SECOND).isBetween(1.09, 1.15);
   }
 
   @Test
@@ -51,7 +51,7 @@ class CatchUpPacerTest {
     runLink(1, 1e9, 25);
     foreignQueueNanos = 1000 * STEP_NANOS;
     runLink(10, 1e9, 25);
-    assertThat(runLink(10, 1e9, 25) / PUBLISHED_BYTES_PER_SECOND).isBetween(1.04, 1.1);
+    assertThat(runLink(10, 1e9, 25) / PUBLISHED_BYTES_PER_SECOND).isBetween(1.09, 1.15);
     foreignQueueNanos = 0;
     runLink(10, 1e9, 25);
     assertThat(runLink(5, 1e9, 25)).isGreaterThan(10 * PUBLISHED_BYTES_PER_SECOND);
