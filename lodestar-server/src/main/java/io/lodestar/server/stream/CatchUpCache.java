@@ -20,13 +20,21 @@ final class CatchUpCache {
   /** A short pause of a reader should not delay its changes any longer than it lasted. */
   private static final long UNPACED_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * Only the buckets that are within this of the one furthest behind in time advance. With equal
+   * shares, a busy bucket would fall further behind while the subscriber as a whole gains.
+   */
   private static final long MAX_BUCKET_LEAD_MICROS = 2_000_000;
 
   /**
-   * The oldest published block that continues a reader; the readers that have a block, and their
-   * lag.
+   * How far the published blocks continue a subscriber.
+   *
+   * @param oldest the oldest block that continues a reader
+   * @param lag that of the readers that have a block
+   * @param minUncoveredTimestampMicros the oldest of the other readers; {@link Long#MAX_VALUE} if
+   *     none
    */
-  private record Coverage(BlockCache.Entry oldest, int readerCount, long lag) {}
+  private record Coverage(BlockCache.Entry oldest, long lag, long minUncoveredTimestampMicros) {}
 
   private final EventLoop loop;
   private final BlockCache publishedBlocks;
@@ -52,22 +60,12 @@ final class CatchUpCache {
     return offerPublishedBlock(subscriber, readers) || offerLogBlock(subscriber, readers);
   }
 
-  /** Returns the readers that no cached block continues, or all if there are none. */
+  /** Returns the readers that no log block continues, or all if there are none. */
   Collection<BucketReader> selectForLogRead(Collection<BucketReader> readers) {
-    List<BucketReader> uncached =
-        readers.stream()
-            .filter(
-                reader ->
-                    publishedBlocks.findBlock(reader) == null
-                        && logBlocks.findBlock(reader) == null)
-            .toList();
+    List<BucketReader> uncached = readers.stream().filter(reader -> !hasLogBlock(reader)).toList();
     return uncached.isEmpty() ? readers : uncached;
   }
 
-  /**
-   * Only the buckets that are furthest behind in time advance. With equal shares, a busy bucket
-   * would fall further behind while the subscriber as a whole gains.
-   */
   private boolean offerLogBlock(Subscriber subscriber, Collection<BucketReader> readers) {
     if (logBlocks.isEmpty() || !subscriber.canCatchUp()) {
       return false;
@@ -79,11 +77,8 @@ final class CatchUpCache {
     for (BucketReader reader : readers) {
       if (reader.getTimestampMicros() - minTimestampMicros <= MAX_BUCKET_LEAD_MICROS) {
         BlockCache.Entry entry = logBlocks.findBlock(reader);
-        SharedBlock block = entry == null ? null : entry.getBlock();
-        // The rest of a bucket's own block aligns the reader with the blocks that follow.
-        if (block != null
-            && subscriber.offerBlock(
-                block, block.feeds.size() == 1 ? 1 : (block.changeCount + 1) / 2)) {
+        // Even if only a part is needed, it aligns the reader with the blocks that follow.
+        if (entry != null && subscriber.offerBlock(entry.getBlock(), 1)) {
           return true;
         }
       }
@@ -91,9 +86,16 @@ final class CatchUpCache {
     return false;
   }
 
+  private boolean hasLogBlock(BucketReader reader) {
+    BlockCache.Entry entry = logBlocks.findBlock(reader);
+    return entry != null && entry.getBlock().hasColumns(reader.getSubscriber().getProjection());
+  }
+
   private boolean offerPublishedBlock(Subscriber subscriber, Collection<BucketReader> readers) {
     Coverage coverage = findCoverage(readers);
-    if (coverage == null) {
+    if (coverage == null
+        || coverage.oldest().getBlock().timestampMicros - MAX_BUCKET_LEAD_MICROS
+            > coverage.minUncoveredTimestampMicros()) {
       return false;
     }
     // After a log read the buckets have reached different blocks, and the oldest continues only
@@ -103,7 +105,8 @@ final class CatchUpCache {
     long ageNanos = loop.getNanoTime() - coverage.oldest().creationNanos;
     boolean isWorthReplaying =
         8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block)
-            || (coverage.readerCount() == readers.size() && ageNanos < RECENT_AGE_NANOS);
+            || (coverage.minUncoveredTimestampMicros() == Long.MAX_VALUE
+                && ageNanos < RECENT_AGE_NANOS);
     long minChangeCount = isWorthReplaying ? 1 : block.changeCount - block.changeCount / 8;
     return ageNanos < UNPACED_AGE_NANOS
         ? subscriber.offerUnpacedBlock(block, minChangeCount)
@@ -121,16 +124,18 @@ final class CatchUpCache {
 
   private @Nullable Coverage findCoverage(Collection<BucketReader> readers) {
     BlockCache.Entry oldest = null;
-    int readerCount = 0;
+    long minUncoveredTimestampMicros = Long.MAX_VALUE;
     long lag = 0;
     for (BucketReader reader : readers) {
       BlockCache.Entry entry = publishedBlocks.findBlock(reader);
-      if (entry != null) {
-        readerCount++;
+      if (entry == null) {
+        minUncoveredTimestampMicros =
+            Math.min(minUncoveredTimestampMicros, reader.getTimestampMicros());
+      } else {
         lag += reader.countLag();
         oldest = oldest == null || entry.sequence < oldest.sequence ? entry : oldest;
       }
     }
-    return oldest == null ? null : new Coverage(oldest, readerCount, lag);
+    return oldest == null ? null : new Coverage(oldest, lag, minUncoveredTimestampMicros);
   }
 }

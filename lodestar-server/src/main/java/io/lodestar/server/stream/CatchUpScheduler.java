@@ -162,10 +162,10 @@ final class CatchUpScheduler {
     private void finish(List<SharedBlock> blocks) {
       List<BlockCache.Entry> entries =
           blocks.stream().map(block -> cache.getLogBlocks().addBlock(channel, block)).toList();
-      for (int i = 0; i < blocks.size(); i++) {
-        SharedBlock block = blocks.get(i);
-        if (i == 0 || entries.getFirst().isEvicted()) {
-          cohort.forEach(subscriber -> subscriber.offerBlock(block, 1));
+      if (!blocks.isEmpty()) {
+        cohort.getFirst().offerBlockAndChargePacer(blocks.getFirst(), 1);
+        if (entries.getFirst().isEvicted()) {
+          blocks.forEach(block -> cohort.forEach(subscriber -> subscriber.offerBlock(block, 1)));
         }
       }
       for (Subscriber subscriber : cohort) {

@@ -137,8 +137,14 @@ final class Subscriber implements ConnectionListener {
   /** Like {@link #offerUnpacedBlock}, if the pacer allows it. */
   @CanIgnoreReturnValue
   boolean offerBlock(SharedBlock block, long minChangeCount) {
+    return canCatchUp() && offerBlockAndChargePacer(block, minChangeCount);
+  }
+
+  /** Like {@link #offerBlock}, but the pacer may be overdrawn. */
+  @CanIgnoreReturnValue
+  boolean offerBlockAndChargePacer(SharedBlock block, long minChangeCount) {
     long initialByteCount = sentByteCount;
-    long changeCount = canCatchUp() ? sendIfNeeded(block, minChangeCount) : 0;
+    long changeCount = canSend() ? sendIfNeeded(block, minChangeCount) : 0;
     if (changeCount > 0) {
       int byteCount = (int) (sentByteCount - initialByteCount);
       pacer.recordBlock(changeCount, byteCount, sentByteCount, endpoint.getLoop().getNanoTime());

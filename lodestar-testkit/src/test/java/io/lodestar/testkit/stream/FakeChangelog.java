@@ -22,6 +22,7 @@ final class FakeChangelog implements Changelog {
   TableInfo table;
   Epoch epoch = new Epoch(0, 0);
   boolean leading = true;
+  long timestampMicros = 1;
   int readCount;
   long readChangeCount;
   Executor readExecutor = Runnable::run;
@@ -54,7 +55,13 @@ final class FakeChangelog implements Changelog {
     }
     batches.add(
         new ChangeBatch(
-            bucket, getEndOffset(), 1, changeCount, output.getArray(), 0, output.getLength()));
+            bucket,
+            getEndOffset(),
+            timestampMicros,
+            changeCount,
+            output.getArray(),
+            0,
+            output.getLength()));
     listener.onChanges(this, batches.getLast());
   }
 
@@ -100,7 +107,7 @@ final class FakeChangelog implements Changelog {
 
   @Override
   public long getLastTimestampMicros() {
-    return 1;
+    return timestampMicros;
   }
 
   @Override

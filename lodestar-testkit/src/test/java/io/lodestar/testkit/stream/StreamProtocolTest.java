@@ -3,124 +3,25 @@ package io.lodestar.testkit.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.client.ClientConfig;
-import io.lodestar.client.Lodestar;
-import io.lodestar.client.Table;
-import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
-import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.core.admin.TableRouting;
-import io.lodestar.core.metadata.NodeInfo;
-import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.rpc.RpcServer;
-import io.lodestar.core.runtime.Address;
-import io.lodestar.core.runtime.Connection;
-import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.stream.Compression;
-import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
-import io.lodestar.server.stream.StreamService;
-import io.lodestar.testkit.simulation.SimulatedProcess;
-import io.lodestar.testkit.simulation.Simulation;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Runs the stream client against one node's stream service, over a simulated network. */
-class StreamProtocolTest {
+class StreamProtocolTest extends StreamFixture {
   private static final int BUCKET_COUNT = 4;
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final Address ADDRESS = new Address("node", 7400);
-  private static final TableInfo TABLE =
-      new TableInfo(
-          1,
-          new UUID(1, 2),
-          "t",
-          Schema.parse("id BIGINT, data BYTES", "id"),
-          BUCKET_COUNT,
-          1,
-          Map.of());
 
-  private final Simulation simulation = new Simulation(Long.getLong("seed", 1));
-  private final List<FakeChangelog> changelogs = new ArrayList<>();
-  private EventLoop serverLoop;
-  private SimulatedProcess clientProcess;
-  private Table table;
-
-  /** Checks that the changes of a stream are contiguous and intact. */
-  private static final class Reader {
-    final ChangeStream stream;
-    final Map<Integer, Long> positions;
-
-    Reader(ChangeStream stream) {
-      this.stream = stream;
-      positions = new TreeMap<>(stream.getStartOffsets());
-    }
-
-    void drainChanges() {
-      for (Change change; (change = stream.nextChange(Duration.ZERO)) != null; ) {
-        assertThat(change.offset()).isEqualTo(positions.get(change.bucket()));
-        assertThat(change.after().getValue("id")).isEqualTo(change.offset());
-        positions.put(change.bucket(), change.offset() + 1);
-      }
-      assertThat(stream.getPositions()).isEqualTo(positions);
-    }
-  }
-
-  @BeforeEach
-  void startNode() throws IOException {
-    SimulatedProcess node = simulation.startProcess("node");
-    serverLoop = node.newEventLoop("shard");
-    var rpcServer = new RpcServer(serverLoop);
-    var replicas = new TreeMap<Integer, List<Integer>>();
-    var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
-    rpcServer.registerImmediate(
-        AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(TABLE, 1, replicas, nodes));
-    var service = new StreamService(node, 1, 8 << 20, Compression.LZ4);
-    ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
-    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      replicas.put(bucket, List.of(1));
-      changelogs.add(new FakeChangelog(TABLE, bucket, listener));
-    }
-    node.getNetwork()
-        .listen(
-            ADDRESS,
-            new Network.Acceptor() {
-              @Override
-              public EventLoop getEventLoop(int endpoint) {
-                return Objects.requireNonNullElse(service.getEventLoop(endpoint), serverLoop);
-              }
-
-              @Override
-              public ConnectionListener accept(int endpoint, Connection connection) {
-                return service.getEventLoop(endpoint) == null
-                    ? rpcServer
-                    : service.accept(endpoint, connection);
-              }
-            });
-    clientProcess = simulation.startProcess("client");
-    Lodestar client =
-        Lodestar.connectToCluster(
-            ClientConfig.of(List.of(ADDRESS)), clientProcess, clientProcess.newEventLoop("client"));
-    table = await(client.openTableAsync("t"));
+  StreamProtocolTest() {
+    super(BUCKET_COUNT, 8 << 20);
   }
 
   @Test
@@ -276,7 +177,7 @@ class StreamProtocolTest {
     commitRounds(1, 10);
     simulation.runFor(Duration.ofSeconds(1));
     changelogs.getFirst().table =
-        TABLE.withSchema(TABLE.schema().withColumn(Column.parse("note STRING")));
+        tableInfo.withSchema(tableInfo.schema().withColumn(Column.parse("note STRING")));
     commitRounds(1, 10);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(stream.poll(Duration.ZERO).getSchema().hasColumn("note")).isFalse();
@@ -324,51 +225,5 @@ class StreamProtocolTest {
         .hasStackTraceContaining("bucket 4 is outside 0..3 of table 't'");
     assertThatThrownBy(() -> openReader(StreamOptions.DEFAULT.withColumns(List.of("price"))))
         .hasStackTraceContaining("unknown column 'price'");
-  }
-
-  private Reader openReader(StreamOptions options) {
-    var reader = new Reader(await(table.openStreamAsync(options)));
-    simulation.runFor(Duration.ofMillis(100));
-    return reader;
-  }
-
-  private <T> T await(CompletableFuture<T> future) {
-    return simulation.await("a client call", TIMEOUT, future);
-  }
-
-  private void commitRounds(int roundCount, int dataLength) {
-    for (int round = 0; round < roundCount; round++) {
-      serverLoop.execute(
-          () -> changelogs.forEach(changelog -> changelog.commitChanges(3, dataLength)));
-      simulation.runFor(Duration.ofMillis(7));
-    }
-  }
-
-  private void awaitCaughtUp(Reader reader) {
-    runUntil(
-        reader,
-        () ->
-            reader.positions.entrySet().stream()
-                .allMatch(
-                    entry -> entry.getValue() == changelogs.get(entry.getKey()).getEndOffset()));
-  }
-
-  private void runUntil(Reader reader, BooleanSupplier condition) {
-    simulation.runUntil(
-        "the reader's progress",
-        TIMEOUT,
-        () -> {
-          reader.drainChanges();
-          return condition.getAsBoolean();
-        });
-  }
-
-  private void delayLogReads(Duration delay) {
-    changelogs.forEach(
-        changelog -> changelog.readExecutor = task -> serverLoop.schedule(delay.toNanos(), task));
-  }
-
-  private int countLogReads() {
-    return changelogs.stream().mapToInt(changelog -> changelog.readCount).sum();
   }
 }
