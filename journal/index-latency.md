@@ -44,3 +44,27 @@ At 80,000 writes/s, with all other changes on. Each of the first seven rows is f
 
 Reads were already submitted in batches through Linux's asynchronous I/O. Their threads cost 0.46 cores per node at 80,000 writes/s, or 20 µs per miss, mostly
 in the kernel. CPU time is not the limit, so `io_uring` was not tried.
+
+## Results
+
+Five minutes at 82,000 writes/s missed the limits, although the windows above had met them at 80,000. The machine was another, and the shards' scheduling had changed meanwhile.
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Lookup p99, ms | 5.8 | 2.8 | 2.8 | 4.0 | 5.2 |
+| Write p99, ms | 95 | 24 | 23 | 33 | 274 |
+| Device writes, MB/s | 183 | 197 | 203 | 226 | 254 |
+| Concurrent collection, ms per s and node | 89 | 86 | 88 | 143 | 124 |
+
+The last two minutes probably coincide with history compaction, which shares the device and the heap; an earlier run showed its thread busy in such a period. I suspected
+its writeback of 2 MiB per fsync. With `fio` on a busy machine, 512 KiB gave no better read p99 in five alternating pairs (median 1.9 against 2.2 ms, worse in two), so it is unchanged.
+
+The replica of 50 GB now has a lookup p99 of 1.3 to 1.9 ms, from 2.5 to 3.9. That is the sum of the separate read queue, these changes, a heap that is touched at the
+start as in production, and a collector with short pauses in the benchmark's own JVM.
+
+## Not tried
+
+- Keeping only the rows of led buckets in the cache. Two thirds of the probes are a key's first since the hot set changed, so it would save about a tenth of the reads (computed).
+- Gradual backpressure on writes. Merges speed up gradually instead, and no run came near the limit of 96 runs.
+- Submitting a lookup's read from the shard's loop, which would save the wait for a read thread (p99 0.8 ms).
+- Pacing the merges that follow a bulk load. They still run at full speed.

@@ -1,6 +1,6 @@
 # The key index on disk
 
-[Indexes that fit in memory](index-resident-buckets.md) have their own entry.
+[Indexes that fit in memory](index-resident-buckets.md) have their own entry, and so has [the later work on latency](index-latency.md).
 
 ## RocksDB or sorted runs
 
