@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -70,6 +71,10 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
   final List<Long> appliedIds = new ArrayList<>();
 
   final List<Integer> writeCountsPerFrame = new ArrayList<>();
+
+  /** The results of the next attempts to drop a table. */
+  final ArrayDeque<CompletableFuture<TableInfo>> dropResults = new ArrayDeque<>();
+
   final NodeState[] nodeStates = {null, NodeState.UP, NodeState.UP, NodeState.UP};
   TableInfo table = new TableInfo(1, new UUID(1, 1), "items", SCHEMA, 1, 3, Map.of());
   long metadataVersion = 1;
@@ -86,6 +91,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
 
   FakeCluster(long seed) {
     super(new Random(seed));
+    rpc.register(AdminRpcs.DROP_TABLE, (request, context) -> dropResults.remove());
     rpc.registerImmediate(
         AdminRpcs.GET_ROUTING,
         (request, context) -> {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.FakeCluster.NodeState;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +69,35 @@ class RetryTest {
 
       assertThat(table.getSchema()).isEqualTo(FakeCluster.SCHEMA);
     }
+  }
+
+  @Test
+  void refusedMutationHasUnknownOutcomeIfAnotherAttemptMayApply() {
+    cluster.dropResults.addAll(List.of(new CompletableFuture<>(), failWith(RpcError.NOT_FOUND)));
+    assertThat(awaitFailure(client.getAdmin().dropTableAsync("items")))
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("NOT_FOUND");
+
+    cluster.dropResults.addAll(
+        List.of(failWith(RpcError.OUTCOME_UNKNOWN), failWith(RpcError.NOT_FOUND)));
+    assertThat(awaitFailure(client.getAdmin().dropTableAsync("items")))
+        .isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void refusedMutationWaitsForItsSlowAttempt() {
+    var appliedAttempt = new CompletableFuture<TableInfo>();
+    cluster.dropResults.addAll(List.of(appliedAttempt, failWith(RpcError.NOT_FOUND)));
+    cluster.schedule(1_500_000_000, () -> appliedAttempt.complete(cluster.table));
+    assertThat(await(client.getAdmin().dropTableAsync("items"))).isEqualTo(cluster.table);
+
+    var refusedAttempt = new CompletableFuture<TableInfo>();
+    cluster.dropResults.addAll(List.of(refusedAttempt, failWith(RpcError.NOT_FOUND)));
+    cluster.schedule(
+        1_500_000_000,
+        () -> refusedAttempt.completeExceptionally(new RpcException(RpcError.NOT_LEADER, "")));
+    assertThat(awaitFailure(client.getAdmin().dropTableAsync("items")).getCode())
+        .isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test
@@ -302,6 +334,10 @@ class RetryTest {
     cluster.runFor(Duration.ofSeconds(6));
     assertThat(lookups).as("seed %s", seed).allMatch(lookup -> lookup.getNow(false));
     return results;
+  }
+
+  private static CompletableFuture<TableInfo> failWith(RpcError error) {
+    return CompletableFuture.failedFuture(new RpcException(error, error.name()));
   }
 
   private Table openTable(ClientConfig config) {

@@ -9,20 +9,26 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent call to any node. An attempt that gets no answer is not abandoned, since the call
- * may just be slow: another starts on the next node, and the first answer wins.
+ * may just be slow: another starts on the next node, and the first answer wins. The exception is a
+ * refused mutation, which another attempt may still apply once the cluster's state has changed.
  */
 final class ControlCall<Q, R> {
   private static final long FIRST_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A client whose connections have all been refused probably has wrong addresses. */
   private static final long FIRST_CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final Set<RpcError> STATE_DEPENDENT_ERRORS =
+      Set.of(RpcError.NOT_FOUND, RpcError.ALREADY_EXISTS, RpcError.FAILED_PRECONDITION);
 
   private final ClientContext client;
   private final EventLoop loop;
@@ -39,6 +45,7 @@ final class ControlCall<Q, R> {
   private boolean mayHaveEffect;
   private boolean everConnected;
   private @Nullable RpcException lastFailure;
+  private @Nullable RpcException refusal;
 
   ControlCall(
       ClientContext client,
@@ -94,9 +101,21 @@ final class ControlCall<Q, R> {
       result.completeExceptionally(new OutcomeUnknownException(failure.getMessage(), failure));
       return;
     }
+    mayHaveEffect |= failure.getError().isOutcomeUnknown();
+    if (mutation && STATE_DEPENDENT_ERRORS.contains(failure.getError())) {
+      refusal = failure;
+    }
+    if (refusal != null) {
+      RpcException cause = refusal;
+      if (activeAttemptCount == 0) {
+        failAsRefused(cause);
+      } else {
+        loop.schedule(REFUSAL_DELAY_NANOS, () -> failAsRefused(cause));
+      }
+      return;
+    }
     if (!failure.getError().isRetriable()) {
-      result.completeExceptionally(
-          new LodestarException(toErrorCode(failure.getError()), failure.getMessage(), failure));
+      result.completeExceptionally(toException(failure));
       return;
     }
     boolean connected =
@@ -107,7 +126,6 @@ final class ControlCall<Q, R> {
       lastFailure = failure;
     }
     everConnected |= connected;
-    mayHaveEffect |= failure.getError().isOutcomeUnknown();
     boolean triedAllNodes = attemptCount >= nodes.getNodeCount();
     boolean neverReachable =
         triedAllNodes
@@ -119,6 +137,16 @@ final class ControlCall<Q, R> {
     } else {
       nextAttempt = loop.schedule(triedAllNodes ? RETRY_DELAY_NANOS : 0, this::startAttempt);
     }
+  }
+
+  private void failAsRefused(RpcException cause) {
+    result.completeExceptionally(
+        activeAttemptCount > 0 || mayHaveEffect
+            ? new OutcomeUnknownException(
+                "%s; another attempt of %s got no answer, and may still take effect"
+                    .formatted(cause.getMessage(), method.name()),
+                cause)
+            : toException(cause));
   }
 
   private void failIfExhausted() {
@@ -143,6 +171,10 @@ final class ControlCall<Q, R> {
 
   private long getRemainingNanos() {
     return client.getConfig().requestTimeout().toNanos() - (loop.getNanoTime() - startNanos);
+  }
+
+  private static LodestarException toException(RpcException failure) {
+    return new LodestarException(toErrorCode(failure.getError()), failure.getMessage(), failure);
   }
 
   static ErrorCode toErrorCode(RpcError error) {
