@@ -48,6 +48,7 @@ public final class CheckCommand {
       @Option(names = "--seconds", defaultValue = "180") int seconds,
       @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate,
       @Option(names = "--nodes", defaultValue = "3") int nodeCount,
+      @Option(names = "--replicas", defaultValue = "3") int replicaCount,
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(
               names = "--faults",
@@ -57,10 +58,15 @@ public final class CheckCommand {
       @Option(names = "--set", description = "A server setting.")
           @Nullable Map<String, String> settings)
       throws IOException {
-    checkArgument(nodeCount >= 3, "--nodes=%s is below 3", nodeCount);
+    checkArgument(
+        replicaCount >= 3 && replicaCount <= nodeCount,
+        "--replicas=%s is not between 3 and --nodes=%s",
+        replicaCount,
+        nodeCount);
     Path file = Files.createDirectory(directory).resolve("recording.jsonl.gz");
     new LocalRun(
             nodeCount,
+            replicaCount,
             settings == null ? Map.of() : settings,
             rate,
             kinds == null ? List.of(FaultInjector.Kind.values()) : kinds,
@@ -82,11 +88,12 @@ public final class CheckCommand {
               split = ",",
               description = "The nodes' HTTP addresses.")
           List<String> httpAddresses,
+      @Option(names = "--replicas", defaultValue = "3") int replicaCount,
       @Option(names = "--seconds", defaultValue = "180") int seconds,
       @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate)
       throws IOException {
     try (var log = new EventLog(file);
-        var recorder = new Recorder(log, servers, httpAddresses)) {
+        var recorder = new Recorder(log, servers, httpAddresses, replicaCount)) {
       recorder.startLoad(rate);
       System.err.println("The load runs for " + seconds + " s.");
       sleepUninterruptibly(Duration.ofSeconds(seconds));

@@ -22,7 +22,7 @@ class PromiseCheckIT {
       throws IOException {
     Path file = directory.resolve("recording.jsonl.gz");
     var faults = List.of(FaultInjector.Kind.PAUSE_AND_ISOLATE, FaultInjector.Kind.WIPE_DISK);
-    new LocalRun(3, Map.of(), 200, faults, Duration.ZERO, 1)
+    new LocalRun(3, 3, Map.of(), 200, faults, Duration.ZERO, 1)
         .recordRun(directory.resolve("cluster"), file);
 
     Report report = RecordingChecker.checkEvents(EventLog.readEvents(file));

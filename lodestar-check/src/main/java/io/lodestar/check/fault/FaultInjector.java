@@ -44,6 +44,8 @@ public final class FaultInjector {
     PAUSE,
     /** No traffic to or from other nodes; clients still reach the node. */
     ISOLATE,
+    /** Two nodes reach only each other and the clients. */
+    ISOLATE_PAIR,
     /** One direction of one link, between nodes or with the clients. */
     BLOCK_ONE_WAY,
     /** A paused node resumes while it is isolated, and gets the requests that waited. */
@@ -129,6 +131,15 @@ public final class FaultInjector {
       case ISOLATE -> {
         proxies.isolateFromNodes(nodeId);
         sleepRandomly(6000);
+      }
+      case ISOLATE_PAIR -> {
+        for (int insideId : nodeIds.subList(0, 2)) {
+          for (int outsideId : nodeIds.subList(2, nodeIds.size())) {
+            proxies.blockTraffic(insideId, outsideId);
+            proxies.blockTraffic(outsideId, insideId);
+          }
+        }
+        sleepRandomly(8000);
       }
       case BLOCK_ONE_WAY -> {
         List<Integer> ends =

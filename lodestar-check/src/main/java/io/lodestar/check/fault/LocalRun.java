@@ -18,6 +18,7 @@ import java.util.Map;
  */
 public record LocalRun(
     int nodeCount,
+    int replicaCount,
     Map<String, String> settings,
     int writesPerSecond,
     List<FaultInjector.Kind> faultKinds,
@@ -58,9 +59,8 @@ public record LocalRun(
             new Recorder(
                 log,
                 cluster.getServers(),
-                cluster.getNodes().stream()
-                    .map(node -> node.getHttpAddress().toString())
-                    .toList())) {
+                cluster.getNodes().stream().map(node -> node.getHttpAddress().toString()).toList(),
+                replicaCount)) {
       recorder.startLoad(writesPerSecond);
       new FaultInjector(cluster, log, seed).injectFaults(faultKinds, duration);
       recorder.finishRecording();

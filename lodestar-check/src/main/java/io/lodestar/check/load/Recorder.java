@@ -39,6 +39,10 @@ import java.util.stream.Stream;
 
 /** Runs clients of every interface on a new table, and logs what they send and receive. */
 public final class Recorder implements AutoCloseable {
+  static final String COLUMN_DEFINITIONS =
+      "owner BIGINT, item BIGINT, write_id BIGINT NOT NULL, stock BIGINT, note STRING";
+  static final String PRIMARY_KEY = "owner,item";
+
   private static final int BUCKET_COUNT = 6;
   private static final int MAX_PENDING_REQUEST_COUNT = 2000;
   private static final int MAX_PENDING_HTTP_REQUEST_COUNT = 32;
@@ -53,6 +57,7 @@ public final class Recorder implements AutoCloseable {
   private final RecordingClient client;
   private final RandomReads reads;
   private final CommandEndpoint command;
+  private final TableProbe tableProbe;
   private final HttpEndpoint http;
   private final JavaEndpoint longTimeoutClient;
   private final JavaEndpoint shortTimeoutClient;
@@ -65,7 +70,7 @@ public final class Recorder implements AutoCloseable {
   private volatile boolean following = true;
 
   /** Creates the table. */
-  public Recorder(EventLog log, String servers, List<String> httpAddresses) {
+  public Recorder(EventLog log, String servers, List<String> httpAddresses, int replicaCount) {
     this.log = log;
     log.addEvent(new Header(EventLog.FORMAT_VERSION, tableName, BUCKET_COUNT));
     client = new RecordingClient(log, generator);
@@ -75,10 +80,12 @@ public final class Recorder implements AutoCloseable {
         "table",
         "create",
         tableName,
-        "--columns=owner BIGINT, item BIGINT, write_id BIGINT NOT NULL, stock BIGINT, note STRING",
-        "--primary-key=owner,item",
+        "--columns=" + COLUMN_DEFINITIONS,
+        "--primary-key=" + PRIMARY_KEY,
         "--bucket-key=owner",
-        "--buckets=" + BUCKET_COUNT);
+        "--buckets=" + BUCKET_COUNT,
+        "--replicas=" + replicaCount);
+    tableProbe = new TableProbe(client, servers, httpAddresses, tableName, replicaCount);
     http = new HttpEndpoint(httpAddresses, tableName);
     longTimeoutClient = new JavaEndpoint("java", servers, tableName, Duration.ofSeconds(30));
     // Shorter than a failover after a pause, so that many outcomes are unknown.
@@ -126,6 +133,7 @@ public final class Recorder implements AutoCloseable {
         () -> reads.lookUpLatestChanges(shortTimeoutClient, longTimeoutClient, () -> loading));
     startLoop("java named reader", 200, this::commitAndFindOffsets);
     startLoop("cli named reader", 200, () -> readAsNamedReader(true));
+    startLoop("new table", 2000, tableProbe::probeNextTable);
     startLoop("cli buckets", 8000, this::sampleTieredOffsets);
     List<Runnable> commands = new ArrayList<>(reads.listCommandReads(command));
     commands.addFirst(this::addColumn);
@@ -158,6 +166,7 @@ public final class Recorder implements AutoCloseable {
                     () -> client.scanRows("sql", ScanQuery.CURRENT, command::queryRows)),
             () -> retryUntilRecovered("final named reader", () -> readAsNamedReader(false)),
             () -> retryUntilRecovered("final audit", () -> command.runCommand("audit", tableName)),
+            () -> retryUntilRecovered("final tables", tableProbe::checkAbsentTables),
             () -> retryUntilRecovered("final schema", this::checkAddedColumns))
         .map(Thread.ofPlatform()::start)
         .toList()
@@ -185,6 +194,7 @@ public final class Recorder implements AutoCloseable {
     loading = false;
     following = false;
     List.of(command, http, longTimeoutClient, shortTimeoutClient).forEach(Endpoint::close);
+    tableProbe.close();
   }
 
   private void startRequests(Endpoint endpoint, double rate, int maxPendingCount) {
