@@ -44,6 +44,16 @@ and 20 faults. The profile is flat: the largest item is JSON for the control pla
 | 1 of those | A sole survivor never got new replicas | It led in a lower term than the lost leader had, and the controller kept that leader's report. |
 | 1 of those | A bucket stayed unavailable | The new replica of an unfinished move counted as a lost disk ([empty disks](empty-disks.md)). |
 
+Losing the majority while replicas move is not in the committed schedules, because some of its
+outcomes rightly need an operator. A trial that also drained and added nodes before the loss failed
+10 of 2,000 seeds:
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 4 | **Two leaders, or entries overwritten below a commit index** | A learner had a more complete log than the surviving voter, and nobody counted it. With a lost majority, all surviving members now vote. |
+| 4 | A bucket waited for a voter without a replica | The controller's survivor did not know a node that had joined, so it undid that node's moves. A node without a controller now pushes its metadata to peers that have less. |
+| 2 | The same | The survivor had missed the removal of a voter, which had since deleted its replica. Voters that the placement no longer names now count as lost. |
+
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
 
@@ -84,6 +94,9 @@ rows marked new had no such test before.
 | A column that only a log held (new) | `columnThatOnlySurvivingLogHoldsIsRestored` |
 | Equal timestamps on two branches (new) | `uncommittedTailGivesWayToHistoryOfTheSameLength`, with a clock that was ahead |
 | A move's new replica counted as lost (new) | `newReplicaOfUnfinishedMoveDoesNotCountAsLostDisk` |
+| A learner's log ignored (new) | `learnerWithMostCompleteLogLeadsAfterLossOfMajority` |
+| A joined node forgotten (new) | `survivorLearnsOfNodeThatJoinedWhileItWasCutOff` |
+| A removed voter awaited (new) | `survivorDoesNotWaitForVoterWhoseRemovalItMissed` |
 | Writes starved by index misses (new) | `keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether` |
 | Expiry during a compaction (new) | `expiryWaitsForRunningCompaction` |
 

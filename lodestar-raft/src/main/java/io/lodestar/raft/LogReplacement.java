@@ -25,19 +25,8 @@ final class LogReplacement {
   /** Nodes that may have been told that this replica has no log, and may act on that. */
   private final Set<Integer> requesters = new TreeSet<>();
 
-  /** Empty unless some host is lost. */
-  private List<Integer> survivors = List.of();
-
   LogReplacement(ReplicaState state) {
     this.state = state;
-  }
-
-  List<Integer> getSurvivors() {
-    return survivors;
-  }
-
-  void setSurvivors(List<Integer> nodeIds) {
-    survivors = List.copyOf(nodeIds);
   }
 
   void onRecoveryRequest(int nodeId) {
@@ -46,6 +35,7 @@ final class LogReplacement {
 
   /** Returns true if this replica must start the log. No answer may contain a configuration. */
   boolean isDue(Map<Integer, RecoveryResponse> answers) {
+    List<Integer> survivors = state.membership.getSurvivors();
     return survivors.contains(state.selfId)
         && !state.dataLost
         && survivors.stream()

@@ -12,6 +12,11 @@ final class Membership {
   private List<Integer> voters = List.of();
   private int quorumSize;
 
+  /** The hosts that are not lost. Empty unless some host is. */
+  private List<Integer> survivors = List.of();
+
+  private long survivorsPlacementVersion;
+
   Membership(RaftLog log, RaftContext context) {
     this.context = context;
     configurations.add(log.getStart().configuration());
@@ -52,10 +57,25 @@ final class Membership {
         || !getLatest().voters().containsAll(voters);
   }
 
+  List<Integer> getSurvivors() {
+    return survivors;
+  }
+
+  /** Returns true if this changes the effective voters. */
+  boolean setSurvivors(List<Integer> nodeIds, long placementVersion) {
+    List<Integer> previousVoters = voters;
+    survivors = List.copyOf(nodeIds);
+    survivorsPlacementVersion = placementVersion;
+    updateQuorum();
+    return !voters.equals(previousVoters);
+  }
+
   boolean hasLostMember(long commitIndex) {
-    return context.getLostNodes().stream()
-        .anyMatch(
-            nodeId -> getLatest().isMember(nodeId) || getCommitted(commitIndex).isMember(nodeId));
+    return isQuorumReduced()
+        || context.getLostNodes().stream()
+            .anyMatch(
+                nodeId ->
+                    getLatest().isMember(nodeId) || getCommitted(commitIndex).isMember(nodeId));
   }
 
   void add(Configuration configuration) {
@@ -95,12 +115,26 @@ final class Membership {
    * always wins; that may be a learner's.
    */
   List<Integer> listEffectiveVoters(Configuration configuration) {
-    return removeLostNodes(
-        hasLostMajority(configuration) ? configuration.listMembers() : configuration.voters());
+    return hasLostMajority(configuration)
+        ? removeDepartedNodes(configuration, configuration.listMembers())
+        : removeLostNodes(configuration.voters());
   }
 
   private boolean hasLostMajority(Configuration configuration) {
-    return removeLostNodes(configuration.voters()).size() <= configuration.voters().size() / 2;
+    return removeDepartedNodes(configuration, configuration.voters()).size()
+        <= configuration.voters().size() / 2;
+  }
+
+  /**
+   * Also removes the members that have deleted their replica, after a move that this one missed and
+   * that only lost nodes may know of. They would never vote.
+   */
+  private List<Integer> removeDepartedNodes(Configuration configuration, List<Integer> nodeIds) {
+    boolean isPlacementKnown =
+        !survivors.isEmpty() && configuration.placementVersion() <= survivorsPlacementVersion;
+    return removeLostNodes(nodeIds).stream()
+        .filter(nodeId -> !isPlacementKnown || survivors.contains(nodeId))
+        .toList();
   }
 
   List<Integer> removeLostNodes(List<Integer> nodeIds) {

@@ -107,9 +107,18 @@ public final class RaftReplica {
    * Reports that some hosts of the group are lost, and that {@code nodeIds} are all the others. The
    * placement that says so must be at least as new as this process. If none of them ever had a log,
    * one starts a new log in a new epoch.
+   *
+   * @return true if the replica has something to do as a result
    */
-  public void setSurvivors(List<Integer> nodeIds) {
-    recovery.setSurvivors(nodeIds);
+  public boolean setSurvivors(List<Integer> nodeIds) {
+    boolean changesVoters = state.membership.setSurvivors(nodeIds, state.placement.version());
+    if (changesVoters) {
+      if (leader != null) {
+        loseLeader();
+      }
+      recovery.onLostNodesChanged();
+    }
+    return changesVoters;
   }
 
   public void receive(int senderId, Message message) {

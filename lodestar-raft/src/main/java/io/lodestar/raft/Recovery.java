@@ -67,10 +67,6 @@ final class Recovery {
     hasNoPast = bound == null;
   }
 
-  void setSurvivors(List<Integer> nodeIds) {
-    replacement.setSurvivors(nodeIds);
-  }
-
   void onLostNodesChanged() {
     lostNodesChecked = false;
     if (roundOpen) {
@@ -244,6 +240,7 @@ final class Recovery {
     if (members.size() == 1 || !Collections.disjoint(members, state.context.getLostNodes())) {
       members.addAll(state.placement.voters());
     }
+    members.addAll(members.isEmpty() ? List.of() : state.membership.getSurvivors());
     return members;
   }
 
@@ -263,7 +260,7 @@ final class Recovery {
   private Set<Integer> listKnownNodes() {
     Set<Integer> nodeIds = listMembers();
     nodeIds.addAll(state.placement.voters());
-    nodeIds.addAll(replacement.getSurvivors());
+    nodeIds.addAll(state.membership.getSurvivors());
     nodeIds.addAll(contactedNodes);
     return nodeIds;
   }

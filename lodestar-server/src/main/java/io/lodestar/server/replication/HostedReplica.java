@@ -332,7 +332,9 @@ final class HostedReplica implements Replica {
 
   @Override
   public void setSurvivors(List<Integer> nodeIds) {
-    raft.setSurvivors(nodeIds);
+    if (raft.setSurvivors(nodeIds)) {
+      wake();
+    }
   }
 
   @Override

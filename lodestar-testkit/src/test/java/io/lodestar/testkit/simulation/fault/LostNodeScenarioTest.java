@@ -217,6 +217,33 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
+  @Test
+  void survivorDoesNotWaitForVoterWhoseRemovalItMissed() {
+    var scenario = new Scenario(19, 4, Map.of("balance.enabled", "false"));
+    SimulatedNode leader = scenario.awaitLeader();
+    SimulatedNode drained = scenario.listFollowers().getFirst();
+    SimulatedNode survivor = scenario.listFollowers().getLast();
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false);
+    scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain);
+    scenario.simulation.runUntil(
+        "the new replica is a voter",
+        SimulatedCluster.TIMEOUT,
+        () -> scenario.getReplica(leader).getCommittedConfiguration().voters().size() == 4);
+    List<SimulatedNode> victims =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> !node.equals(drained) && !node.equals(survivor))
+            .toList();
+    scenario.cluster.partitionFromNodes(survivor);
+    scenario.cluster.pollUntil(
+        "the move ends", () -> drained.findReplica(scenario.groupId).isEmpty());
+    scenario.stopLoad();
+
+    loseNodes(scenario, victims, List.of(survivor));
+
+    scenario.cluster.addNode();
+    replaceNodesAndVerify(scenario);
+  }
+
   /** The new replica waits for the absent one, so it has no log either. */
   @Test
   void newReplicaOfUnfinishedMoveDoesNotCountAsLostDisk() {
