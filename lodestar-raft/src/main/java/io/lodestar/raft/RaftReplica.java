@@ -104,9 +104,10 @@ public final class RaftReplica {
   }
 
   /**
-   * Reports that some hosts of the group are lost, and that {@code nodeIds} are all the others. The
-   * placement that says so must be at least as new as this process. If none of them ever had a log,
-   * one starts a new log in a new epoch.
+   * Reports that some hosts of the group are lost, and that {@code nodeIds} are all the others.
+   * Other members no longer count toward a reduced quorum. If no survivor ever had a log, one
+   * starts a new log in a new epoch; after {@link #clearKnownDataLoss}, the placement must
+   * therefore be at least as new as this process.
    *
    * @return true if the replica has something to do as a result
    */

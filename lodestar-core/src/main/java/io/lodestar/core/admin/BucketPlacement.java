@@ -2,6 +2,7 @@ package io.lodestar.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,12 @@ public record BucketPlacement(
   /** Returns whether {@code nodeId} must run a replica of the group. */
   public boolean isHostedBy(int nodeId) {
     return replicas.contains(nodeId) || leaving.contains(nodeId);
+  }
+
+  /** Returns the hosts that are not lost, or nothing if none is lost. */
+  public List<Integer> listSurvivors(IntPredicate isLost) {
+    List<Integer> survivors = getHosts().stream().filter(nodeId -> !isLost.test(nodeId)).toList();
+    return survivors.size() < getHosts().size() ? survivors : List.of();
   }
 
   /** Returns {@code replicas}, then {@code leaving}. */

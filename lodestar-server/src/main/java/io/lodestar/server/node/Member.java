@@ -124,6 +124,9 @@ final class Member {
               shard.getLoop().execute(() -> shard.getReplicaHost().setLostNodes(currentLostNodes)));
     }
     controller.updateMetadata(metadata);
+    // Older metadata will do: an empty controller replica always counts as a lost disk.
+    List<Integer> survivors = metadata.controller().listSurvivors(currentLostNodes::contains);
+    controller.findReplica().ifPresent(replica -> replica.setSurvivors(survivors));
     shards.forEach(shard -> shard.getLoop().execute(() -> shard.updateMetadata(metadata)));
   }
 

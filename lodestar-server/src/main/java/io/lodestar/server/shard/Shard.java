@@ -270,10 +270,8 @@ public final class Shard {
   /** Metadata from an old disk must not get here: the group may have left those hosts since. */
   private void reportSurvivors(ClusterMetadata metadata) {
     for (Bucket bucket : buckets.values()) {
-      List<Integer> hosts = requireNonNull(metadata.findPlacement(bucket.getGroupId())).getHosts();
-      List<Integer> survivors =
-          hosts.stream().filter(nodeId -> !metadata.hasNodeLeft(nodeId)).toList();
-      bucket.getReplica().setSurvivors(survivors.size() < hosts.size() ? survivors : List.of());
+      BucketPlacement placement = requireNonNull(metadata.findPlacement(bucket.getGroupId()));
+      bucket.getReplica().setSurvivors(placement.listSurvivors(metadata::hasNodeLeft));
     }
   }
 
