@@ -217,25 +217,29 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
-  @Test
-  void survivorDoesNotWaitForVoterWhoseRemovalItMissed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorDoesNotWaitForVoterWhoseRemovalItMissed(boolean isController) {
     var scenario = new Scenario(19, 4, Map.of("balance.enabled", "false"));
-    SimulatedNode leader = scenario.awaitLeader();
-    SimulatedNode drained = scenario.listFollowers().getFirst();
-    SimulatedNode survivor = scenario.listFollowers().getLast();
+    long groupId = isController ? GroupIds.CONTROLLER : scenario.groupId;
+    SimulatedNode leader = scenario.cluster.findLeader(groupId).orElseThrow();
+    List<SimulatedNode> followers =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader) && node.findReplica(groupId).isPresent())
+            .toList();
+    SimulatedNode drained = followers.getFirst();
+    SimulatedNode survivor = followers.getLast();
     var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false);
     scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain);
+    Replica leaderReplica = leader.findReplica(groupId).orElseThrow();
     scenario.simulation.runUntil(
         "the new replica is a voter",
         SimulatedCluster.TIMEOUT,
-        () -> scenario.getReplica(leader).getCommittedConfiguration().voters().size() == 4);
+        () -> leaderReplica.getCommittedConfiguration().voters().size() == 4);
     List<SimulatedNode> victims =
-        scenario.cluster.getNodes().stream()
-            .filter(node -> !node.equals(drained) && !node.equals(survivor))
-            .toList();
+        scenario.cluster.getNodes().stream().filter(node -> !followers.contains(node)).toList();
     scenario.cluster.partitionFromNodes(survivor);
-    scenario.cluster.pollUntil(
-        "the move ends", () -> drained.findReplica(scenario.groupId).isEmpty());
+    scenario.cluster.pollUntil("the move ends", () -> drained.findReplica(groupId).isEmpty());
     scenario.stopLoad();
 
     loseNodes(scenario, victims, List.of(survivor));
