@@ -76,3 +76,8 @@ generator's eight-byte words, and was not adopted for that reason.
 A tiered file spans many buckets, and a rebuild or a compaction reads one. Parquet's page index would need a request per
 column. Ending a row group at a bucket boundary, once it holds 1 MiB, gives one request per bucket and needs no index. Buckets
 with less data than that still share row groups; see [compaction](compaction.md).
+
+## A profile in a server
+
+One node at 100,000 writes/s of the reference workload, on a shared machine: tiering was 8.8% of the server's CPU time, and Zstandard 3.8%. Joining pages into files was 2.3%, and
+no other method more than 0.4%. Only another codec would gain much, at the cost in size shown above, so nothing was changed or tried.

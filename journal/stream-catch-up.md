@@ -40,7 +40,7 @@ version, and then at 1 Gbit/s, while a server failed every minute. Each row is o
 | A floor of 1.05 times | 42 s, then 58 s | 0.1 to 8 s | 200 to 1,700 |
 | The same with a floor of 1.1, and log blocks by bucket, oldest first (kept) | 40 s, then 28 s | 0.1 to 1.9 s | 100 to 550 |
 
-With the cap then lifted, the last version reached the end in 55 s through another fault, with a write p99 of 30 to 150 ms. The one before it stayed 60 s behind for 75 s
+With the cap then lifted, the last version reached the end in 55 s through another fault, with a write p99 of 27 to 150 ms. The one before it stayed 60 s behind for 75 s
 although its generators received twice the live rate, which showed that congestion was not the only cause. That the original soak failed in this way is likely, but not proven:
 its links were not measured.
 
@@ -82,6 +82,11 @@ now catch up in 4 s, are sent 1.08 times what they need, and read each change fr
 
 ## Left open
 
+- **Pacing is slow when the CPU is short.** The one-node trial above was repeated twice with the final code, but at a load average of 16 to 108 on 12 usable cores, against 12 to 25 before.
+  A pause of 12 s took 8 and 51 s, and after one of 30 s the readers were still 17 s behind a minute later. Late acknowledgments hold the pacer at its floor, as designed; how much of
+  this an unpaced version would have suffered too is unknown. It needs alternating runs on a quiet machine.
+- A controller failover restarts the cycle of file collection. With a fault every minute the blob store grew to 11 GB in 8 minutes, and fell to 5.8 GB after the faults.
+- The benchmark's final comparison reads the offsets around a write of unknown outcome again, and aborts if retention has removed them. That ended the last run above; `audit` passed.
 - Readers that fall back to history are not paced, and one with few columns still fetches most of each row group. A wiped node has no log, so its lagging readers go there;
   the blob store then sent 90 MB/s instead of 35.
 - A new leader has no cached blocks.
