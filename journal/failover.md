@@ -27,7 +27,10 @@ average of 40, with 100,000 keys, 14 kills stalled for under 0.6 s, three hit wh
 victim was down, and three soon after its return (1.4, 4.8 and 5.1 s). A commit then needs the
 returning node's acknowledgment, so the stall is its catch-up time.
 
-Repeated on a quiet VM, 20 kills with 100,000 keys stalled for 0.08 to 0.38 s. That VM also killed a
+Repeated on a quiet VM, 20 kills with 100,000 keys stalled for 0.08 to 0.38 s, but 17 of them hit
+the same node. On `f3d1b5b`, where they went round all three, the stalls were 0.12 to 0.59 s.
+
+Another VM killed a
 second node at the moment when the first victim logged that its storage was open. The stalls were
 1.3 to 1.6 s, in which a cold JVM on two cores replayed its WAL and fetched about 10 s of log. No
 protocol change can hide that: until then only one current disk is running, and a write needs two.

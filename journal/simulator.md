@@ -50,9 +50,14 @@ outcomes rightly need an operator. A trial that also drained and added nodes bef
 
 | Seeds | Symptom | Cause |
 |---|---|---|
-| 4 | **Two leaders, or entries overwritten below a commit index** | A learner had a more complete log than the surviving voter, and nobody counted it. With a lost majority, all surviving members now vote. |
+| 4 | **Two leaders, or entries overwritten below a commit index**, or a follower that never caught up | A learner had a more complete log than the surviving voter, and nobody counted it. With a lost majority, all surviving members now vote. |
 | 4 | A bucket waited for a voter without a replica | The controller's survivor did not know a node that had joined, so it undid that node's moves. A node without a controller now pushes its metadata to peers that have less. |
 | 2 | The same | The survivor had missed the removal of a voter, which had since deleted its replica. Voters that the placement no longer names now count as lost. |
+
+After these fixes, that trial failed none of 5,000 new seeds on `f3d1b5b`. Two failures of the 2,500
+seeds before it have no fix, and leave a bucket unavailable. In one, the survivor still did not know
+the joined node when the losses were declared. In the other, neither survivor had a log, and no
+replacement was started; presumably one counted as a lost disk, which was not traced.
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
@@ -68,9 +73,15 @@ added with the fixes.
 | `6ae0fa2` | 1,000,000 to 1,099,999 | 0 |
 | `526c6d0` | 2,100,000 to 2,117,999 | 1, fixed |
 | `7f1de86` | 3,000,000 to 3,098,999, and 10,000 from 3,100,000 | 6, fixed |
+| Three commits before `f3d1b5b` | 29,000 between 4,000,000 and 4,038,999 | 0 |
+| `f3d1b5b` | 5,000,000 to 5,099,999 | 0 |
 
 The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
-514 simulated hours. It took 4 minutes on 80 cores.
+514 simulated hours. It took 4 minutes on 80 cores. The last one applied 76 million writes through 2.0 million faults in 607
+simulated hours, and took 12 minutes on 32 cores.
+
+More seeds of one schedule found less than new schedules did. Those 29,000 seeds all passed, while
+7,500 seeds of changed schedules found eight bugs in the same code.
 
 ## Do the old bugs stay caught?
 
