@@ -14,6 +14,7 @@ share its blind spots, and neither sees HTTP, the command line, SQL, or a real l
 | streams.md | Starts at offsets, times and the end; `CURRENT` covers earlier acknowledgments; projections; resuming; a snapshot continues without a gap; named readers | Yes |
 | scans.md, sql.md | The default position covers earlier acknowledgments; as of offsets; as of a time is repeatable; filters; scans outlast compaction | Yes |
 | fault-model.md, audit.md | Recovery without an operator; indexes, stream and history agree afterwards | Yes |
+| client.md, fault-model.md | A refused administration call has no effect; a cut-off node does not deny a table | Yes |
 | fault-model.md | Failover times, `node remove --lost`, a full disk | No |
 | history.md, iceberg.md, flink.md, security.md | Retention, restore, outside readers, Flink's exactly-once, permissions | No; retention runs in the soak |
 
@@ -59,7 +60,7 @@ Each reported a violation that was none.
 `RecordingCheckerTest` breaks each rule in an otherwise correct recording. With the leadership confirmation of lookups
 removed from the server, a run with three faults reported 5 stale lookups.
 
-## Both soaks failed
+## The first two soaks
 
 The first had servers of 4 cores, `wal.retained-size=1GiB` (about 40 s of changes), a fault every minute and one MinIO server of
 2 cores, on virtual machines with up to 26% steal time. Writes kept their rate, and there was no violation, but the live
@@ -75,3 +76,43 @@ took seconds at p99 although the servers were half idle, so catch-up traffic pro
 
 A repetition needs a retention of ten minutes or more, a blob store with the disk for it, and a log of each distinct
 error. Whether catch-up reads need a rate limit is open.
+
+## The check after the changes to lookups, streams and recovery
+
+Lookups now ask one follower, so the check got five replicas and a partition that leaves a leader one follower. It had also never
+created a table during a fault. [The results](../docs/promise-check.md#results) are for the code after the first finding.
+
+**A refused creation took effect.** The first run with new tables found it. The client sent `createTable` to an isolated node, and repeated it on
+another after a second. The controller refused that copy, because only four of five nodes were running, and the client reported
+`FAILED_PRECONDITION`, which means no effect. After the heal the first copy arrived, and the table was created. A drop could have done the same.
+
+| Option | Verdict |
+|---|---|
+| The controller logs refusals by request id | Exact, but a log entry for each refusal, and a new stored format. Not built. |
+| Wait for every attempt | A mistyped command would take 30 s while one node is silent. |
+| Wait one second, then report an unknown outcome with the refusal's text | Chosen. `RetryTest` fails without it. |
+
+**MinIO lost acknowledged uploads.** In the first run on virtual machines, one cluster's tiering stopped on a missing metadata file, and the other's
+scans failed on a missing data file. The collector was the first suspect, but the data file was missing 18 s after the controller's election, and a collection needs 25 s.
+Without Lodestar, the last of three acknowledged uploads was gone after a power loss; with `MINIO_FS_OSYNC=on` all three stayed (one trial each). That run was abandoned
+unverified, and its faults were repeated with the setting. Earlier runs with the default had passed, probably because no upload fell just before a power loss.
+Lodestar has no repair for a lost object, even while the WAL still holds its changes.
+
+**No fault test was weakened** by those changes, by a reading of every changed line of the tests and the simulator. Seeds that end in 87 to 99 may now lose a majority
+in harder ways, and no regression seed is among them.
+
+## The third soak: a full disk
+
+Readers now caught up after every fault, but the servers had disks of 8 GiB. The WAL took 3.5 GiB, and the index grew by 0.8 GiB every
+two minutes, to 4.3 to 4.7 GiB for about 1 GB of rows, because a resident bucket merges only at four times its rows.
+
+| Time | Event |
+|---|---|
+| 745 s | The first disk is full for a second, until a merge frees space. |
+| About 780 s | The third server's disk is full, and stays so: its flushes fail each second, a merge needs free space, and the retained WAL is kept. |
+| 867 s | A partition cuts off the first server. Writes stall for 15 s, since the third cannot append. |
+| 955 s | After a reboot, the third server exits with `No space left on device`. |
+| 1,028 s | The second server is killed. With no majority for 45 s, 550,000 requests fail. |
+
+There was no violation until the run was stopped at 1,150 s; the final comparison and `audit` did not run. The disk was too small, but two defects made it
+an outage, and both are open: a node keeps WAL that it does not need while its disk is full, and it cannot start on a full disk.
