@@ -103,16 +103,18 @@ in harder ways, and no regression seed is among them.
 
 ## The third soak: a full disk
 
-Readers now caught up after every fault, but the servers had disks of 8 GiB. The WAL took 3.5 GiB, and the index grew by 0.8 GiB every
+Until the outage below, readers caught up after every fault. But the servers had disks of 8 GiB. The WAL took 3.5 GiB, and the index grew by 0.8 GiB every
 two minutes, to 4.3 to 4.7 GiB for about 1 GB of rows, because a resident bucket merges only at four times its rows.
 
 | Time | Event |
 |---|---|
 | 745 s | The first disk is full for a second, until a merge frees space. |
-| About 780 s | The third server's disk is full, and stays so: its flushes fail each second, a merge needs free space, and the retained WAL is kept. |
+| 768 s | The third server's disk is full, and stays so: its index flushes fail each second. |
 | 867 s | A partition cuts off the first server. Writes stall for 15 s, since the third cannot append. |
 | 955 s | After a reboot, the third server exits with `No space left on device`. |
 | 1,028 s | The second server is killed. With no majority for 45 s, 550,000 requests fail. |
 
 There was no violation until the run was stopped at 1,150 s; the final comparison and `audit` did not run. The disk was too small, but two defects made it
-an outage, and both are open: a node keeps WAL that it does not need while its disk is full, and it cannot start on a full disk.
+an outage, and both are open: a node cannot start on a full disk, and a running one cannot free space. The first guess for the latter, that
+retained WAL is not released, was wrong. By the code, the WAL is cut only below the last index flush, which was two minutes old. The next flush needed about
+0.4 GiB per shard, and the WAL's reserve of four segments does not count it. The simulator's full disk is freed from outside, so it never showed this.
