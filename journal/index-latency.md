@@ -47,6 +47,9 @@ in the kernel. CPU time is not the limit, so `io_uring` was not tried.
 
 ## Results
 
+Five minutes at 55,000 writes/s met every limit, and so did a sixth at 68,000, on a device that served 155,000 reads/s alone. No rate between that and 82,000 was run
+for minutes, and the old code was not run alternately with the new: each run takes a quarter of an hour.
+
 Five minutes at 82,000 writes/s missed the limits, although the windows above had met them at 80,000. The machine was another, and the shards' scheduling had changed meanwhile.
 
 | Minute | 1 | 2 | 3 | 4 | 5 |
