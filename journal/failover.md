@@ -29,6 +29,8 @@ returning node's acknowledgment, so the stall is its catch-up time.
 
 Repeated on a quiet VM, 20 kills with 100,000 keys stalled for 0.08 to 0.38 s, but 17 of them hit
 the same node. On `f3d1b5b`, where they went round all three, the stalls were 0.12 to 0.59 s.
+The median of graceful stops also rose, from 0.02 to 0.20 s. Each successor may now be a recently
+restarted JVM, but the cause was not isolated, and the VMs differed.
 
 Another VM killed a
 second node at the moment when the first victim logged that its storage was open. The stalls were
