@@ -1,7 +1,7 @@
 # Toward 600,000 writes/s on 12 cores
 
-The target is missed: the limits held for 20 s at 200,000 writes/s, but not in every minute of ten at 150,000, and the cluster saturates near 430,000. `docs/performance.md` has the
-current figures. This file has the servers' steps; the index, tiering, stream frames and the generator have their own.
+The target is missed: the limits hold for 20 s at 250,000 writes/s, and writes queue from 300,000. `docs/performance.md` has the current figures. This file has the
+servers' first steps, and [a shard's loop](loop-slices.md) the later ones; the index, tiering, stream frames and the generator have their own.
 
 ## What the profiles said
 
@@ -31,9 +31,37 @@ The longer pause applies only while writes keep arriving. A single client that w
 - Above 400,000/s the generator collapsed before the servers did; see [the load generator](load-generator.md).
 - The final comparison with the baseline was spoiled by a host that took up to 35% of the CPU time.
 
-## What is not understood
+## The bottleneck, and the attacks on it
 
-Above 450,000/s, writes queue for seconds while the shards are only 70% busy and 2 of 12 cores are idle. In that state the index's flush thread
-waited 0.36 s per s to run 0.08, the WAL's sync threads woke a tenth as often as at 200,000/s, and the nodes read 0.4 kB per write from
-disk. Candidates are a full write buffer behind a starved flush, and fsyncs behind those reads. An earlier commit acknowledged 617,000/s for 20 s
-on 9 cores while its readers were stalled, so the write path alone is not the limit.
+The shards' CPU time is the limit: about 17 µs per write at 250,000 writes/s and 11 at saturation, where 600,000 allows 10. No roofline forbids the target, but no
+attack came near it.
+
+| Attack | Result |
+|---|---|
+| Fewer packets: longer entries, fewer confirmation rounds, one follower per lookup | 8.8 to 7.7 cores at 300,000/s; then about 9% of a shard |
+| Fewer cache misses: delayed followers, a ring as the overlay, overlapped reads | About 5% of a shard for the first; little for the others |
+| More shards: three per node | The other threads starve; no lower latency |
+| Polling instead of sleeping | No gain |
+| A collector without read barriers | Under 10% of a shard, and pauses of 50 ms or more |
+| Lookups before bulk work | Half the lookups' p99, and no more throughput |
+
+What might reach it: one connection per node instead of per shard, which halves the clients' packets; followers that keep no row cache; and sessions in one array per bucket.
+
+## Ten minutes at 240,000 writes/s
+
+Of 21 sampled windows of 5 s, 16 met every limit. Those at 205 s, 505 s and 535 s had a write p99 of 252, 61 and 65 ms, and in the first two the servers used one to two more
+cores. History compaction, which shares the device here, is the likely cause; that was not established. The run hit its time limit during the final comparison, so it has no report.
+
+## Write-only
+
+The shards are 80% to 100% busy at about 6.3 µs per write, and the target needs about 5. Runs of 10 to 30 s on a shared machine.
+
+| Attack | Result |
+|---|---|
+| Three shards per node | 1.4 times Fluss instead of 1.3, in three runs each |
+| The changes to [a shard's loop](loop-slices.md) | 888,000/s against 874,000, in one pair |
+| A backlog of 16 MiB instead of 1 | The same rate; p99 of 0.7 to 1.7 s instead of 4.3 to 5.1 |
+| 7 clients with 2,000 rows per request, like Fluss's, instead of 30 with 100 | 786,000/s against 790,000, one run each |
+| A WAL of 13 GiB instead of 6, which had filled before the first history commit | 839,000, 778,000 and 906,000/s against 790,000, 634,000 and 710,000. Fluss ran at 460,000 to 594,000 and 479,000 to 538,000 in between. |
+
+Some windows still fall by 40% with a short history lag. Other work used the same disk; the cause was not established.
