@@ -166,9 +166,11 @@ public final class Bucket implements StateMachine, Changelog {
    * Cuts the log as close to {@code maxIndex} as tiering and the index allow. An index that is not
    * ready pins nothing, because it can be filled from cold history.
    *
+   * @param isDiskFull whether to cut beyond the last flush too, because a flush needs the space. A
+   *     restart before the next flush then fills the index from history or a peer.
    * @return whether a flush of the index would allow a later cut
    */
-  public boolean compactLog(long maxIndex) {
+  public boolean compactLog(long maxIndex, boolean isDiskFull) {
     if (replica.hasLostMember()
         || EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number()) {
       // The tail may differ from history at the same offsets; the next epoch must compare them.
@@ -176,7 +178,7 @@ public final class Bucket implements StateMachine, Changelog {
     }
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
     boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
-    hotLog.cut(isPinned ? hotLog.findCutPosition(flushedIndex) : tiered);
+    hotLog.cut(isPinned && !isDiskFull ? hotLog.findCutPosition(flushedIndex) : tiered);
     return isPinned;
   }
 

@@ -63,7 +63,7 @@ final class LogRetention {
     if (!isShortOfSpace()) {
       maxIndex = Math.min(maxIndex, bucket.getReplica().getReplicatedIndex());
     }
-    if (bucket.compactLog(maxIndex)) {
+    if (bucket.compactLog(maxIndex, wal.isDiskFull())) {
       bucket.requestFlush();
     }
   }

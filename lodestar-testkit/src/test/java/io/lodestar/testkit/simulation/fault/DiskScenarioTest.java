@@ -205,6 +205,27 @@ class DiskScenarioTest {
     scenario.verify();
   }
 
+  /** The index cannot be flushed without free space, and only the WAL can give space back. */
+  @Test
+  void fullDisksReleaseTheirTieredWalWithoutAnIndexFlush() {
+    var scenario = new Scenario(13, 3, Map.of("index.memory", "64MiB"));
+    scenario.runMillis(90_000);
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      var disk = node.getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes());
+    }
+    scenario.runMillis(2500);
+    // This node may start with an index that is behind its log.
+    SimulatedNode follower = scenario.listFollowers().getFirst();
+    follower.kill();
+    follower.start();
+    scenario.runMillis(10_000);
+
+    assertThat(scenario.measureWrite()).isLessThan(Duration.ofSeconds(5));
+    assertThat(follower.isRunning()).isTrue();
+    scenario.verify();
+  }
+
   @Test
   void failedSyncStopsTheNode() {
     var scenario = new Scenario(8);
