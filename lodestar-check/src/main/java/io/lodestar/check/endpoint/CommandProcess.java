@@ -28,6 +28,10 @@ final class CommandProcess {
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                // As in bin/lodestar. By default the JVM prints its warnings among the results.
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
+                "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",

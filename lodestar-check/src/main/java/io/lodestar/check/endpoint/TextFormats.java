@@ -43,7 +43,7 @@ public final class TextFormats {
     try {
       return MAPPER.readTree(text);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("not JSON: " + text, e);
     }
   }
 

@@ -216,6 +216,7 @@ class HttpApiIT {
     assertThat(
             runProcess(
                 java,
+                "@../bin/client.jvm-options",
                 "-cp",
                 System.getProperty("java.class.path"),
                 "../examples/checkout/CheckoutService.java",
