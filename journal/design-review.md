@@ -34,7 +34,7 @@ of the same shape; comparing the bodies of equally named methods was more useful
 
 | Finding | Reason |
 |---|---|
-| `RaftReplica`, `Bucket`, `CachedBucketIndex` and `RaftReplicaHost` have 430 to 480 lines | Each routes events to smaller classes. What could move out (`Read`, `PeerEvents`, the role transitions) shares private state on the hot path. |
+| `RaftReplica` (split later), `Bucket`, `CachedBucketIndex` and `RaftReplicaHost` have 430 to 480 lines | Each routes events to smaller classes. What could move out (`Read`, `PeerEvents`, the role transitions) shares private state on the hot path. |
 | `Settings` has about 430 lines | It is one declarative list, from which the reference is generated. |
 | Raft's roles are a nullable `Leader` beside `Follower` and `Election`, not a sealed type | Leader state is already discarded with its object. A rewrite would risk safety for no change in behavior. |
 | Three sets of checkers: simulator, benchmark and promise check | They are independent on purpose, so that one wrong checker hides no bug. |
@@ -42,3 +42,14 @@ of the same shape; comparing the bodies of equally named methods was more useful
 | Four exponential backoffs | Each is one line of arithmetic, with its own bounds and reset rule. |
 | `RaftReplicaHost` numbers its eight `ReplicaQueue`s by hand | An enum would rule out a repeated number. The class was being tuned during the review. |
 | Only `NettyEnvironment.getClientConnectionCount`, which nothing calls, exposes the connection count | It should become a metric, since `max-connections` has none. |
+
+## The second review
+
+It read every changed line of the main sources since `037de6b`, and found no safety bug.
+
+| Finding | Action |
+|---|---|
+| `RaftReplica` had grown to 508 lines, as both the driver's interface and the state machine of the roles | The routing and the transitions moved unchanged to `Roles`. 200 simulator seeds give the same fingerprint before and after. |
+| Two classes were named `HeartbeatSender` | The one that paces Raft's heartbeats is `HeartbeatPacer`. |
+| `Configuration.isVoter` had no caller | Deleted |
+| `CachedShardIndex` also drives the steps of a flush, and `Subscriber` both parses frames and paces its catch-up | Left: each is below 400 lines, and the parts share most of their state. |

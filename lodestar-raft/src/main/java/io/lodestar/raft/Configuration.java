@@ -39,10 +39,6 @@ public record Configuration(
         learners);
   }
 
-  public boolean isVoter(int nodeId) {
-    return voters.contains(nodeId);
-  }
-
   public boolean isMember(int nodeId) {
     return voters.contains(nodeId) || learners.contains(nodeId);
   }

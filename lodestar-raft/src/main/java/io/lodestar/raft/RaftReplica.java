@@ -4,24 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.metadata.NodeInfo;
-import io.lodestar.raft.Message.Append;
-import io.lodestar.raft.Message.AppendAccepted;
-import io.lodestar.raft.Message.AppendRejected;
-import io.lodestar.raft.Message.InstallSnapshot;
-import io.lodestar.raft.Message.RecoveryRequest;
-import io.lodestar.raft.Message.RecoveryResponse;
-import io.lodestar.raft.Message.TimeoutNow;
-import io.lodestar.raft.Message.VoteRequest;
-import io.lodestar.raft.Message.VoteResponse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one Raft group. It routes events to the roles and owns the transitions between
- * them. It sends no heartbeats: the driver tracks liveness for all groups at once.
+ * One replica of one Raft group, as its driver sees it. {@link Roles} handles its messages and
+ * timeouts. It sends no heartbeats: the driver tracks liveness for all groups at once.
  *
  * <p>After any call the driver must, sooner or later:
  *
@@ -36,14 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica {
   private final ReplicaState state;
   private final Recovery recovery;
-  private final Election election;
   private final Follower follower;
   private final ReadQueue reads;
-  private final BiConsumer<Integer, Message> syncedMessageSender = this::sendSyncedMessage;
-  private @Nullable Leader leader;
-
-  /** For how long the leader has been known from its messages but not from its heartbeats. */
-  private int unannouncedLeaderTicks;
+  private final Roles roles;
+  private final BiConsumer<Integer, Message> syncedMessageSender;
 
   /**
    * Loads a replica from {@code log}, which must be durable. It is passive until {@link #start}.
@@ -65,9 +51,10 @@ public final class RaftReplica {
     }
     state = new ReplicaState(selfId, groupId, placement, options, log, context);
     recovery = new Recovery(state);
-    election = new Election(state, recovery);
     follower = new Follower(state);
     reads = new ReadQueue(state);
+    roles = new Roles(state, recovery, follower, reads);
+    syncedMessageSender = roles::sendSyncedMessage;
   }
 
   /** Starts the replica, whose state machine reflects the entries up to {@code appliedIndex}. */
@@ -80,10 +67,7 @@ public final class RaftReplica {
         state.advanceCommitIndex(appliedIndex);
       }
     }
-    if (state.recovering) {
-      recovery.startRound();
-    }
-    election.start(NodeInfo.NO_NODE);
+    roles.start();
   }
 
   /**
@@ -114,8 +98,8 @@ public final class RaftReplica {
   public boolean setSurvivors(List<Integer> nodeIds) {
     boolean changesVoters = state.membership.setSurvivors(nodeIds, state.placement.version());
     if (changesVoters) {
-      if (leader != null) {
-        loseLeader();
+      if (isLeader()) {
+        roles.loseLeader();
       }
       recovery.onLostNodesChanged();
     }
@@ -123,76 +107,37 @@ public final class RaftReplica {
   }
 
   public void receive(int senderId, Message message) {
-    switch (message) {
-      case RecoveryRequest request -> onRecoveryRequest(senderId, request);
-      case RecoveryResponse response -> onRecoveryResponse(senderId, response);
-      case VoteRequest request when request.preVote() -> {
-        if (leader != null && request.term() > state.term) {
-          // An idle leader would otherwise never learn that this follower has left its term.
-          enterTerm(request.term());
-        }
-        election.onPreVoteRequest(senderId, request);
-      }
-      default -> {
-        if (acceptTerm(senderId, message.term(), message instanceof Append)) {
-          receiveInCurrentTerm(senderId, message);
-        }
-      }
-    }
-    recovery.onContact(senderId);
+    roles.receive(senderId, message);
   }
 
   /** Advances the timeouts. Returns false if the replica is idle until another call. */
   public boolean tick() {
-    boolean active = true;
-    if (leader != null) {
-      active = leader.tick();
-      active |= reads.tick(leader);
-      if (leader.hasLostQuorum()) {
-        loseLeader();
-      }
-    } else if (state.leaderId == NodeInfo.NO_NODE) {
-      recovery.checkReducedQuorum();
-      election.tick();
-    } else if (state.context.isLeaderAlive(state.leaderId, state.term)) {
-      unannouncedLeaderTicks = 0;
-      active = state.recovering;
-    } else if (++unannouncedLeaderTicks >= state.options.retryTicks()) {
-      loseLeader();
-    }
-    if (state.recovering) {
-      recovery.tick();
-    }
-    return active;
+    return roles.tick();
   }
 
   /** Reports that the heartbeats of {@code nodeId} have begun to say that it leads. */
   public void onLeaderAnnounced(int nodeId, long term) {
-    if (acceptTerm(nodeId, term, true)) {
-      followLeader(nodeId);
-    }
+    roles.onLeaderAnnounced(nodeId, term);
   }
 
   /** Reports that {@code nodeId} is silent, disconnected or no longer leads in {@code term}. */
   public void onLeaderWithdrawn(int nodeId, long term) {
     if (state.leaderId == nodeId && state.term == term) {
-      loseLeader();
+      roles.loseLeader();
     }
   }
 
   /** Reports that {@code nodeId} has reconnected, so it may have restarted or missed messages. */
   public void onPeerReset(int nodeId) {
-    if (leader != null) {
-      leader.resetProgress(nodeId);
-    }
+    roles.onPeerReset(nodeId);
   }
 
   /** Reports a change of {@link RaftContext#getLostNodes}. */
   public void onLostNodesChanged() {
     state.membership.updateQuorum();
-    if (leader != null && hasLostMember()) {
+    if (isLeader() && hasLostMember()) {
       // Only a new term can start a new epoch.
-      loseLeader();
+      roles.loseLeader();
     }
     recovery.onLostNodesChanged();
   }
@@ -206,6 +151,7 @@ public final class RaftReplica {
   }
 
   public void onLeadershipConfirmed(int nodeId, long term, long round) {
+    Leader leader = roles.getLeader();
     if (leader != null && term == state.term) {
       Progress progress = leader.getReplicator().findFollower(nodeId);
       if (progress != null) {
@@ -217,25 +163,26 @@ public final class RaftReplica {
   /** Appends a command and returns its index. Requires {@link #isServing}. */
   public long propose(byte[] payload) {
     checkState(isServing(), "group=%s is not led by node=%s", state.groupId, state.selfId);
-    return requireNonNull(leader).propose(payload);
+    return requireNonNull(roles.getLeader()).propose(payload);
   }
 
   /** Queues a linearizable read, whose outcome {@link #deliverReads} reports. */
   public void requestRead(ReadListener listener) {
-    reads.add(leader, listener);
+    reads.add(roles.getLeader(), listener);
   }
 
   public void deliverReads() {
-    reads.deliver(leader);
+    reads.deliver(roles.getLeader());
   }
 
   /** Gives up leadership, after which only {@link #deliverReads} may be called, to refuse reads. */
   public void stop() {
-    stepDown();
+    roles.stepDown();
   }
 
   /** Returns true if this replica leads and another voter is reachable. */
   public boolean canHandOver() {
+    Leader leader = roles.getLeader();
     return leader != null
         && Arrays.stream(leader.getReplicator().getFollowers())
             .anyMatch(progress -> progress.voter && state.context.isReachable(progress.nodeId));
@@ -243,16 +190,19 @@ public final class RaftReplica {
 
   /** Returns true if this replica leads and {@code nodeId} is a reachable, ready voter. */
   public boolean canTransferLeadership(int nodeId) {
+    Leader leader = roles.getLeader();
     return leader != null && leader.canTakeOver(nodeId);
   }
 
   /** Returns false if this replica does not lead or {@code nodeId} cannot take over. */
   public boolean transferLeadership(int nodeId) {
+    Leader leader = roles.getLeader();
     return leader != null && leader.startHandover(nodeId);
   }
 
   /** Hands over to any follower that is ready, if this replica leads. */
   public void handOverLeadership() {
+    Leader leader = roles.getLeader();
     if (leader != null) {
       leader.handOverToBestFollower();
     }
@@ -265,12 +215,13 @@ public final class RaftReplica {
   }
 
   public boolean needsFlush() {
-    return leader != null ? state.flushNeeded : follower.needsAcknowledgment();
+    return isLeader() ? state.flushNeeded : follower.needsAcknowledgment();
   }
 
   /** Sends the appends or the acknowledgment that have accumulated. */
   public void flush() {
     state.flushNeeded = false;
+    Leader leader = roles.getLeader();
     if (leader != null) {
       leader.getReplicator().flush();
     } else {
@@ -289,6 +240,7 @@ public final class RaftReplica {
 
   public void completeSync() {
     state.completeSync(syncedMessageSender);
+    Leader leader = roles.getLeader();
     if (leader != null) {
       leader.onSyncCompleted();
     }
@@ -297,6 +249,7 @@ public final class RaftReplica {
 
   /** Returns true if a follower has completed several syncs since this leader completed one. */
   public boolean isDiskOutpaced() {
+    Leader leader = roles.getLeader();
     return leader != null && leader.isDiskOutpaced();
   }
 
@@ -342,11 +295,12 @@ public final class RaftReplica {
 
   /** Returns true if this replica has won the current term's election. */
   public boolean isLeader() {
-    return leader != null;
+    return roles.getLeader() != null;
   }
 
   /** Returns true if this replica leads and has applied every entry of earlier terms. */
   public boolean isServing() {
+    Leader leader = roles.getLeader();
     return leader != null && state.appliedIndex >= leader.getServingIndex();
   }
 
@@ -369,6 +323,7 @@ public final class RaftReplica {
   /** Returns the last applied index that every reachable follower has, as far as is known here. */
   public long getReplicatedIndex() {
     long index = state.appliedIndex;
+    Leader leader = roles.getLeader();
     if (leader != null) {
       for (Progress progress : leader.getReplicator().getFollowers()) {
         if (state.context.isReachable(progress.nodeId)) {
@@ -400,109 +355,5 @@ public final class RaftReplica {
   /** Returns the nodes without whose answers this recovering replica cannot take part. */
   public List<Integer> listAwaitedNodes() {
     return recovery.canParticipate() ? List.of() : recovery.listAwaitedNodes();
-  }
-
-  /** Adopts a newer term, tells a stale leader of the current one, and returns true if current. */
-  private boolean acceptTerm(int senderId, long term, boolean fromLeader) {
-    if (!recovery.canParticipate()) {
-      return false;
-    }
-    if (term > state.term) {
-      enterTerm(term);
-    } else if (term < state.term && fromLeader) {
-      state.send(senderId, new VoteResponse(state.term, term, false, false));
-    }
-    return term == state.term;
-  }
-
-  private void receiveInCurrentTerm(int senderId, Message message) {
-    switch (message) {
-      case Append append -> {
-        followLeader(senderId);
-        follower.onAppend(senderId, append);
-      }
-      case InstallSnapshot install -> {
-        followLeader(senderId);
-        follower.onSnapshot(install.start());
-      }
-      case AppendAccepted accepted when leader != null -> leader.onAccepted(senderId, accepted);
-      case AppendRejected rejected when leader != null -> leader.onRejected(senderId, rejected);
-      case VoteRequest request -> election.onVoteRequest(senderId, request);
-      case VoteResponse response when leader == null -> countVote(senderId, response);
-      case TimeoutNow _ when follower.isReady() -> election.startVote();
-      case TimeoutNow _ -> follower.requestAcknowledgment();
-      default -> {}
-    }
-  }
-
-  private void onRecoveryRequest(int senderId, RecoveryRequest request) {
-    recovery.onRequest(senderId, request);
-    if (request.firstRound()) {
-      onPeerReset(senderId);
-    }
-  }
-
-  private void onRecoveryResponse(int senderId, RecoveryResponse response) {
-    long previousTerm = state.term;
-    boolean participated = recovery.canParticipate();
-    recovery.onResponse(senderId, response);
-    if (state.term != previousTerm || participated != recovery.canParticipate()) {
-      state.leaderId = NodeInfo.NO_NODE;
-      election.start(NodeInfo.NO_NODE);
-    }
-  }
-
-  private void sendSyncedMessage(int nodeId, Message message) {
-    if (nodeId != state.selfId) {
-      state.send(nodeId, message);
-    } else if (message instanceof VoteResponse ownVote) {
-      countVote(nodeId, ownVote);
-    }
-  }
-
-  private void countVote(int voterId, VoteResponse response) {
-    if (election.onVoteResponse(voterId, response)) {
-      election.onLeaderFound();
-      state.leaderId = state.selfId;
-      leader = new Leader(state);
-    }
-  }
-
-  private void followLeader(int nodeId) {
-    if (state.leaderId != nodeId) {
-      checkState(
-          leader == null,
-          "group=%s has two leaders in term=%s: nodes %s and %s",
-          state.groupId,
-          state.term,
-          state.selfId,
-          nodeId);
-      state.leaderId = nodeId;
-      unannouncedLeaderTicks = 0;
-      election.onLeaderFound();
-    }
-  }
-
-  private void enterTerm(long term) {
-    stepDown();
-    state.term = term;
-    state.votedFor = HardState.NO_VOTE;
-    state.saveHardState();
-    election.stop();
-  }
-
-  private void loseLeader() {
-    int formerLeaderId = state.leaderId;
-    stepDown();
-    election.start(formerLeaderId);
-  }
-
-  private void stepDown() {
-    state.leaderId = NodeInfo.NO_NODE;
-    if (leader != null) {
-      leader.getReplicator().close();
-      leader = null;
-      reads.refuseAll();
-    }
   }
 }

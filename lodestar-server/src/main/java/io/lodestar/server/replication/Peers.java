@@ -36,7 +36,7 @@ final class Peers {
   private final IntFunction<@Nullable NodeInfo> directory;
   private final RaftOptions options;
   private final PeerListener listener;
-  private final HeartbeatSender heartbeats;
+  private final HeartbeatPacer heartbeats;
   private final Int2ObjectMap<PeerNode> nodes = new Int2ObjectLinkedOpenHashMap<>();
   private final List<OutboundLink> outboundLinks = new ArrayList<>();
   private final Long2ObjectMap<InboundLink> inboundLinks = new Long2ObjectLinkedOpenHashMap<>();
@@ -63,7 +63,7 @@ final class Peers {
     this.options = options.raft();
     this.listener = listener;
     heartbeats =
-        new HeartbeatSender(loop, options.confirmationIntervalNanos(), outboundLinks, roundTrip);
+        new HeartbeatPacer(loop, options.confirmationIntervalNanos(), outboundLinks, roundTrip);
   }
 
   PeerListener getListener() {
@@ -134,7 +134,7 @@ final class Peers {
     return ++lastRound;
   }
 
-  HeartbeatSender getHeartbeats() {
+  HeartbeatPacer getHeartbeats() {
     return heartbeats;
   }
 

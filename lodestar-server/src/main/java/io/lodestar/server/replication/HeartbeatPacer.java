@@ -8,7 +8,7 @@ import java.util.List;
  * Paces the heartbeats that carry announcements and confirmations. A read asks only the voters that
  * make a quorum, which saves half of the packets, and the spare voters once one of those is late.
  */
-final class HeartbeatSender {
+final class HeartbeatPacer {
   private static final int BURST_COUNT = 2;
 
   /** A confirmation is late after this long, or after two round trips if that is longer. */
@@ -21,7 +21,7 @@ final class HeartbeatSender {
   private boolean lateCheckScheduled;
 
   /** {@code links} is a live view. */
-  HeartbeatSender(
+  HeartbeatPacer(
       EventLoop loop, long intervalNanos, List<OutboundLink> links, LatencyEstimate roundTrip) {
     this.loop = loop;
     this.links = links;

@@ -1,0 +1,209 @@
+package io.lodestar.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.raft.Message.Append;
+import io.lodestar.raft.Message.AppendAccepted;
+import io.lodestar.raft.Message.AppendRejected;
+import io.lodestar.raft.Message.InstallSnapshot;
+import io.lodestar.raft.Message.RecoveryRequest;
+import io.lodestar.raft.Message.RecoveryResponse;
+import io.lodestar.raft.Message.TimeoutNow;
+import io.lodestar.raft.Message.VoteRequest;
+import io.lodestar.raft.Message.VoteResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Routes a replica's messages and ticks to its roles, and owns the transitions between them. */
+final class Roles {
+  private final ReplicaState state;
+  private final Recovery recovery;
+  private final Follower follower;
+  private final ReadQueue reads;
+  private final Election election;
+  private @Nullable Leader leader;
+
+  /** For how long the leader has been known from its messages but not from its heartbeats. */
+  private int unannouncedLeaderTicks;
+
+  Roles(ReplicaState state, Recovery recovery, Follower follower, ReadQueue reads) {
+    this.state = state;
+    this.recovery = recovery;
+    this.follower = follower;
+    this.reads = reads;
+    election = new Election(state, recovery);
+  }
+
+  /** Returns the leader role, or null unless this replica has won the current term's election. */
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  void start() {
+    if (state.recovering) {
+      recovery.startRound();
+    }
+    election.start(NodeInfo.NO_NODE);
+  }
+
+  void receive(int senderId, Message message) {
+    switch (message) {
+      case RecoveryRequest request -> onRecoveryRequest(senderId, request);
+      case RecoveryResponse response -> onRecoveryResponse(senderId, response);
+      case VoteRequest request when request.preVote() -> {
+        if (leader != null && request.term() > state.term) {
+          // An idle leader would otherwise never learn that this follower has left its term.
+          enterTerm(request.term());
+        }
+        election.onPreVoteRequest(senderId, request);
+      }
+      default -> {
+        if (acceptTerm(senderId, message.term(), message instanceof Append)) {
+          receiveInCurrentTerm(senderId, message);
+        }
+      }
+    }
+    recovery.onContact(senderId);
+  }
+
+  boolean tick() {
+    boolean active = true;
+    if (leader != null) {
+      active = leader.tick();
+      active |= reads.tick(leader);
+      if (leader.hasLostQuorum()) {
+        loseLeader();
+      }
+    } else if (state.leaderId == NodeInfo.NO_NODE) {
+      recovery.checkReducedQuorum();
+      election.tick();
+    } else if (state.context.isLeaderAlive(state.leaderId, state.term)) {
+      unannouncedLeaderTicks = 0;
+      active = state.recovering;
+    } else if (++unannouncedLeaderTicks >= state.options.retryTicks()) {
+      loseLeader();
+    }
+    if (state.recovering) {
+      recovery.tick();
+    }
+    return active;
+  }
+
+  void onLeaderAnnounced(int nodeId, long term) {
+    if (acceptTerm(nodeId, term, true)) {
+      followLeader(nodeId);
+    }
+  }
+
+  void onPeerReset(int nodeId) {
+    if (leader != null) {
+      leader.resetProgress(nodeId);
+    }
+  }
+
+  /** Delivers a message that waited for a sync. One to this node is its own vote. */
+  void sendSyncedMessage(int nodeId, Message message) {
+    if (nodeId != state.selfId) {
+      state.send(nodeId, message);
+    } else if (message instanceof VoteResponse ownVote) {
+      countVote(nodeId, ownVote);
+    }
+  }
+
+  /** Steps down or forgets the leader, and starts the election timeout. */
+  void loseLeader() {
+    int formerLeaderId = state.leaderId;
+    stepDown();
+    election.start(formerLeaderId);
+  }
+
+  void stepDown() {
+    state.leaderId = NodeInfo.NO_NODE;
+    if (leader != null) {
+      leader.getReplicator().close();
+      leader = null;
+      reads.refuseAll();
+    }
+  }
+
+  /** Adopts a newer term, tells a stale leader of the current one, and returns true if current. */
+  private boolean acceptTerm(int senderId, long term, boolean fromLeader) {
+    if (!recovery.canParticipate()) {
+      return false;
+    }
+    if (term > state.term) {
+      enterTerm(term);
+    } else if (term < state.term && fromLeader) {
+      state.send(senderId, new VoteResponse(state.term, term, false, false));
+    }
+    return term == state.term;
+  }
+
+  private void receiveInCurrentTerm(int senderId, Message message) {
+    switch (message) {
+      case Append append -> {
+        followLeader(senderId);
+        follower.onAppend(senderId, append);
+      }
+      case InstallSnapshot install -> {
+        followLeader(senderId);
+        follower.onSnapshot(install.start());
+      }
+      case AppendAccepted accepted when leader != null -> leader.onAccepted(senderId, accepted);
+      case AppendRejected rejected when leader != null -> leader.onRejected(senderId, rejected);
+      case VoteRequest request -> election.onVoteRequest(senderId, request);
+      case VoteResponse response when leader == null -> countVote(senderId, response);
+      case TimeoutNow _ when follower.isReady() -> election.startVote();
+      case TimeoutNow _ -> follower.requestAcknowledgment();
+      default -> {}
+    }
+  }
+
+  private void onRecoveryRequest(int senderId, RecoveryRequest request) {
+    recovery.onRequest(senderId, request);
+    if (request.firstRound()) {
+      onPeerReset(senderId);
+    }
+  }
+
+  private void onRecoveryResponse(int senderId, RecoveryResponse response) {
+    long previousTerm = state.term;
+    boolean participated = recovery.canParticipate();
+    recovery.onResponse(senderId, response);
+    if (state.term != previousTerm || participated != recovery.canParticipate()) {
+      state.leaderId = NodeInfo.NO_NODE;
+      election.start(NodeInfo.NO_NODE);
+    }
+  }
+
+  private void countVote(int voterId, VoteResponse response) {
+    if (election.onVoteResponse(voterId, response)) {
+      election.onLeaderFound();
+      state.leaderId = state.selfId;
+      leader = new Leader(state);
+    }
+  }
+
+  private void followLeader(int nodeId) {
+    if (state.leaderId != nodeId) {
+      checkState(
+          leader == null,
+          "group=%s has two leaders in term=%s: nodes %s and %s",
+          state.groupId,
+          state.term,
+          state.selfId,
+          nodeId);
+      state.leaderId = nodeId;
+      unannouncedLeaderTicks = 0;
+      election.onLeaderFound();
+    }
+  }
+
+  private void enterTerm(long term) {
+    stepDown();
+    state.term = term;
+    state.votedFor = HardState.NO_VOTE;
+    state.saveHardState();
+    election.stop();
+  }
+}
