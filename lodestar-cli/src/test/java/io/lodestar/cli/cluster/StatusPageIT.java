@@ -40,6 +40,8 @@ class StatusPageIT {
             .addArguments(
                 "--headless",
                 "--disable-gpu",
+                // A container's /dev/shm has 64 MiB by default.
+                "--disable-dev-shm-usage",
                 "--disable-quic",
                 "--no-first-run",
                 "--disable-background-networking",

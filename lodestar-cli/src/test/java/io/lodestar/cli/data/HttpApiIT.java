@@ -216,7 +216,9 @@ class HttpApiIT {
     assertThat(
             runProcess(
                 java,
-                "@../bin/client.jvm-options",
+                // Only the JVM's warnings move: the example must work without further options.
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
                 "-cp",
                 System.getProperty("java.class.path"),
                 "../examples/checkout/CheckoutService.java",

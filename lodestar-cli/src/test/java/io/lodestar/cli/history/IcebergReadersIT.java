@@ -269,6 +269,9 @@ class IcebergReadersIT {
             Map.of(
                 "JAVA_HOME",
                 TOOLS.resolve("iceberg/lib/jvm").toString(),
+                // Spark's JVM shares the script's standard output, and would print warnings there.
+                "JAVA_TOOL_OPTIONS",
+                "-Xlog:disable -Xlog:all=warning:stderr",
                 "PYSPARK_PYTHON",
                 command.getFirst(),
                 "SPARK_LOCAL_IP",
