@@ -14,12 +14,21 @@ import java.util.Set;
  * @param version grows with every change of {@code voters}, so that a leader with an outdated
  *     placement cannot undo a newer one
  * @param voters node ids; the first is the preferred leader of a new group
+ * @param leaving former voters or learners, which may hold a log until the group has reached {@code
+ *     voters}
  * @param bootstrap true if {@code voters} are the voters that the group was created with. Only then
  *     can replicas with empty logs elect a leader. Clearing it once the group has had a leader
  *     keeps a group that has lost all of its disks from starting again empty.
  */
-public record Placement(long version, List<Integer> voters, boolean bootstrap) {
+public record Placement(
+    long version, List<Integer> voters, List<Integer> leaving, boolean bootstrap) {
+  /** Creates a placement that no node is leaving. */
+  public Placement(long version, List<Integer> voters, boolean bootstrap) {
+    this(version, voters, List.of(), bootstrap);
+  }
+
   public Placement {
+    leaving = List.copyOf(leaving);
     voters = List.copyOf(voters);
     checkArgument(
         !voters.isEmpty() && Set.copyOf(voters).size() == voters.size(),

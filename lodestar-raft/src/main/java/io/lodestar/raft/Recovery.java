@@ -239,6 +239,7 @@ final class Recovery {
     listConfigurations().forEach(configuration -> members.addAll(configuration.listMembers()));
     if (members.size() == 1 || !Collections.disjoint(members, state.context.getLostNodes())) {
       members.addAll(state.placement.voters());
+      members.addAll(state.placement.leaving());
     }
     members.addAll(members.isEmpty() ? List.of() : state.membership.getSurvivors());
     return members;

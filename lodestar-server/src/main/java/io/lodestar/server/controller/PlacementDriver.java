@@ -16,6 +16,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.node.SilentNodeUpdater;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
@@ -47,6 +48,7 @@ final class PlacementDriver {
   private final NodeTracker tracker;
   private final Replica controllerReplica;
   private final Set<Integer> silentNodes = new HashSet<>();
+  private final SilentNodeUpdater silentNodeUpdater;
   private @Nullable PlannedState plannedState;
 
   PlacementDriver(NodeContext node, Leadership leadership, Replica controllerReplica) {
@@ -54,6 +56,7 @@ final class PlacementDriver {
     this.leadership = leadership;
     this.controllerReplica = controllerReplica;
     tracker = leadership.getTracker();
+    silentNodeUpdater = new SilentNodeUpdater(node);
   }
 
   void runRound() {
@@ -61,6 +64,7 @@ final class PlacementDriver {
       return;
     }
     logLivenessChanges();
+    silentNodeUpdater.updateNextNode(leadership.getMetadata(), silentNodes);
     recordReports()
         .thenCompose(_ -> planMoves())
         .whenComplete(

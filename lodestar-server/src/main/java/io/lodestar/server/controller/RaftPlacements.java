@@ -11,6 +11,7 @@ public final class RaftPlacements {
     return new Placement(
         placement.targetVersion(),
         placement.replicas(),
+        placement.leaving(),
         placement.phase() == BucketPlacement.Phase.NEW);
   }
 }

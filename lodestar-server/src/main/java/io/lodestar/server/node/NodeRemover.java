@@ -55,10 +55,13 @@ final class NodeRemover {
     if (cache.getMetadata().hasNodeLeft(request.nodeId())) {
       return completedFuture(Empty.INSTANCE);
     }
-    NodeInfo lostNode = cache.getMetadata().getMember(request.nodeId()).info();
-    return describeMembers()
+    return discoverMembers()
         .thenCompose(
             running -> {
+              if (cache.getMetadata().hasNodeLeft(request.nodeId())) {
+                return completedFuture(List.of());
+              }
+              NodeInfo lostNode = cache.getMetadata().getMember(request.nodeId()).info();
               if (running.stream()
                   .anyMatch(description -> description.node().id() == lostNode.id())) {
                 throw new RpcException(
@@ -69,11 +72,7 @@ final class NodeRemover {
                         + lostNode.address()
                         + "; drain it instead");
               }
-              return Futures.collectAll(
-                      running.stream()
-                          .map(description -> cache.applyDelta(description.delta()))
-                          .toList())
-                  .thenCompose(_ -> announceLoss(lostNode.id(), running));
+              return announceLoss(lostNode.id(), running);
             })
         // The controller stays without a leader if further nodes have yet to be declared lost.
         .thenCompose(
@@ -83,8 +82,25 @@ final class NodeRemover {
                     .exceptionally(_ -> Empty.INSTANCE));
   }
 
-  private CompletableFuture<List<Description>> describeMembers() {
+  /**
+   * Returns the running members, after adopting the newest metadata among them. This node may have
+   * been cut off, so that metadata can name further members, which are then asked too.
+   */
+  private CompletableFuture<List<Description>> discoverMembers() {
     ClusterMetadata metadata = cache.getMetadata();
+    return describeMembers(metadata)
+        .thenCompose(
+            running ->
+                Futures.collectAll(
+                        running.stream().map(member -> cache.applyDelta(member.delta())).toList())
+                    .thenCompose(
+                        _ ->
+                            metadata.nodes().keySet().equals(cache.getMetadata().nodes().keySet())
+                                ? completedFuture(running)
+                                : discoverMembers()));
+  }
+
+  private CompletableFuture<List<Description>> describeMembers(ClusterMetadata metadata) {
     var calls =
         metadata.getMembers().stream()
             .map(

@@ -11,6 +11,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,6 +217,66 @@ class LostNodeScenarioTest {
 
     assertThat(survivor.findMetadata().orElseThrow().findNode(joined.getId())).isNotNull();
     replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void controllerFindsNodeThatKnowsOnlyLostNodes() {
+    var scenario = new Scenario(21, 3, Map.of("repair.delay", "1s"));
+    scenario.stopLoad();
+    SimulatedNode laggingNode = scenario.cluster.getNode(3);
+    scenario.network.isolate(laggingNode.getHostName());
+    List<SimulatedNode> victims = List.copyOf(scenario.cluster.getNodes().subList(0, 2));
+    for (int i = 0; i < 3; i++) {
+      scenario.cluster.addNode();
+    }
+    scenario.runMillis(10_000);
+    for (SimulatedNode victim : victims) {
+      var drain = new AdminRpcs.DrainNode(new UUID(0, victim.getId()), victim.getId(), false);
+      scenario.await(
+          scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
+      scenario.cluster.pollUntil(
+          victim + " is drained",
+          () ->
+              victim.listBuckets().isEmpty() && victim.findReplica(GroupIds.CONTROLLER).isEmpty());
+    }
+    victims.forEach(SimulatedNode::destroy);
+    scenario.network.resetConnections(laggingNode.getHostName(), 1);
+
+    scenario.network.heal();
+
+    scenario.cluster.awaitHealthy();
+  }
+
+  @Test
+  void nodeThatMissedTheJoinOfLostNodeDeclaresItLost() {
+    var scenario = new Scenario(20, 5, Map.of("balance.enabled", "false"));
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    SimulatedNode laggingNode = scenario.cluster.getNode(5);
+    scenario.network.isolate(laggingNode.getHostName());
+    SimulatedNode lost = scenario.cluster.addNode();
+    scenario.runMillis(8000);
+    lost.destroy();
+    NodeContext context = laggingNode.getNode().findContext().orElseThrow();
+    assertThat(context.metadata().get().findNode(lost.getId())).isNull();
+
+    scenario.network.heal();
+    var removal =
+        CompletableFuture.completedFuture(new AdminRpcs.RemoveNode(lost.getId(), true))
+            .thenComposeAsync(
+                request ->
+                    context
+                        .rpcClient()
+                        .call(
+                            context.self().address(),
+                            AdminRpcs.REMOVE_NODE,
+                            request,
+                            SimulatedCluster.TIMEOUT.toNanos()),
+                context.controlLoop());
+    scenario.await(removal);
+
+    assertThat(context.metadata().get().hasNodeLeft(lost.getId())).isTrue();
+    scenario.verify();
   }
 
   @ParameterizedTest
