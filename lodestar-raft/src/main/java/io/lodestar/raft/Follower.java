@@ -18,6 +18,9 @@ final class Follower {
 
   private long verifiedTerm = -1;
 
+  /** The last term in which an entry was dropped for lack of space. */
+  private long droppingTerm = -1;
+
   private long acknowledgedIndex;
   private boolean acknowledgedReady;
   private boolean acknowledgmentRequested;
@@ -29,6 +32,11 @@ final class Follower {
   void onAppend(int leaderId, Append append) {
     RaftLog log = state.log;
     long index = append.previousIndex();
+    if (droppingTerm == state.term && index > verifiedIndex && state.context.isOutOfSpace()) {
+      // A rejection would only make the leader send the dropped entries again.
+      state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+      return;
+    }
     // Entries up to the log start are committed, so they match.
     if (index > log.getLastIndex()
         || (index >= log.getStartIndex() && log.getTerm(index) != append.previousTerm())) {
@@ -47,6 +55,11 @@ final class Follower {
       index++;
       if (index > log.getLastIndex()
           || (index > log.getStartIndex() && log.getTerm(index) != entry.term())) {
+        if (state.context.isOutOfSpace() && !canUseReserve(append, index, entry)) {
+          droppingTerm = state.term;
+          index--;
+          break;
+        }
         state.append(index, entry);
         appended = true;
       }
@@ -101,6 +114,17 @@ final class Follower {
         && !state.lagsBehind(state.commitIndex)
         && state.context.isReady()
         && state.context.canLead();
+  }
+
+  /**
+   * A leader must commit its term's first entry before any replica can apply, tier and compact the
+   * entries before it, so those may use the last free space.
+   */
+  private boolean canUseReserve(Append append, long index, Entry entry) {
+    return entry.type() != Entry.COMMAND
+        || (index > append.commitIndex()
+            && entry.term() < append.term()
+            && state.context.hasReserveFor(entry.payload().length));
   }
 
   private void recordMatch(long index) {

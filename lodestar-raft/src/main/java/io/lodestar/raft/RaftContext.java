@@ -36,6 +36,12 @@ public interface RaftContext {
   /** Returns false if the state machine cannot serve requests, so that another should lead. */
   boolean isReady();
 
+  /** Returns true while the log's remaining space is needed to compact it. */
+  boolean isOutOfSpace();
+
+  /** Returns whether the log can take {@code byteCount} more bytes although it is out of space. */
+  boolean hasReserveFor(int byteCount);
+
   /** Returns false while this node is stopping or its disk is stalled. */
   boolean canLead();
 

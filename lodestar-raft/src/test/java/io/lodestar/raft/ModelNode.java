@@ -17,6 +17,7 @@ final class ModelNode implements RaftContext {
   RaftReplica raft;
   MemoryLog log;
   boolean ready = true;
+  boolean outOfSpace;
   boolean applies = true;
 
   /** If false, the disk stalls once the recovering mark has been cleared in memory. */
@@ -180,6 +181,16 @@ final class ModelNode implements RaftContext {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return outOfSpace;
+  }
+
+  @Override
+  public boolean hasReserveFor(int byteCount) {
+    return true;
   }
 
   @Override

@@ -260,6 +260,32 @@ class RaftScenarioTest {
     assertThat(third.raft.isLeader()).isFalse();
   }
 
+  /** The learner's move is cancelled, so neither the third's log nor the voters name it. */
+  @Test
+  void survivorAsksLeavingReplicaBeforeItLeadsAlone() {
+    ModelNode learner = cluster.getNode(4);
+    learner.ready = false;
+    cluster.isolate(third.id);
+    setPlacement(new Placement(2, List.of(1, 2, 4), List.of(3), false));
+    cluster.runTicks(40);
+    long index = cluster.propose(first);
+    cluster.runTicks(4);
+    assertThat(learner.raft.getAppliedIndex()).isEqualTo(index);
+    first.crash();
+    second.crash();
+    setPlacement(new Placement(3, List.of(1, 2, 3), List.of(4), false));
+
+    third.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(40);
+    assertThat(third.raft.isLeader()).isFalse();
+
+    learner.ready = true;
+    learner.setLostNodes(Set.of(first.id, second.id));
+    cluster.heal();
+    cluster.runTicks(60);
+    assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
+  }
+
   @Test
   void groupMovesToReplicaThatKnowsNoMember() {
     ModelNode fourth = cluster.getNode(4);
@@ -320,6 +346,41 @@ class RaftScenarioTest {
     cluster.runTicks(20);
 
     assertThat(current.raft.isServing()).isTrue();
+  }
+
+  @Test
+  void followerOutOfSpaceAppendsNothingButLearnsOfCommits() {
+    long storedIndex = cluster.propose(first);
+    first.flush();
+    while (third.log.getLastIndex() < storedIndex) {
+      cluster.deliverRandomPacket();
+    }
+    third.outOfSpace = true;
+    long droppedIndex = cluster.propose(first);
+    cluster.runTicks(20);
+
+    assertThat(first.raft.getCommitIndex()).isEqualTo(droppedIndex);
+    assertThat(third.log.getLastIndex()).isEqualTo(storedIndex);
+    assertThat(third.raft.getCommitIndex()).isEqualTo(storedIndex);
+    third.outOfSpace = false;
+    cluster.runTicks(20);
+    assertThat(third.raft.getCommitIndex()).isEqualTo(droppedIndex);
+  }
+
+  @Test
+  void followersOutOfSpaceLetNewLeaderCommitOlderEntries() {
+    second.outOfSpace = true;
+    third.outOfSpace = true;
+    long index = cluster.propose(first);
+    cluster.runTicks(5);
+    assertThat(first.raft.getCommitIndex()).isLessThan(index);
+
+    first.crash();
+    third.crash();
+    cluster.restart(first);
+    cluster.runTicks(100);
+
+    assertThat(first.raft.getCommitIndex()).isGreaterThan(index);
   }
 
   @Test

@@ -113,7 +113,10 @@ class RandomizedRaftTest {
         case 0 -> backups.put(node.id, node.log.getDurableImage());
         case 1 -> node.compactLog();
         case 2 -> node.raft.transferLeadership(otherId);
-        case 3 -> node.ready = random.nextInt(3) > 0;
+        case 3 -> {
+          node.ready = random.nextInt(3) > 0;
+          node.outOfSpace = !node.ready && random.nextBoolean();
+        }
         default -> node.raft.setPlacement(cluster.placement);
       }
       node.process();
@@ -159,6 +162,7 @@ class RandomizedRaftTest {
       cluster.heal();
       for (ModelNode node : cluster.nodes) {
         node.ready = true;
+        node.outOfSpace = false;
         if (!node.isUp()) {
           cluster.restart(node);
         }

@@ -164,13 +164,13 @@ public final class Bucket implements StateMachine, Changelog {
 
   /**
    * Cuts the log as close to {@code maxIndex} as tiering and the index allow. An index that is not
-   * ready pins nothing, because it can be filled from cold history.
+   * ready pins nothing, because it can be filled from cold history. Neither does one that cannot be
+   * flushed, because the flush may need the log's space; a restart before it succeeds then needs
+   * history or a peer.
    *
-   * @param isDiskFull whether to cut beyond the last flush too, because a flush needs the space. A
-   *     restart before the next flush then fills the index from history or a peer.
    * @return whether a flush of the index would allow a later cut
    */
-  public boolean compactLog(long maxIndex, boolean isDiskFull) {
+  public boolean compactLog(long maxIndex) {
     if (replica.hasLostMember()
         || EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number()) {
       // The tail may differ from history at the same offsets; the next epoch must compare them.
@@ -178,7 +178,8 @@ public final class Bucket implements StateMachine, Changelog {
     }
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
     boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
-    hotLog.cut(isPinned && !isDiskFull ? hotLog.findCutPosition(flushedIndex) : tiered);
+    boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
+    hotLog.cut(awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered);
     return isPinned;
   }
 
@@ -305,6 +306,11 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public boolean isReady() {
     return rows.isReady() && !diverged;
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return context.index().isFlushFailing() && context.index().isFull();
   }
 
   @Override

@@ -44,6 +44,9 @@ public final class Node {
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** A failed start with less free space than this is reported as a full disk. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
   private record StoredState(
       NodeStore.@Nullable Identity identity,
       @Nullable ClusterMetadata metadata,
@@ -99,7 +102,7 @@ public final class Node {
                 .whenCompleteAsync(
                     (_, failure) -> {
                       if (failure != null) {
-                        listener.onFailure(unwrapFailure(failure));
+                        reportStartFailure(unwrapFailure(failure));
                       }
                     },
                     loop));
@@ -131,6 +134,29 @@ public final class Node {
   void addHttpHandlers(HttpEndpoint http) {
     Member started = requireNonNull(member);
     HttpServices.addHandlers(http, started.getContext(), started.getServices());
+  }
+
+  /** The operating system's message for a full disk names neither the volume nor a remedy. */
+  private void reportStartFailure(Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      listener.onFailure(cause);
+      return;
+    }
+    Futures.callBlocking(storeExecutor, loop, store::getFreeBytes)
+        .whenComplete(
+            (freeBytes, failure) ->
+                listener.onFailure(
+                    failure == null && freeBytes < MIN_FREE_BYTES
+                        ? createFullDiskException(cause, freeBytes)
+                        : cause));
+  }
+
+  private IOException createFullDiskException(Throwable cause, long freeBytes) {
+    return new IOException(
+        ("cannot start in data-dir %s, whose volume has %d bytes free: %s. Enlarge the volume, or"
+                + " delete files outside the data directory, and start the node again")
+            .formatted(config.get(Settings.DATA_DIRECTORY), freeBytes, cause.getMessage()),
+        cause);
   }
 
   private StoredState readStoredState() throws IOException {

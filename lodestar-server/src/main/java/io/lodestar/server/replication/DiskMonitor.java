@@ -51,6 +51,14 @@ final class DiskMonitor {
     return healthy;
   }
 
+  boolean isOutOfSpace() {
+    return wal.isOutOfSpace();
+  }
+
+  boolean hasReserveFor(int byteCount) {
+    return wal.hasReserveFor(byteCount);
+  }
+
   /** Reports that a follower has completed several syncs during the one in progress. */
   void onSyncOutpaced() {
     syncOutpaced = true;

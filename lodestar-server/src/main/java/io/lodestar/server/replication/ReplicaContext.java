@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.RaftContext;
 import io.lodestar.raft.Snapshot;
@@ -90,7 +91,19 @@ final class ReplicaContext implements RaftContext {
 
   @Override
   public boolean isReady() {
-    return host.getDisk().isHealthy() && replica.getStateMachine().isReady();
+    return host.getDisk().isHealthy() && replica.getStateMachine().isReady() && !isOutOfSpace();
+  }
+
+  /** The controller's entries are small, and no WAL is freed unless it publishes history. */
+  @Override
+  public boolean isOutOfSpace() {
+    return groupId != GroupIds.CONTROLLER
+        && (host.getDisk().isOutOfSpace() || replica.getStateMachine().isOutOfSpace());
+  }
+
+  @Override
+  public boolean hasReserveFor(int byteCount) {
+    return host.getDisk().hasReserveFor(byteCount);
   }
 
   @Override

@@ -70,4 +70,12 @@ public interface StateMachine {
   default boolean isReady() {
     return true;
   }
+
+  /**
+   * Returns true while nothing can be applied until the disk has free space. A follower then stops
+   * appending, because its log would take that space, and a leader hands over.
+   */
+  default boolean isOutOfSpace() {
+    return false;
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -18,15 +19,18 @@ final class LogRetention {
 
   private final EventLoop loop;
   private final Wal wal;
+  private final ShardIndex index;
   private final Collection<Bucket> buckets;
   private final ShardOptions options;
   private final ArrayDeque<Bucket> pendingBuckets = new ArrayDeque<>();
   private EventLoop.Timer timer;
   private boolean closed;
 
-  LogRetention(EventLoop loop, Wal wal, Collection<Bucket> buckets, ShardOptions options) {
+  LogRetention(
+      EventLoop loop, Wal wal, ShardIndex index, Collection<Bucket> buckets, ShardOptions options) {
     this.loop = loop;
     this.wal = wal;
+    this.index = index;
     this.buckets = buckets;
     this.options = options;
     timer = loop.schedule(INTERVAL_NANOS, this::compactLogs);
@@ -60,10 +64,12 @@ final class LogRetention {
     }
     long maxIndex =
         requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(getRetainedBytes());
+    // After a reboot, the index can be ahead of what is known to be committed.
+    maxIndex = Math.min(maxIndex, bucket.getReplica().getCommitIndex());
     if (!isShortOfSpace()) {
       maxIndex = Math.min(maxIndex, bucket.getReplica().getReplicatedIndex());
     }
-    if (bucket.compactLog(maxIndex, wal.isDiskFull())) {
+    if (bucket.compactLog(maxIndex)) {
       bucket.requestFlush();
     }
   }
@@ -74,6 +80,9 @@ final class LogRetention {
 
   /** Neither retention nor a slow follower may be the reason that writes are refused. */
   private boolean isShortOfSpace() {
-    return wal.isFull() || wal.getSizeBytes() > options.maxWalBytes() / 4 * 3;
+    return wal.isFull()
+        || wal.isSpaceScarce()
+        || index.isFlushFailing()
+        || wal.getSizeBytes() > options.maxWalBytes() / 4 * 3;
   }
 }

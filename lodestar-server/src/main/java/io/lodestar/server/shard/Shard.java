@@ -97,7 +97,7 @@ public final class Shard {
     dispatcher =
         new RequestDispatcher(
             new WriteBacklog(loop, options.requestBytes() / 8), buckets::get, wal, host);
-    retention = new LogRetention(loop, wal, buckets.values(), options);
+    retention = new LogRetention(loop, wal, index, buckets.values(), options);
   }
 
   public EventLoop getLoop() {

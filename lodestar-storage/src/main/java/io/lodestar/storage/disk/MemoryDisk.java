@@ -78,6 +78,8 @@ public final class MemoryDisk implements Disk {
     files.clear();
     files.putAll(durableFiles);
     bootCount++;
+    // A file system reuses space only once its release is durable, so a crash never overfills it.
+    capacityBytes = Math.max(capacityBytes, getUsedBytes());
   }
 
   /** Returns a backup: an independent disk with the visible content of this one, all synced. */

@@ -52,6 +52,7 @@ final class CachedShardIndex implements ShardIndex {
   private final List<Runnable> notFullCallbacks = new ArrayList<>();
   private @Nullable Flush runningFlush;
   private boolean isFlushRequested;
+  private boolean isFlushFailing;
   private boolean isBacklogPollScheduled;
   private long putBytesAtLastFlush;
   private long flushCount;
@@ -138,6 +139,11 @@ final class CachedShardIndex implements ShardIndex {
   public boolean isFull() {
     return (runningFlush != null && cache.getActiveDirtyBytes() >= writeBufferBytes)
         || engine.isBacklogged();
+  }
+
+  @Override
+  public boolean isFlushFailing() {
+    return isFlushFailing;
   }
 
   @Override
@@ -307,6 +313,7 @@ final class CachedShardIndex implements ShardIndex {
     } catch (IOException e) {
       executeOnLoop(
           () -> {
+            isFlushFailing = true;
             LOG.warn("An index flush failed and will be retried: {}", e.toString());
             loop.schedule(RETRY_DELAY_NANOS, skipIfClosed(() -> submitCommit(flush)));
           });
@@ -319,6 +326,7 @@ final class CachedShardIndex implements ShardIndex {
     }
     cache.getLog().markFrozenGenerationDurable();
     runningFlush = null;
+    isFlushFailing = false;
     flushCount++;
     for (int i = 0; i < flush.buckets().size() && !isClosed; i++) {
       flush.buckets().get(i).notifyDurable(flush.updates().get(i));

@@ -23,6 +23,9 @@ public interface ShardIndex {
    */
   boolean isFull();
 
+  /** Returns whether the last attempt to flush failed, such as on a full disk. It is retried. */
+  boolean isFlushFailing();
+
   /** Runs {@code callback} once, as soon as {@link #isFull} is false. */
   void whenNotFull(Runnable callback);
 

@@ -100,7 +100,8 @@ final class GroupCommitter {
           int chunkIndex = firstChunkIndex;
           try {
             for (; chunkIndex < flush.chunks().size(); chunkIndex++) {
-              writeChunk(flush.chunks().get(chunkIndex));
+              SegmentLog.Chunk chunk = flush.chunks().get(chunkIndex);
+              files.getReserve().runWrite(chunk.records().getLength(), () -> writeChunk(chunk));
             }
             if (flush.updatesWitness()) {
               witness.write(new Witness.State(startId, flush.endPosition()));

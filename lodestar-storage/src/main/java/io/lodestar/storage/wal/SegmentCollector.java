@@ -30,6 +30,8 @@ final class SegmentCollector {
   /** Writes are refused below this much free space, which is left for compaction and followers. */
   private static final int RESERVED_SEGMENT_COUNT = 4;
 
+  private static final int START_RESERVE_BYTES = 1 << 20;
+
   private final WalConfig config;
   private final SegmentLog log;
   private final SegmentFiles files;
@@ -42,6 +44,14 @@ final class SegmentCollector {
   private EventLoop.@Nullable Timer timer;
   private int pendingMoveCount;
   private boolean lowOnSpace;
+  private volatile boolean spaceScarce;
+
+  /** The free space and the spare files at the last measurement. */
+  private volatile long usableBytes = Long.MAX_VALUE;
+
+  /** The log's appended bytes that were on disk before that measurement. */
+  private long measuredLogBytes;
+
   private int lastActiveSequence;
   private long lastRollNanos;
 
@@ -70,6 +80,20 @@ final class SegmentCollector {
 
   boolean isLowOnSpace() {
     return lowOnSpace;
+  }
+
+  boolean isSpaceScarce() {
+    return spaceScarce;
+  }
+
+  /** Returns whether less than a segment is left, by the last measurement and the appends since. */
+  boolean isOutOfSpace() {
+    return log.getAppendedBytes() - measuredLogBytes + config.segmentSize() > usableBytes;
+  }
+
+  /** Measures the free space first, which decides whether records may be moved. */
+  void start() {
+    maintainFiles(this::runStep);
   }
 
   /** Runs {@code callback} when the step in progress has ended, and starts no further step. */
@@ -124,6 +148,10 @@ final class SegmentCollector {
     if (segment.liveBytes <= config.segmentSize() / 8) {
       return true;
     }
+    if (files.getReserve().isDepleted() || isOutOfSpace()) {
+      // The copy would use up the reserve.
+      return false;
+    }
     long liveBytes = 0;
     for (Segment other : log.getSegments()) {
       liveBytes += other.liveBytes;
@@ -174,6 +202,7 @@ final class SegmentCollector {
       lastRollNanos = loop.getNanoTime();
     }
     boolean isIdle = loop.getNanoTime() - lastRollNanos > IDLE_NANOS;
+    long syncedLogBytes = log.getAppendedBytes() - log.getBytesAfter(log.getSyncedPosition());
     executor.execute(
         () -> {
           boolean isLow = !prepareSpace(needsSpare, isIdle);
@@ -186,6 +215,7 @@ final class SegmentCollector {
                       isLow ? "is nearly full; refusing writes" : "has free space again");
                 }
                 lowOnSpace = isLow;
+                measuredLogBytes = syncedLogBytes;
                 (stopCallback != null ? stopCallback : continuation).run();
               });
         });
@@ -196,10 +226,19 @@ final class SegmentCollector {
     long reservedBytes = (long) RESERVED_SEGMENT_COUNT * config.segmentSize();
     try {
       // Other shards and the index share the volume, and cannot use this WAL's spare files.
-      if (isIdle || files.getFreeBytes() < 2 * reservedBytes) {
+      spaceScarce = files.getFreeBytes() < 2 * reservedBytes;
+      if (isIdle || spaceScarce) {
         files.deleteSpares(IDLE_SPARE_COUNT);
       }
-      if (files.getFreeBytes() + files.getSpareBytes() < reservedBytes) {
+      usableBytes = files.getFreeBytes() + files.getSpareBytes();
+      long availableBytes = usableBytes - reservedBytes;
+      // A small WAL has no segment to free, and needs its reserve only to start.
+      long reserveBytes =
+          needsSpare
+              ? 2L * config.segmentSize()
+              : Math.min(config.segmentSize(), START_RESERVE_BYTES);
+      files.getReserve().fill(reserveBytes, availableBytes);
+      if (availableBytes < 0 || files.getReserve().isDepleted()) {
         return false;
       }
       if (needsSpare && !files.hasSpare()) {

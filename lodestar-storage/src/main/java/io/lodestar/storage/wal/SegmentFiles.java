@@ -29,6 +29,7 @@ final class SegmentFiles {
   private final Disk disk;
   private final Path directory;
   private final int segmentSize;
+  private final SpaceReserve reserve;
   private final Deque<Path> spareFiles = new ConcurrentLinkedDeque<>();
   private final AtomicInteger lastSpareId = new AtomicInteger();
 
@@ -36,6 +37,11 @@ final class SegmentFiles {
     this.disk = disk;
     this.directory = config.directory();
     this.segmentSize = config.segmentSize();
+    reserve = new SpaceReserve(disk, directory);
+  }
+
+  SpaceReserve getReserve() {
+    return reserve;
   }
 
   /** Adopts the existing spare files, and returns the ascending sequences of the segments. */

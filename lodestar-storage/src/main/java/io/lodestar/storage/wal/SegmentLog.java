@@ -100,11 +100,16 @@ final class SegmentLog {
   /** Returns the bytes from {@code position} to the end of the WAL. */
   long getBytesAfter(long position) {
     long startBytes = getSegment(position).baseBytes + Segment.getOffset(position);
-    return activeSegment.baseBytes + activeSegment.length - startBytes;
+    return getAppendedBytes() - startBytes;
+  }
+
+  /** Returns a counter of the bytes that have been appended. */
+  long getAppendedBytes() {
+    return activeSegment.baseBytes + activeSegment.length;
   }
 
   long getSizeBytes() {
-    return activeSegment.baseBytes + activeSegment.length - getOldestSegment().baseBytes;
+    return getAppendedBytes() - getOldestSegment().baseBytes;
   }
 
   private ByteWriter writeRecord(

@@ -25,6 +25,7 @@ public final class SharedWal implements Wal {
   private final EventLoop loop;
   private final Executor fileExecutor;
   private final SegmentLog log;
+  private final SpaceReserve reserve;
   private final EntryCache cache;
   private final EntryReader reader;
   private final GroupCommitter committer;
@@ -45,6 +46,7 @@ public final class SharedWal implements Wal {
     this.environment = environment;
     this.loop = loop;
     log = recovery.log();
+    reserve = files.getReserve();
     hasLostData = recovery.hasLostData();
     cache = new EntryCache(config.cacheSize());
     fileExecutor = environment.newBlockingExecutor("wal-files", 1);
@@ -81,7 +83,7 @@ public final class SharedWal implements Wal {
     // The id 0 stands for "none" in segment headers.
     var recovery = new WalRecovery(config, files).recover(witness, startId == 0 ? -1 : startId);
     var wal = new SharedWal(config, files, recovery, witness, environment, loop);
-    loop.execute(wal.collector::runStep);
+    loop.execute(wal.collector::start);
     return wal;
   }
 
@@ -147,12 +149,28 @@ public final class SharedWal implements Wal {
 
   @Override
   public boolean isFull() {
-    return collector.isFull() || committer.isWriteFailing();
+    return collector.isFull() || isOutOfSpace();
   }
 
   @Override
   public boolean isDiskFull() {
-    return collector.isLowOnSpace() || committer.isWriteFailing();
+    return collector.isLowOnSpace() || isOutOfSpace();
+  }
+
+  @Override
+  public boolean isSpaceScarce() {
+    return collector.isSpaceScarce() || isDiskFull();
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return reserve.isDepleted() || collector.isOutOfSpace() || committer.isWriteFailing();
+  }
+
+  @Override
+  public boolean hasReserveFor(int byteCount) {
+    return !isOutOfSpace()
+        || reserve.getSizeBytes() - getUnsyncedBytes() - byteCount >= config.segmentSize() / 2;
   }
 
   @Override

@@ -61,6 +61,21 @@ public interface Wal {
   /** Returns whether the disk, and not the maximum size, is what makes the WAL full. */
   boolean isDiskFull();
 
+  /**
+   * Returns whether the disk is full or will soon be, for this WAL or another on the same volume.
+   * The caller then compacts all that it can.
+   */
+  boolean isSpaceScarce();
+
+  /**
+   * Returns whether the WAL is down to its reserve, which it needs to free segments. Followers must
+   * then stop appending too.
+   */
+  boolean isOutOfSpace();
+
+  /** Returns whether {@code byteCount} more bytes would leave enough of the reserve to compact. */
+  boolean hasReserveFor(int byteCount);
+
   /** Returns for how long the current flush has been in progress, or 0 if none is. */
   long getStallNanos();
 

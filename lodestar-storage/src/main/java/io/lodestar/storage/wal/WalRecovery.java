@@ -193,7 +193,10 @@ final class WalRecovery {
     int sequence = segments.isEmpty() ? 1 : segments.getLast().header.sequence() + 1;
     int previousLength = segments.isEmpty() ? 0 : segments.getLast().length;
     var header = new SegmentHeader(sequence, previousLength, startId, provenStartId);
-    addSegment(header).file = files.createSegment(header);
+    Segment segment = addSegment(header);
+    files
+        .getReserve()
+        .runWrite(SegmentHeader.SIZE, () -> segment.file = files.createSegment(header));
     return segments;
   }
 

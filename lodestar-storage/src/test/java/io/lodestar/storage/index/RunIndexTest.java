@@ -211,6 +211,24 @@ final class RunIndexTest extends IndexContract {
   }
 
   @Test
+  void mergesCachedBucketsEarlyWhenSpaceIsScarce() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(64 << 20, random);
+    List<ModelBucket> buckets = openBuckets(harness, 8);
+    int rowCount = 1000;
+    fillBuckets(harness, buckets, rowCount);
+    long loadedBytes = disk.getUsedBytes();
+    disk.setCapacityBytes(7 * loadedBytes / 2);
+
+    for (int round = 0; round < 20; round++) {
+      updateLowerHalf(harness, buckets, rowCount, 4 * rowCount, random);
+      harness.flush();
+      assertThat(disk.getUsedBytes()).isLessThan(5 * loadedBytes / 2);
+    }
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
   void keepsRowsOfBucketThatOutgrowsCache() throws IOException {
     RandomGenerator random = new SplittableRandom(1);
     IndexHarness harness = openHarness(2 << 20, random);

@@ -100,7 +100,8 @@ class SharedWalTest {
 
   @Test
   void nearlyFullDiskRefusesWritesAndLeavesRoomForCompaction() {
-    fixture.disk.setCapacityBytes(12 * SEGMENT_SIZE);
+    // Two of these segments are the reserve.
+    fixture.disk.setCapacityBytes(14 * SEGMENT_SIZE);
     while (!fixture.wal.isFull()) {
       fixture.appendEntries(group, 4, 1000);
       fixture.sync();
@@ -110,6 +111,26 @@ class SharedWalTest {
     group.compact(group.getLastIndex(), new byte[0]);
     fixture.environment.runOneSecond();
     assertThat(fixture.wal.isFull()).isFalse();
+  }
+
+  @Test
+  void diskWithoutFreeSpaceStartsAndFreesSegments() throws IOException {
+    fixture.appendEntries(group, 200, 1000);
+    fixture.sync();
+    fixture.environment.runOneSecond();
+
+    for (int start = 0; start < 3; start++) {
+      fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+      assertSurvivesPowerLoss();
+      fixture.environment.runOneSecond();
+      assertThat(fixture.wal.isOutOfSpace()).isTrue();
+    }
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+    fixture.wal.getGroup(1).compact(200, new byte[0]);
+    fixture.environment.runOneSecond();
+
+    assertThat(fixture.wal.isFull()).isFalse();
+    assertSurvivesPowerLoss();
   }
 
   @Test
@@ -157,7 +178,9 @@ class SharedWalTest {
     for (int second = 0; second < 7; second++) {
       fixture.environment.runOneSecond();
     }
-    assertThat(fixture.disk.listAllFiles()).as("the active segment and two spare files").hasSize(3);
+    assertThat(fixture.disk.listAllFiles())
+        .as("the active segment, two spare files and the reserve")
+        .hasSize(4);
   }
 
   @Test

@@ -28,12 +28,20 @@ final class MergePolicy {
   /** Twice what the runs of a fully cached bucket take while all buckets are equally busy. */
   private static final int MAX_CACHED_SPACE_AMPLIFICATION = 4;
 
+  private static final double MAX_SCARCE_SPACE_AMPLIFICATION = 1.5;
   private static final int MAX_CACHED_RUN_COUNT = 48;
 
   private MergePolicy() {}
 
-  /** Returns the runs to merge, none of which is being merged, or an empty list. */
-  static List<Run> chooseRuns(RunPartition partition, List<Run> newestFirst) {
+  /**
+   * Returns the runs to merge, none of which is being merged, or an empty list.
+   *
+   * @param isSpaceScarce whether to merge a cached bucket early, while the output still fits
+   */
+  static List<Run> chooseRuns(
+      RunPartition partition, List<Run> newestFirst, boolean isSpaceScarce) {
+    double maxAmplification =
+        isSpaceScarce ? MAX_SCARCE_SPACE_AMPLIFICATION : MAX_CACHED_SPACE_AMPLIFICATION;
     int idleCount = 0;
     while (idleCount < newestFirst.size() && !newestFirst.get(idleCount).isMerging) {
       idleCount++;
@@ -45,7 +53,7 @@ final class MergePolicy {
         && dataLength >= MIN_TIER_LENGTH
         && (coverage.isPartial()
             ? hasOutgrownBase(partition.getGroupId(), newestFirst)
-            : dataLength / MAX_CACHED_SPACE_AMPLIFICATION > coverage.liveLength())) {
+            : (long) (dataLength / maxAmplification) > coverage.liveLength())) {
       return newestFirst;
     }
     // Tiny runs cost more in the manifest than in a merge.

@@ -46,6 +46,9 @@ final class MergeScheduler {
   /** Whether a bucket takes too much space. Confined to the executor. */
   private boolean isOverdue;
 
+  /** Whether the free space is below twice the size of the runs. Confined to the executor. */
+  private boolean isSpaceScarce;
+
   MergeScheduler(
       PausingExecutor executor, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
     pacer = new MergePacer(executor.getNanoTime());
@@ -99,6 +102,7 @@ final class MergeScheduler {
     try {
       // Half of the free space stays for the WAL and for flushes.
       long availableBytes = directory.getFreeBytes() / 2;
+      isSpaceScarce = availableBytes < directory.getTotalLength();
       for (int sizeClass = 0; sizeClass < hasJob.length; sizeClass++) {
         if (!hasJob[sizeClass]) {
           planJob(sizeClass, candidates, availableBytes);
@@ -110,7 +114,8 @@ final class MergeScheduler {
     Arrays.fill(waitingLengths, 0);
     for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
       long length =
-          Merge.getLength(MergePolicy.chooseRuns(candidate.getKey(), candidate.getValue()));
+          Merge.getLength(
+              MergePolicy.chooseRuns(candidate.getKey(), candidate.getValue(), isSpaceScarce));
       waitingLengths[getSizeClass(length)] += length;
     }
   }
@@ -122,7 +127,7 @@ final class MergeScheduler {
     for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
       RunPartition partition = candidate.getKey();
       List<Run> runs = candidate.getValue();
-      List<Run> inputs = MergePolicy.chooseRuns(partition, runs);
+      List<Run> inputs = MergePolicy.chooseRuns(partition, runs, isSpaceScarce);
       long length = Merge.getLength(inputs);
       if (inputs.isEmpty()
           || partition.isCorrupt
@@ -154,7 +159,7 @@ final class MergeScheduler {
             waitingLengths[job.sizeClass] + job.inputLength,
             catalog.getMaxRunCount(),
             nowNanos);
-    executor.executeAfter(isOverdue || isClosed ? 0 : pauseNanos, job);
+    executor.executeAfter(isOverdue || isSpaceScarce || isClosed ? 0 : pauseNanos, job);
   }
 
   private static int getSizeClass(long length) {

@@ -87,9 +87,11 @@ final class DiskFaults {
 
   private void damageRandomFile(SimulatedNode node) {
     MemoryDisk disk = node.getDisk();
-    // The node's identity and metadata are directly in the data directory.
+    // The node's identity and metadata are directly in the data directory. A reserve has no data.
     List<Path> files =
-        disk.listAllFiles().stream().filter(file -> file.getNameCount() > 2).toList();
+        disk.listAllFiles().stream()
+            .filter(file -> file.getNameCount() > 2 && !file.endsWith("reserve"))
+            .toList();
     if (files.isEmpty()) {
       return;
     }
