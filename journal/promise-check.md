@@ -115,6 +115,6 @@ two minutes, to 4.3 to 4.7 GiB for about 1 GB of rows, because a resident bucket
 | 1,028 s | The second server is killed. With no majority for 45 s, 550,000 requests fail. |
 
 There was no violation until the run was stopped at 1,150 s; the final comparison and `audit` did not run. The disk was too small, but two defects made it
-an outage, and both are open: a node cannot start on a full disk, and a running one cannot free space. The first guess for the latter, that
+an outage, and both have since been [fixed](full-disks.md): a node could not start on a full disk, and a running one could not free space. The first guess for the latter, that
 retained WAL is not released, was wrong. By the code, the WAL is cut only below the last index flush, which was two minutes old. The next flush needed about
 0.4 GiB per shard, and the WAL's reserve of four segments does not count it. The simulator's full disk is freed from outside, so it never showed this.

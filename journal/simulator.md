@@ -44,8 +44,7 @@ and 20 faults. The profile is flat: the largest item is JSON for the control pla
 | 1 of those | A sole survivor never got new replicas | It led in a lower term than the lost leader had, and the controller kept that leader's report. |
 | 1 of those | A bucket stayed unavailable | The new replica of an unfinished move counted as a lost disk ([empty disks](empty-disks.md)). |
 
-Losing the majority while replicas move is not in the committed schedules, because some of its
-outcomes rightly need an operator. A trial that also drained and added nodes before the loss failed
+A first trial of losing the majority while replicas move, after nodes were drained and added, failed
 10 of 2,000 seeds:
 
 | Seeds | Symptom | Cause |
@@ -55,9 +54,22 @@ outcomes rightly need an operator. A trial that also drained and added nodes bef
 | 2 | The same | The survivor had missed the removal of a voter, which had since deleted its replica. Voters that the placement no longer names now count as lost. |
 
 After these fixes, that trial failed none of 5,000 new seeds on `f3d1b5b`. Two failures of the 2,500
-seeds before it have no fix, and leave a bucket unavailable. In one, the survivor still did not know
-the joined node when the losses were declared. In the other, neither survivor had a log, and no
-replacement was started; presumably one counted as a lost disk, which was not traced.
+seeds before it left a bucket unavailable. In one, the survivor still did not know the joined node when
+the losses were declared; the runbook now has the operator wait until the status shows it. In the other, neither survivor had a log. That trial was not
+committed, so its seed cannot be repeated, and its cause is unknown.
+
+Seeds that end in 72 to 79 now run such a schedule (`LossDuringMoves`). Any two nodes may be lost, new ones included. In those from 76 on, the lagging node
+can also miss the table's creation, and survivors may crash after the loss. An `Operator` follows the runbook, and sees only the status.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 6125273 | **Two leaders in one term** | A survivor's round asked the placement's voters, but not its leaving replicas. The only newer log was on one of those, whose move had been cancelled. |
+| 5 of 2,000 | `node remove --lost` was refused for a node that `node list` showed | The call reached a node that had missed that node's join. It now adopts its peers' metadata first, and asks the members that it learns of. |
+| 4 of 2,000 | A group waited for a lost node | The operator had read the status only once, from a survivor that did not know that node yet. The runbook now says to repeat it. |
+| 6447675 | A running node never reached the controller again | It had been cut off while the controller moved to new nodes, and all nodes that it knew were lost. The controller now sends its metadata to silent members. |
+| 6305479 | A wiped node never joined | All of its seeds were lost nodes. The runbook now says to replace them. |
+
+Seeds that end in 80 to 83 fill several disks, which [found more](full-disks.md).
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
@@ -108,6 +120,15 @@ rows marked new had no such test before.
 | A learner's log ignored (new) | `learnerWithMostCompleteLogLeadsAfterLossOfMajority` |
 | A joined node forgotten (new) | `survivorLearnsOfNodeThatJoinedWhileItWasCutOff` |
 | A removed voter awaited (new) | `survivorDoesNotWaitForVoterWhoseRemovalItMissed` |
+| A leaving replica not asked (new) | `survivorAsksLeavingReplicaBeforeItLeadsAlone` |
+| A lost node that the called node did not know (new) | `nodeThatMissedTheJoinOfLostNodeDeclaresItLost` |
+| A node that knows only lost nodes (new) | `controllerFindsNodeThatKnowsOnlyLostNodes` |
+| No reserve (new) | `nodesStartOnFullDisksAndReleaseTheirWal`, `diskWithoutFreeSpaceStartsAndFreesSegments` |
+| A full follower appends (new) | `followerKeepsRoomToReleaseItsWalAfterBlobOutage`, `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
+| A full follower blocks a new term (new) | `followersOutOfSpaceLetNewLeaderCommitOlderEntries` |
+| One shard retains another's space (new) | `retainedWalGivesWayBeforeWritesAreRefused` |
+| The cut waits for a failing flush (new) | `indexBehindTheLogStartIsRebuiltExactly` |
+| Merges start too late to fit (new) | `mergesCachedBucketsEarlyWhenSpaceIsScarce` |
 | Writes starved by index misses (new) | `keysThatNeedReadOnlyAfterTheirPrefetchAreReadTogether` |
 | Expiry during a compaction (new) | `expiryWaitsForRunningCompaction` |
 

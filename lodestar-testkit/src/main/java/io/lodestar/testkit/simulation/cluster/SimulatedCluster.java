@@ -93,6 +93,11 @@ public final class SimulatedCluster {
     return startNode(listAddresses(nodes.size() + 1));
   }
 
+  /** Makes every node a seed, for the starts from now on. */
+  public void makeAllNodesSeeds() {
+    setSeeds(listAddresses(nodes.size()));
+  }
+
   /** Starts a node. From now on the first node is the only seed. */
   @CanIgnoreReturnValue
   public SimulatedNode addNodeThroughSoleSeed() {
@@ -239,11 +244,15 @@ public final class SimulatedCluster {
 
   @CanIgnoreReturnValue
   private SimulatedNode startNode(List<Address> seeds) {
-    settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
+    setSeeds(seeds);
     var node = new SimulatedNode(nodes.size() + 1, simulation, blobs, settings);
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  private void setSeeds(List<Address> seeds) {
+    settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
   }
 
   private void runWhen(BooleanSupplier condition, Runnable action) {

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final Machine MACHINE = new Machine(2, 64 << 20, 32 << 20);
 
+  /** A real process gives up on its last flush after this long too, such as on a full disk. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+
   /** Unwinds the task during which a process died. */
   private static final class ProcessDeath extends Error {
     private static final long serialVersionUID = 1L;
@@ -146,6 +149,7 @@ public final class SimulatedNode {
     SimulatedProcess stopping = getProcess();
     if (stopping.isRunning()) {
       getNode().stop().whenComplete((_, _) -> simulation.schedule(Duration.ZERO, stopping::kill));
+      simulation.schedule(STOP_TIMEOUT, stopping::kill);
     }
   }
 

@@ -210,7 +210,8 @@ public final class Workload {
     return null;
   }
 
-  private void writeToEveryBucket() {
+  /** Fails unless each bucket applies a write. */
+  public void writeToEveryBucket() {
     Set<Integer> writtenBuckets = new HashSet<>();
     for (long shop = -1; writtenBuckets.size() < buckets.size(); shop--) {
       var operation = new Operation(Operation.Kind.ADD_STOCK, new ItemKey(shop, 0), 1, "");

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
@@ -67,6 +68,11 @@ final class MajorityLoss {
     var workload = new Workload(cluster, random.nextInt(1, 5), 3);
     simulation.runFor(Duration.ofSeconds(2));
     return workload;
+  }
+
+  /** Returns the node that {@link #createTableWithoutLaggingNode} has cut off. */
+  Optional<SimulatedNode> findLaggingNode() {
+    return nodes.stream().skip(2).findFirst();
   }
 
   void run(Workload workload, RandomLoad.Shape shape) {

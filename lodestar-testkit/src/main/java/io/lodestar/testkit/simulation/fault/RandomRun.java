@@ -58,11 +58,24 @@ public final class RandomRun {
     int replicaCount = nodeCount == 5 && random.nextInt(3) == 0 ? 5 : 3;
     Map<String, String> settings = drawSettings(random);
     Set<FaultKind> kinds = drawFaultKinds(random);
-    // No random draw decides these two, so the other seeds keep their schedules.
-    boolean missesCreation = seed % 100 >= 95 && replicaCount == 3 && nodeCount > 3;
+    // No random draw decides these, so the other seeds keep their schedules.
+    boolean movesDuringLoss = seed % 100 >= 72 && seed % 100 <= 79 && replicaCount == 3;
+    boolean missesCreation =
+        (seed % 100 >= 95 || (movesDuringLoss && seed % 100 >= 76))
+            && replicaCount == 3
+            && nodeCount > 3;
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
+    boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
     boolean losesMajority =
-        missesCreation || hasFaultsDuringLoss || (replicaCount == 3 && random.nextInt(10) == 0);
+        !movesDuringLoss
+            && !fillsDisks
+            && (missesCreation
+                || hasFaultsDuringLoss
+                || (replicaCount == 3 && random.nextInt(10) == 0));
+    if (fillsDisks) {
+      settings.putAll(FullDisks.SETTINGS);
+      settings.put("index.memory", pick(random, "512KiB", "64MiB"));
+    }
     if (losesMajority) {
       // A move in progress could leave a group with no survivor.
       settings.put("repair.delay", "10m");
@@ -93,6 +106,10 @@ public final class RandomRun {
     try {
       if (losesMajority) {
         loss.run(workload, shape);
+      } else if (movesDuringLoss) {
+        new LossDuringMoves(cluster).run(workload, shape, loss.findLaggingNode());
+      } else if (fillsDisks) {
+        new FullDisks(cluster).run(workload);
       }
       var load = new RandomLoad(simulation, workload, shape);
       faults =

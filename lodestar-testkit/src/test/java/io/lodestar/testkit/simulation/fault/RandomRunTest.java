@@ -12,7 +12,7 @@ class RandomRunTest {
   /** Seeds that once failed; journal/simulator.md says why. */
   private static final long[] REGRESSION_SEEDS = {
     768, 1269, 11471, 13212, 13784, 21340, 100101, 102968, 200016, 403601, 2102717, 3025924,
-    3027058, 3032838, 3059585, 3060403, 3078924
+    3027058, 3032838, 3059585, 3060403, 3078924, 6125273, 6447675
   };
 
   @Test
@@ -31,6 +31,11 @@ class RandomRunTest {
   @Test
   void seedsWithHarderLossesOfMajorityKeepThePromises() {
     LongStream.range(87, 100).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
+  void seedsWithLossDuringMovesOrFullDisksKeepThePromises() {
+    LongStream.range(72, 84).parallel().forEach(RandomRunTest::runSeed);
   }
 
   @Test

@@ -1,0 +1,48 @@
+# Full disks
+
+## Problem
+
+A [soak](promise-check.md#the-third-soak-a-full-disk) filled its disks, and they stayed full: the WAL was cut only below the last index flush, and the flush
+needed the WAL's space. A node on such a disk did not start either. The simulator had missed both, because its full disks were always freed from outside.
+
+The first fix cut the tiered WAL without a flush. That is safe: a restart then finds an index behind its log, like a follower that has received a
+snapshot, and fills it from a peer or from history. `indexBehindTheLogStartIsRebuiltExactly` checks this for one and for all replicas, with expired changes and with
+the blob store down. The price is that all replicas may need history at once, so the cut now passes the flush only while a flush is failing.
+
+It was not enough. A new schedule fills several disks under load, with restarts and blob outages, and frees nothing from outside. It failed 86 of 100 seeds.
+
+## What was tried
+
+Each row adds to those above it. The schedule's load and segment size changed along the way, so the counts compare only roughly.
+
+| Change | Seeds that failed | What was left |
+|---|---|---|
+| None | 86 of 100 | 48 nodes did not start. Freeing a segment takes a WAL write, which failed too. |
+| A reserve file, mostly released at the first failed write. Followers stop appending. | 36 of 100 | The index and the other WALs took the released space. 11 were a fault of the schedule. |
+| Release only the length of the failed write, and repeat it at once | 19 of 60 | 12 were that fault of the schedule. Copies of live records used up the reserve. |
+| No large copies on a full disk | 9 of 100 | One shard retained the space that another lacked, since each counted its own spare files. |
+| Retention ends at a threshold that all shards share. Catch-up takes half of the reserve at most. | 19 of 200 | Bursts between two measurements. The simulated disk could exceed its capacity after a power loss. |
+| Count the appends since the last measurement; a reserve of two segments; no load while two disks are full | 3 of 200 | The controller's reserve of 256 KiB was too small. |
+| A reserve of at least 1 MiB | 2 of 600 | The limit below |
+
+## Real processes
+
+Three servers with two shards each ran on one VM of 7 cores, on ext4 volumes of 1.5 GiB, with 60,000 writes/s to a million keys. The load filled the volumes. Then came a
+blob outage until writes were refused, other files took the remaining space, all servers were killed and started, and the blob store returned. Each build ran once.
+
+| Build | Result |
+|---|---|
+| `32069d1`, the first fix alone | It released its WAL under load, but stayed full after the outage. No write succeeded again. |
+| With the reserve | Writes resumed, and stopped for good 30 s later. The index had grown to 1,040 MiB for about 240 MiB of rows, and no merge fitted. |
+| With earlier merges | The index stayed below 600 MiB. Writes resumed about 35 s after the blob store. 160 indexes were rebuilt from history, with no violation, and `audit` found no difference. |
+
+The three servers of the last run also started with 0 bytes free, from their spare files, and had free space again within 3 s. A start that needs the reserve has run only on simulated disks.
+
+## What remains
+
+A new leader tiers nothing until its term's first entry commits, so its followers must first take its predecessor's uncommitted entries. If a majority's disks are full
+of untiered WAL, those entries must fit in the reserve: 48 MiB per shard, while backpressure admits 64 MiB. Otherwise an operator has to add space. The simulated
+operator does so in exactly that state, which its segments of 256 KiB make far more common. Tiering before the first commit would remove the limit; it was not built.
+
+The controller's reserve is 2 MiB at most. One seed of 1,000 used it up, with a snapshot after every third entry and history files of 4 KiB. The schedule now keeps the
+default of 1,000 entries. A controller whose snapshot alone is larger could need an operator too.

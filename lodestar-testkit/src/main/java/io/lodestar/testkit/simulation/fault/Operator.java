@@ -1,0 +1,85 @@
+package io.lodestar.testkit.simulation.fault;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows "Declare a node lost" in {@code docs/runbook.md}. It knows which machines are destroyed,
+ * and learns everything else from the status, as {@code lodestar node list} shows it.
+ */
+final class Operator {
+  private static final Logger logger = LoggerFactory.getLogger(Operator.class);
+
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final Lodestar client;
+
+  Operator(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.workload = workload;
+    client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+  }
+
+  /** Waits until the status shows every running node that has joined the cluster as live. */
+  void awaitSurvivors() {
+    cluster.pollUntil(
+        "the status lists every survivor",
+        () -> {
+          List<Integer> liveIds =
+              fetchStatus().nodes().stream()
+                  .filter(NodeStatus::live)
+                  .map(listed -> listed.node().id())
+                  .toList();
+          return cluster.getNodes().stream()
+              .filter(node -> node.findMetadata().isPresent())
+              .allMatch(node -> liveIds.contains(node.getId()));
+        });
+  }
+
+  /**
+   * Declares each listed node lost whose machine is destroyed, and adds nodes until {@code
+   * replicaCount} can take replicas. A later status may call for more of both.
+   */
+  void repairCluster(int replicaCount) {
+    List<NodeStatus> listedNodes = fetchStatus().nodes();
+    List<SimulatedNode> usableNodes = new ArrayList<>(cluster.getNodes());
+    usableNodes.removeIf(SimulatedNode::isRemoved);
+    for (NodeStatus listed : listedNodes) {
+      SimulatedNode node = cluster.getNode(listed.node().id());
+      if (node.isRemoved()) {
+        declareLost(node);
+      } else if (listed.state() == NodeState.DRAINING) {
+        usableNodes.remove(node);
+      }
+    }
+    for (int nodeCount = usableNodes.size(); nodeCount < replicaCount; nodeCount++) {
+      cluster.addNode();
+    }
+  }
+
+  private void declareLost(SimulatedNode node) {
+    logger.info("Declaring {} lost", node);
+    var request = new AdminRpcs.RemoveNode(node.getId(), true);
+    workload.await(
+        node + " is declared lost",
+        client.getContext().callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
+    cluster.makeAllNodesSeeds();
+  }
+
+  private ClusterStatus fetchStatus() {
+    return workload.await(
+        "the status is known",
+        client.getContext().call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+  }
+}
