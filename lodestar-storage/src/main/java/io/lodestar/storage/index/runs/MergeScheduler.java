@@ -159,7 +159,10 @@ final class MergeScheduler {
             waitingLengths[job.sizeClass] + job.inputLength,
             catalog.getMaxRunCount(),
             nowNanos);
-    executor.executeAfter(isOverdue || isSpaceScarce || isClosed ? 0 : pauseNanos, job);
+    // A half-full disk is normal for buckets that are not cached, and their lookups need the
+    // device.
+    boolean isUrgent = isOverdue || (isSpaceScarce && job.hasCachedBucket());
+    executor.executeAfter(isUrgent || isClosed ? 0 : pauseNanos, job);
   }
 
   private static int getSizeClass(long length) {
@@ -188,6 +191,10 @@ final class MergeScheduler {
       this.inputLength = inputLength;
       this.sizeClass = sizeClass;
       this.merges = merges;
+    }
+
+    boolean hasCachedBucket() {
+      return merges.stream().anyMatch(merge -> !merge.getPartition().coverage.isPartial());
     }
 
     @Override
