@@ -59,6 +59,10 @@ public final class MemoryDisk implements Disk {
     this.capacityBytes = capacityBytes;
   }
 
+  public synchronized boolean hasCapacityLimit() {
+    return capacityBytes != Long.MAX_VALUE;
+  }
+
   /** Keeps none, some or all of the unsynced sectors and directory changes, in any combination. */
   public synchronized void losePower(RandomGenerator random) {
     double[] writeProbabilities = {0, 0.5, 0.9, 1};

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final Machine MACHINE = new Machine(2, 64 << 20, 32 << 20);
 
-  /** A real process gives up on its last flush after this long too, such as on a full disk. */
+  /**
+   * A real process gives up on its last flush after this long. Here it does so only on a disk that
+   * can be full, so that any other stop that hangs fails the test.
+   */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
 
   /** Unwinds the task during which a process died. */
@@ -149,7 +152,13 @@ public final class SimulatedNode {
     SimulatedProcess stopping = getProcess();
     if (stopping.isRunning()) {
       getNode().stop().whenComplete((_, _) -> simulation.schedule(Duration.ZERO, stopping::kill));
-      simulation.schedule(STOP_TIMEOUT, stopping::kill);
+      simulation.schedule(
+          STOP_TIMEOUT,
+          () -> {
+            if (disk.hasCapacityLimit()) {
+              stopping.kill();
+            }
+          });
     }
   }
 
