@@ -47,10 +47,23 @@ attack came near it.
 
 What might reach it: one connection per node instead of per shard, which halves the clients' packets; followers that keep no row cache; and sessions in one array per bucket.
 
-## Ten minutes at 240,000 writes/s
+## Runs of ten minutes
 
-Of 21 sampled windows of 5 s, 16 met every limit. Those at 205 s, 505 s and 535 s had a write p99 of 252, 61 and 65 ms, and in the first two the servers used one to two more
-cores. History compaction, which shares the device here, is the likely cause; that was not established. The run hit its time limit during the final comparison, so it has no report.
+No run had a violation or a failed request. Each server thread's CPU time and the device's counters were sampled every second, except in the first.
+
+| Writes/s | Build | Result |
+|---|---|---|
+| 240,000 | | Of 21 sampled windows of 5 s, 16 met every limit; three had a write p99 of 61 to 252 ms. The run hit its time limit during the final comparison. |
+| 200,000 | `32069d1` | Invalid: the host took 5 to 20 of the 32 cores, and the generator was saturated. Write p99 was 2.5 s. |
+| 200,000 | `aefd64c` | Seven minutes met every limit. In the other three, write p99 was 150, 51 and 85 ms. |
+| 200,000 | The same, with compaction limited to 16 MiB/s per node instead of 64 | One minute met every limit. The host was noisier, from before the first compaction. |
+
+In the third run, writes were slow from 270 to 310 s and at 600 s, which is when history was compacted, about 6 GB at a time. The device's time in flushes rose from 0.3 to
+0.8 s per second, while the lookups' p99 only doubled. So the WAL's fsyncs wait behind those of the blob store, which shares the device in this profile.
+
+Slower compaction did not help. With a quarter of the rate, the fourth run still had windows with a write p99 of 118 to 189 ms and a lookup p99 of 2 to 3 ms, and the compaction lasted
+twice as long. Three alternating pairs of short runs showed no difference either: with 1.2 GB to compact, write p99 stayed at 13 ms both ways in the two pairs without stolen CPU time.
+The change was not committed. Why the device slows down only in the larger compactions is unknown.
 
 ## Write-only
 
