@@ -45,6 +45,9 @@ final class HistoryModule implements ControllerModule {
         TieringRpcs.FENCE_BUCKET,
         (request, _) -> getPublisher(request.tableId()).fenceBucket(request));
     context.registerLeaderRpc(
+        TieringRpcs.GET_TIERED_OFFSETS,
+        (request, _) -> getPublisher(request.tableId()).getTieredOffsets(request));
+    context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
   }
 

@@ -158,7 +158,7 @@ final class TableHistory {
     checkPrecondition(stamp >= fence, "stamp %s is below the fence %s", stamp, fence);
   }
 
-  private int checkBucket(int bucket) {
+  int checkBucket(int bucket) {
     if (bucket < 0 || bucket >= epochs.length) {
       throw new RpcException(
           RpcError.INVALID_ARGUMENT, "bucket " + bucket + " is outside 0.." + (epochs.length - 1));

@@ -172,6 +172,26 @@ final class TablePublisher {
             });
   }
 
+  /**
+   * Answers from {@link #marked}, never from the published state: a forced recovery can revoke a
+   * commit that has no marker, and the caller deletes WAL below these offsets.
+   */
+  CompletableFuture<TieringRpcs.TieredOffsets> getTieredOffsets(
+      TieringRpcs.GetTieredOffsets request) {
+    if (!table.uuid().equals(request.tableUuid())) {
+      throw new RpcException(RpcError.NOT_FOUND, "table " + request.tableUuid() + " was dropped");
+    }
+    return checkRecovered()
+        .thenApply(
+            _ -> {
+              long[] offsets = requireNonNull(marked).head().tiered().offsets();
+              return new TieringRpcs.TieredOffsets(
+                  Arrays.stream(request.buckets())
+                      .mapToLong(bucket -> offsets[state.checkBucket(bucket)])
+                      .toArray());
+            });
+  }
+
   /** The state may be behind the markers until they have been compared once. */
   private CompletableFuture<Empty> checkRecovered() {
     if (marked != null) {

@@ -6,6 +6,7 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.server.bucket.HistoryFence;
 import java.util.List;
+import java.util.UUID;
 
 /** The calls with which a bucket's leader hands its changes to the controller's leader. */
 public final class TieringRpcs {
@@ -27,6 +28,14 @@ public final class TieringRpcs {
   /** Asks to refuse ranges of a bucket from epochs below {@code epoch}. */
   public record FenceBucket(int tableId, int bucket, int epoch) {}
 
+  /** Asks how far {@code buckets} are tiered. */
+  public record GetTieredOffsets(int tableId, UUID tableUuid, int[] buckets) {}
+
+  /**
+   * The offsets in a commit marker that has been written, in the order of the requested buckets.
+   */
+  public record TieredOffsets(long[] offsets) {}
+
   public static final RpcMethod<BeginFile, FileTerms> BEGIN_FILE =
       RpcMethod.of("history.beginFile", BeginFile.class, FileTerms.class, Permission.NODE);
 
@@ -38,6 +47,11 @@ public final class TieringRpcs {
   public static final RpcMethod<FenceBucket, HistoryFence.HistoryEnd> FENCE_BUCKET =
       RpcMethod.of(
           "history.fenceBucket", FenceBucket.class, HistoryFence.HistoryEnd.class, Permission.NODE);
+
+  /** Release 0.1.0 lacks this method. Its answer is also in the marker, for all buckets. */
+  public static final RpcMethod<GetTieredOffsets, TieredOffsets> GET_TIERED_OFFSETS =
+      RpcMethod.of(
+          "history.getTieredOffsets", GetTieredOffsets.class, TieredOffsets.class, Permission.NODE);
 
   private TieringRpcs() {}
 }

@@ -1,6 +1,7 @@
 package io.lodestar.server.tiering;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
@@ -29,8 +30,14 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FENCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The led buckets with changes to write, and the tables whose replicas await a marker. */
-  record BacklogReport(List<Backlog> backlogs, Set<Integer> untieredTableIds) {}
+  /**
+   * The tiering work of one shard.
+   *
+   * @param backlogs the led buckets with changes to write
+   * @param untieredTableIds the tables whose replicas await a marker
+   * @param groupIds all replicas, leaders and followers
+   */
+  record BacklogReport(List<Backlog> backlogs, Set<Integer> untieredTableIds, long[] groupIds) {}
 
   private final EventLoop loop;
   private final ControllerClient controller;
@@ -154,20 +161,21 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   }
 
   /** Passes the offsets of a commit marker to the table's replicas, leaders and followers. */
-  void advanceTieredOffsets(int tableId, long[] tieredOffsets) {
+  void advanceTieredOffsets(TableInfo table, int[] buckets, long[] tieredOffsets) {
     loop.execute(
         () -> {
-          for (Changelog changelog : List.copyOf(changelogs.values())) {
-            if (changelog.getTable().id() == tableId
-                && tieredOffsets[changelog.getBucket()] > changelog.getTieredOffset()) {
-              changelog.advanceTieredOffset(tieredOffsets[changelog.getBucket()]);
+          for (int index = 0; index < buckets.length; index++) {
+            Changelog changelog = changelogs.get(table.getGroupId(buckets[index]));
+            if (changelog != null && tieredOffsets[index] > changelog.getTieredOffset()) {
+              changelog.advanceTieredOffset(tieredOffsets[index]);
             }
           }
         });
   }
 
   private BacklogReport createReport() {
-    var report = new BacklogReport(new ArrayList<>(), new TreeSet<>());
+    var report =
+        new BacklogReport(new ArrayList<>(), new TreeSet<>(), changelogs.keySet().toLongArray());
     for (Changelog changelog : changelogs.values()) {
       long endOffset = changelog.getEndOffset();
       if (endOffset > changelog.getTieredOffset()) {

@@ -14,13 +14,12 @@ import io.lodestar.server.history.TieringRpcs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The tiering rounds and marker checks of one table on one node. Runs on the control loop. */
+/** The tiering rounds of one table on one node. Runs on the control loop. */
 final class TableTiering {
   private static final Logger LOG = LoggerFactory.getLogger(TableTiering.class);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -28,53 +27,37 @@ final class TableTiering {
   /** The first round of a node is this much earlier than that of the node with the id before it. */
   private static final long ROUND_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  /** A marker has an offset for every bucket, and every node reads it. */
-  private static final int MAX_MARKER_OFFSETS_PER_SECOND = 2000;
-
   private final TieringContext context;
   private final HistoryService history;
-  private final List<ShardTiering> shards;
+
   private final TableInfo table;
   private final Backoff roundBackoff;
-  private final Backoff markerBackoff;
-  private final long markerIntervalNanos;
+  private final TieredOffsetPoller offsetPoller;
   private long roundStartNanos;
-  private long markerCheckNanos;
+
   private boolean inRound;
   private boolean lastRoundFailed;
-  private boolean checkingMarker;
 
   TableTiering(
       TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
     this.context = context;
     this.history = history;
-    this.shards = shards;
+
     this.table = table;
-    String suffix = " of table '" + table.name() + "'";
-    long tickNanos = history.getTickNanos();
-    roundBackoff = new Backoff(context.loop(), "Tiering" + suffix, tickNanos);
-    markerBackoff = new Backoff(context.loop(), "Reading the commit marker" + suffix, tickNanos);
-    markerIntervalNanos =
-        Math.clamp(
-            TimeUnit.SECONDS.toNanos(table.bucketCount()) / MAX_MARKER_OFFSETS_PER_SECOND,
-            tickNanos / 2,
-            Math.max(tickNanos, context.intervalNanos()));
+    roundBackoff =
+        new Backoff(
+            context.loop(), "Tiering of table '" + table.name() + "'", history.getTickNanos());
+    offsetPoller = new TieredOffsetPoller(context, history, shards, table);
     long nowNanos = context.loop().getNanoTime();
     // All nodes get their first changes together, and would offer all their files together.
     roundStartNanos =
         nowNanos - (context.nodeId() - 1) * ROUND_SPACING_NANOS % context.intervalNanos();
-    markerCheckNanos = nowNanos - markerIntervalNanos;
   }
 
   /** Called periodically while a local replica has changes above its tiered offset. */
-  void poll(List<Backlog> backlogs) {
+  void poll(List<Backlog> backlogs, List<Integer> localBuckets) {
+    offsetPoller.poll(localBuckets);
     long now = context.loop().getNanoTime();
-    if (!checkingMarker
-        && !markerBackoff.isWaiting()
-        && now - markerCheckNanos >= markerIntervalNanos) {
-      markerCheckNanos = now;
-      checkMarker();
-    }
     long byteCount = backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
     boolean due =
         lastRoundFailed
@@ -84,22 +67,6 @@ final class TableTiering {
       roundStartNanos = now;
       startRound(backlogs, byteCount);
     }
-  }
-
-  /** Replicas learn their tiered offsets from the marker itself, so never before it is written. */
-  private void checkMarker() {
-    checkingMarker = true;
-    history
-        .readBlobStore(() -> Optional.ofNullable(history.getReader().findMarker(table.uuid())))
-        .whenComplete(
-            (marker, failure) -> {
-              checkingMarker = false;
-              markerBackoff.recordOutcome(failure);
-              if (failure == null && marker.isPresent()) {
-                long[] offsets = marker.get().tieredOffsets();
-                shards.forEach(shard -> shard.advanceTieredOffsets(table.id(), offsets));
-              }
-            });
   }
 
   /** Writes one file, or several in parallel if the node has fallen behind. */

@@ -2,6 +2,8 @@ package io.lodestar.server.tiering;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
@@ -117,6 +119,12 @@ public final class TieringService {
         requireNonNull(backlogsByTable.get(GroupIds.getTableId(backlog.groupId()))).add(backlog);
       }
     }
+    ListMultimap<Integer, Integer> bucketsByTable = ArrayListMultimap.create();
+    for (ShardTiering.BacklogReport shardReport : reports) {
+      for (long groupId : shardReport.groupIds()) {
+        bucketsByTable.put(GroupIds.getTableId(groupId), GroupIds.getBucket(groupId));
+      }
+    }
     reports.clear();
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
@@ -127,7 +135,7 @@ public final class TieringService {
             tables
                 .computeIfAbsent(
                     tableId, _ -> new TableTiering(context, history, shards, table.info()))
-                .poll(backlogs);
+                .poll(backlogs, bucketsByTable.get(tableId));
           }
         });
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
