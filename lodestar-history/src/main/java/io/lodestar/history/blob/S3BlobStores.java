@@ -7,6 +7,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.parquet.RangeSource;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,14 +35,19 @@ final class S3BlobStores {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Leaves most of the SDK's 50 connections to uploads and metadata. */
+  private static final int MAX_CONNECTION_COUNT = 100;
+
+  /** Leaves most connections to uploads, metadata and hedged requests. */
   private static final int READ_THREAD_COUNT = 16;
 
-  private record PresigningSigner(S3Presigner presigner) implements BlobStore.Signer {
+  /** {@code presigners} has one element for each index of {@code endpoints}. */
+  private record PresigningSigner(List<S3Presigner> presigners, EndpointSelector endpoints)
+      implements BlobStore.Signer {
     @Override
     public String signLocation(String location, Duration lifetime) {
       Matcher parts = parseLocation(location);
-      return presigner
+      return presigners
+          .get(endpoints.selectForClient())
           .presignGetObject(
               request ->
                   request
@@ -53,24 +60,24 @@ final class S3BlobStores {
 
     @Override
     public void close() {
-      presigner.close();
+      presigners.forEach(S3Presigner::close);
     }
   }
 
   private S3BlobStores() {}
 
   static BlobStore open(String location, S3Options options) {
-    parseLocation(location);
+    String bucket = parseLocation(location).group(1);
     AwsCredentialsProvider credentials =
         options.accessKey().isEmpty()
             ? DefaultCredentialsProvider.builder().build()
             : StaticCredentialsProvider.create(
                 AwsBasicCredentials.create(options.accessKey(), options.secretKey()));
     Region region = resolveRegion(options);
-    boolean customEndpoint = !options.endpoint().isEmpty();
+    List<String> urls = S3Options.splitUrls(options.endpoint());
     S3Configuration configuration =
         S3Configuration.builder()
-            .pathStyleAccessEnabled(customEndpoint)
+            .pathStyleAccessEnabled(!urls.isEmpty())
             .chunkedEncodingEnabled(false)
             .build();
     // Many S3-compatible services know only Content-MD5, not the SDK's newer checksums.
@@ -84,6 +91,7 @@ final class S3BlobStores {
             .addPlugin(LegacyMd5Plugin.create())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTION_COUNT)
                     .connectionTimeout(CONNECT_TIMEOUT)
                     .socketTimeout(SOCKET_TIMEOUT));
     S3Presigner.Builder presignerBuilder =
@@ -91,16 +99,22 @@ final class S3BlobStores {
             .credentialsProvider(credentials)
             .region(region)
             .serviceConfiguration(configuration);
-    if (customEndpoint) {
-      clientBuilder.endpointOverride(URI.create(options.endpoint()));
-      presignerBuilder.endpointOverride(URI.create(options.endpoint()));
+    List<S3Presigner> presigners = new ArrayList<>();
+    for (String url : urls) {
+      presigners.add(presignerBuilder.endpointOverride(URI.create(url)).build());
     }
-    var io = new S3FileIO(clientBuilder::build);
+    if (urls.isEmpty()) {
+      presigners.add(presignerBuilder.build());
+    } else {
+      clientBuilder.endpointOverride(URI.create(urls.getFirst()));
+    }
+    var client = new HedgingS3Client(clientBuilder.build(), bucket, urls);
+    var io = new S3FileIO(() -> client);
     io.initialize(Map.of("s3.checksum-enabled", "true"));
     return new BlobStore(
         io,
         location,
-        new PresigningSigner(presignerBuilder.build()),
+        new PresigningSigner(presigners, client.getEndpoints()),
         RangeSource.newReadExecutor(READ_THREAD_COUNT));
   }
 

@@ -8,6 +8,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.S3Options;
 import io.lodestar.history.iceberg.CurrentRowsView;
 import io.lodestar.history.iceberg.IcebergTables;
 import io.lodestar.history.iceberg.TableKind;
@@ -125,9 +126,10 @@ public final class IcebergCatalog implements HttpHandler {
   /** Tells readers where the S3 service is. They bring their own credentials. */
   private Map<String, String> createDefaults() {
     Map<String, String> defaults = new TreeMap<>();
-    String endpoint = node.config().get(Settings.S3_ENDPOINT);
-    if (!endpoint.isEmpty()) {
-      defaults.put("s3.endpoint", endpoint);
+    List<String> urls = S3Options.splitUrls(node.config().get(Settings.S3_ENDPOINT));
+    if (!urls.isEmpty()) {
+      // Iceberg takes one endpoint.
+      defaults.put("s3.endpoint", urls.get(node.self().id() % urls.size()));
       defaults.put("s3.path-style-access", "true");
     }
     return defaults;

@@ -389,7 +389,7 @@ public final class Settings {
           "blob.s3.endpoint",
           SettingType.STRING,
           "",
-          "The URL of an S3-compatible service other than Amazon's. Clients read from it too.");
+          "The URL of an S3-compatible service other than Amazon's. Clients read from it too. For a service on several machines without a load balancer, list their URLs, separated by commas.");
 
   public static final Setting<String> S3_REGION =
       define(
