@@ -13,7 +13,16 @@ import java.util.concurrent.CompletableFuture;
  */
 final class GroupBatch {
   /** A longer range is split, because one connection to a blob store has a low bandwidth. */
-  private static final int MAX_REQUEST_BYTES = 2 << 20;
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** A batch takes further row groups up to this length. */
+  private static final int MIN_BATCH_BYTES = 1 << 20;
+
+  /**
+   * A batch of one remote range grows up to this length. An erasure-coded store fetches whole
+   * blocks from its other machines, which for MinIO adds about 1 MiB to each request.
+   */
+  private static final int MAX_CONTIGUOUS_BATCH_BYTES = 8 << 20;
 
   /** A row group, with the offset of each field's chunk in the buffer. */
   private record Entry(int group, int[] chunkOffsets) {}
@@ -43,6 +52,17 @@ final class GroupBatch {
       offsets[field] = addChunk(chunks.get(field));
     }
     entries.add(new Entry(group, offsets));
+  }
+
+  /** Returns whether the batch should take no further row group. */
+  boolean isFull() {
+    if (length < MIN_BATCH_BYTES) {
+      return false;
+    }
+    int meanGroupBytes = length / entries.size();
+    return !file.isAsynchronous()
+        || ranges.size() > 1
+        || length > MAX_CONTIGUOUS_BATCH_BYTES - meanGroupBytes;
   }
 
   int getGroupCount() {

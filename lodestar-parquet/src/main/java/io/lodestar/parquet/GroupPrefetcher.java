@@ -23,9 +23,6 @@ final class GroupPrefetcher implements Closeable {
   private static final int MAX_REQUEST_COUNT = 32;
   private static final int MAX_FOOTER_REQUEST_COUNT = 32;
 
-  /** A batch takes no further row group at this length. */
-  private static final int MIN_BATCH_BYTES = 1 << 20;
-
   /** Consecutive slices of one file. {@code file} is null if it could not be opened. */
   private record Visit(
       List<FileSlice> slices, @Nullable OpenFile file, CompletableFuture<FileFooter> footer) {}
@@ -169,7 +166,7 @@ final class GroupPrefetcher implements Closeable {
 
   private void startFetch(Visit visit) {
     var next = new GroupBatch(requireNonNull(visit.file()), visit.footer().join(), fields);
-    while (nextListedIndex < listedGroups.size() && next.getLength() < MIN_BATCH_BYTES) {
+    while (nextListedIndex < listedGroups.size() && !next.isFull()) {
       next.addGroup(listedGroups.getInt(nextListedIndex++));
     }
     byte[] buffer = spareBuffer;

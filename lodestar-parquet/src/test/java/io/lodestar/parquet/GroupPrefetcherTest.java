@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GroupPrefetcherTest {
@@ -59,6 +60,29 @@ class GroupPrefetcherTest {
       // 64 footers and 32 row groups.
       assertThat(requestCount).hasValue(96);
     }
+  }
+
+  @Test
+  void adjacentRowGroupsShareLongRequests() throws IOException {
+    var wideTable = new RandomTable(11, 24, 100);
+    List<FileSlice> slices = wideTable.appendFile(10_000, IntStream.range(0, 24).toArray());
+    byte[] file = wideTable.getFile(slices.get(0).location());
+
+    FileOpener opener =
+        (location, fileLength) ->
+            RangeSource.withExecutor(
+                (position, array, offset, length) -> {
+                  if (position + length < fileLength) {
+                    chunkReadCount.incrementAndGet();
+                  }
+                  RangeSource.wrap(file).readFully(position, array, offset, length);
+                },
+                executor);
+
+    assertThat(RandomTable.decodeChanges(new ChangelogReader(opener, null, slices)))
+        .isEqualTo(wideTable.getChanges(slices));
+    assertThat(file.length).isGreaterThan(8 << 20);
+    assertThat(chunkReadCount.get()).isLessThanOrEqualTo(1 + file.length / (3 << 20));
   }
 
   @Test
