@@ -15,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Linux's congestion state after a loss. The only higher one follows a retransmission timeout.
+   */
+  private static final int TCP_CA_RECOVERY = 3;
 
   private final NettyEventLoop loop;
   private final Caller caller;
@@ -117,6 +123,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public boolean isWritable() {
     return writable && !closed;
+  }
+
+  @Override
+  public boolean isRecoveringFromLoss() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().caState() >= TCP_CA_RECOVERY;
   }
 
   @Override

@@ -18,6 +18,14 @@ public interface Connection {
   /** Returns false while the send queue is above its high-water mark, or once closed. */
   boolean isWritable();
 
+  /**
+   * Returns whether TCP is resending lost packets, or false if that is unknown. Unlike a delay, it
+   * shows congestion of the network, and not a busy process. It may cost a system call.
+   */
+  default boolean isRecoveringFromLoss() {
+    return false;
+  }
+
   /** Stops or resumes the delivery of frames, which pushes back on the sender. */
   void setReading(boolean reading);
 

@@ -53,6 +53,9 @@ public interface Changelog {
   /** Returns an estimate of the encoded size of the changes from {@code offset} to the end. */
   long estimateBytesFrom(long offset);
 
+  /** Returns the bytes that this replica has proposed as the leader, and not yet applied. */
+  long getBacklogBytes();
+
   /** Allows the deletion of the log below {@code offset}, once its commit marker is durable. */
   void advanceTieredOffset(long offset);
 

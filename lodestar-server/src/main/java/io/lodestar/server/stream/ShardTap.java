@@ -11,6 +11,7 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ final class ShardTap implements ChangelogListener {
   record ReadResult(List<ChangeBatch> batches, EventType eventType, long eventValue) {}
 
   private record Watch(BucketFeed feed, Epoch epoch) {}
+
+  // Only a hot bucket whose followers are slow to receive has both this backlog and this latency.
+  private static final long DELAYED_BACKLOG_BYTES = 1 << 20;
+  private static final long DELAYED_COMMIT_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
   private final EventLoop loop;
   private final StreamEndpoint endpoint;
@@ -53,6 +58,9 @@ final class ShardTap implements ChangelogListener {
     Watch watch = watches.get(changelog.getGroupId());
     if (watch == null) {
       return;
+    }
+    if (changelog.getBacklogBytes() >= DELAYED_BACKLOG_BYTES) {
+      reportReplicationDelay(watch.feed(), loop.getCurrentTimeMicros() - batch.timestampMicros());
     }
     if (watch.epoch().equals(changelog.getEpoch())) {
       endpoint.getInbox().addBatch(watch.feed(), changelog.getTable().schema(), batch);
@@ -133,6 +141,13 @@ final class ShardTap implements ChangelogListener {
     return range.startOffset() < changelog.getTieredOffset()
         ? new ReadResult(batches, EventType.IN_HISTORY, changelog.getTieredOffset())
         : new ReadResult(batches, EventType.NOT_LEADER, changelog.getLeaderId());
+  }
+
+  private void reportReplicationDelay(BucketFeed feed, long commitLatencyMicros) {
+    if (commitLatencyMicros > DELAYED_COMMIT_MICROS) {
+      long latencyNanos = TimeUnit.MICROSECONDS.toNanos(commitLatencyMicros);
+      endpoint.getLoop().execute(() -> endpoint.recordReplicationDelay(feed, latencyNanos));
+    }
   }
 
   private void endWatch(Changelog changelog, EventType reason) {

@@ -38,6 +38,7 @@ final class StreamEndpoint {
   private final FrameAssembler frameAssembler = new FrameAssembler();
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
+  private final SubscriberThrottle throttle;
   private final @Nullable ShardTap[] taps;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
@@ -59,6 +60,7 @@ final class StreamEndpoint {
     cache = new CatchUpCache(loop, cacheBytes);
     publisher = new Publisher(cache.getPublishedBlocks(), compression);
     catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache, compression);
+    throttle = new SubscriberThrottle(loop.getNanoTime());
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
     lastPublicationNanos = loop.getNanoTime();
@@ -84,6 +86,16 @@ final class StreamEndpoint {
     return frameAssembler;
   }
 
+  boolean isSuspended(Subscriber subscriber) {
+    return throttle.isSuspended(subscriber);
+  }
+
+  void recordReplicationDelay(BucketFeed feed, long commitLatencyNanos) {
+    if (feed.getReaders().size() > SubscriberThrottle.MIN_ACTIVE_COUNT) {
+      throttle.recordReplicationDelay(loop.getNanoTime(), commitLatencyNanos);
+    }
+  }
+
   void addShard(int shardIndex, ShardTap tap) {
     taps[shardIndex] = tap;
   }
@@ -91,6 +103,7 @@ final class StreamEndpoint {
   ConnectionListener accept(Connection connection) {
     var subscriber = new Subscriber(this, connection);
     subscribers.add(subscriber);
+    throttle.addSubscriber(subscriber);
     scheduleHeartbeat();
     return subscriber;
   }
@@ -102,6 +115,7 @@ final class StreamEndpoint {
   /** {@code channel} is null if the connection closed before it subscribed. */
   void removeSubscriber(Subscriber subscriber, @Nullable Channel channel) {
     subscribers.remove(subscriber);
+    throttle.removeSubscriber(subscriber);
     if (channel != null) {
       channel.removeSubscriber(subscriber);
       if (channel.isEmpty()) {
@@ -154,6 +168,7 @@ final class StreamEndpoint {
   private void sendHeartbeats() {
     heartbeatScheduled = false;
     cache.evictBlocks();
+    throttle.resumeIfDue(loop.getNanoTime());
     List.copyOf(subscribers).forEach(Subscriber::sendHeartbeat);
     for (int shardIndex = 0; shardIndex < taps.length; shardIndex++) {
       probeShard(shardIndex);

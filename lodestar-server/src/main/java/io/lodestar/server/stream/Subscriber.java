@@ -111,6 +111,10 @@ final class Subscriber implements ConnectionListener {
     return connection.getCaller().hasPermission(Permission.READ, tableName);
   }
 
+  boolean isRecoveringFromLoss() {
+    return connection.isRecoveringFromLoss();
+  }
+
   boolean canCatchUp() {
     return !laggingReaders.isEmpty()
         && canSend()
@@ -118,7 +122,7 @@ final class Subscriber implements ConnectionListener {
   }
 
   private boolean canSend() {
-    return creditBytes > 0 && connection.isWritable();
+    return creditBytes > 0 && connection.isWritable() && !endpoint.isSuspended(this);
   }
 
   @Nullable BucketReader findReader(BucketFeed feed) {

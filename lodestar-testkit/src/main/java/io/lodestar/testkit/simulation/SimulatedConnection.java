@@ -37,6 +37,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
 
   private long queuedBytes;
+  private long recoveryEndNanos;
   private boolean writable = true;
   private boolean reading = true;
   private boolean deliveryPending;
@@ -94,6 +95,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean isWritable() {
     return writable && !closed;
+  }
+
+  @Override
+  public boolean isRecoveringFromLoss() {
+    return simulation.getNanoTime() < recoveryEndNanos;
   }
 
   @Override
@@ -173,7 +179,11 @@ final class SimulatedConnection implements Connection {
   }
 
   private void addPacket(byte @Nullable [] frame) {
+    long lostFrameCount = network.getLostFrameCount();
     packets.add(new Packet(network.drawArrivalNanos(), frame));
+    if (network.getLostFrameCount() > lostFrameCount) {
+      recoveryEndNanos = packets.getLast().arrivalNanos;
+    }
     startDelivery();
   }
 

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
   private long maxLatencyNanos = 200_000;
   private double lossProbability;
   private long frameCount;
+  private long lostFrameCount;
   private FrameFilter frameFilter = FrameFilter.NONE;
 
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
@@ -168,9 +169,14 @@ public final class SimulatedNetwork {
     blockedConnections.add(connection);
   }
 
+  long getLostFrameCount() {
+    return lostFrameCount;
+  }
+
   long drawArrivalNanos() {
     frameCount++;
     boolean lost = lossProbability > 0 && random.nextDouble() < lossProbability;
+    lostFrameCount += lost ? 1 : 0;
     return simulation.getNanoTime()
         + random.nextLong(maxLatencyNanos / 4, maxLatencyNanos)
         + (lost ? RETRANSMISSION_NANOS : 0);

@@ -23,6 +23,7 @@ final class FakeChangelog implements Changelog {
   Epoch epoch = new Epoch(0, 0);
   boolean leading = true;
   long timestampMicros = 1;
+  long backlogBytes;
   int readCount;
   long readChangeCount;
   Executor readExecutor = Runnable::run;
@@ -133,6 +134,11 @@ final class FakeChangelog implements Changelog {
   @Override
   public void confirmEndOffset(LongConsumer callback) {
     callback.accept(leading ? getEndOffset() : NOT_LEADER);
+  }
+
+  @Override
+  public long getBacklogBytes() {
+    return backlogBytes;
   }
 
   @Override
