@@ -30,16 +30,25 @@ They often took more than their 10 s timeout there. All nodes received their fir
 blob store, for which there were four threads of low priority. That explains it if a request takes 27 ms, which is within that run's round trip p99; it was not measured.
 The requests now have eight threads of their own, and the nodes' first rounds are 40 ms apart.
 
+## Tiered offsets
+
+Every node used to read each table's commit marker, which has an offset per bucket: 64,000 offsets every 30 s on each of 1,000 nodes. The reason was that a replica
+deletes WAL only on the evidence of a marker, since a forced recovery can revoke a commit that has none.
+
+| Option | Assessment |
+|---|---|
+| Read the marker less often | The first version. It only divides the cost by six. |
+| Split the marker into pages | Not built. A node's buckets are scattered over all pages. |
+| Write one marker per node | Not built. A commit would need a request per node, and a new stored format. |
+| The controller's leader quotes a marker that it has written, for the caller's buckets | Built. The evidence is the same, and no stored format changes. If the call fails, the node reads the marker. |
+
+Simulated, with 8 buckets per node and a commit every few seconds, a node read 306 B/s at 6 nodes and 3,705 B/s at 120. It now receives 161 and 162 B/s. The controller answers one call per node,
+table and interval. The wire fuzzer found that a response with too few offsets stopped the node; it now counts as a failed call.
+
 ## What still grows with the square of the node count
 
-With a fixed number of buckets per node, two things are linear on each node, and so quadratic in total.
-
-| Cost per node | At 1,000 nodes and 64,000 buckets | Why it stays |
-|---|---|---|
-| The placement of all buckets | 550 kB on the wire, about twice per new table; 640 B for a later change of 32 buckets | Any node can route clients, and can restore a lost controller. Nodes relay it to each other. |
-| Each table's commit marker, with an offset per bucket | 64,000 offsets every 30 s. It was every 5 s; the interval now grows with the bucket count, up to `tiering.interval`. | A replica deletes WAL only on the evidence of the marker itself. |
-
-Neither is on the path of a request. Both would need partitioning at ten times that size.
+Nothing periodic. Every node holds the placement of all buckets, so that it can route any client and restore a lost controller. At 1,000 nodes and 64,000 buckets that is 550 kB on the wire, about
+twice per new table, and 640 B for a later change of 32 buckets. Nodes relay it to each other. It would need partitioning at ten times that size.
 
 ## Balancing under skew
 

@@ -60,8 +60,8 @@ This followed [the experiments on a sixth of the fleet](packet-rate.md#second-at
   one generator machine had a steal time of two of its four cores. Delivery rose to 13 s, and the dispatch lag to 2.2 ms, which flags the run.
 - **The blob store.** Its 12 machines of 3 cores sent 950 MB/s in all, much of it to each other, for erasure coding. Three commits failed with read timeouts, and the lag
   rose to 262 s in the last four minutes. A longer run would probably have exceeded the limit.
-- **The ramp with defaults failed writes** from 2.5M/s: about 6,000 a second, and every reported one in one bucket, until the hot set changed. One of its leader's peers was unreachable at times. The likely cause is
-  the limit of 2 MiB in flight per follower, on a saturated link; it was not confirmed.
+- **The ramp with defaults failed writes** from 2.5M/s: about 6,000 a second, and every reported one in one bucket, until the hot set changed. One of its leader's peers was unreachable at times. The guess was
+  the limit of 2 MiB in flight per follower. [It was wrong](hot-buckets.md).
 - The controller's leader was the machine that was destroyed. One election replaced it, within 3 s.
 
 ## The misses
@@ -70,6 +70,6 @@ This followed [the experiments on a sixth of the fleet](packet-rate.md#second-at
 |---|---|---|
 | Write p99 125 ms, lookup p99 101 ms | The tunnel's packet rate. Its two threads are each 70 to 80% busy, and a bare round trip has a p99 of 46 ms. The hardware does not forbid the limits: the same bytes in few packets have 6.6 ms. | Flush limits, fixed and adaptive, at each queue: no clear gain at p99, and lookups up to 17 ms slower in the median. Writes and results that wait by the round trip: a quarter fewer packets, and lookup p99 from 116 to 85 ms with four shards; kept. Fewer shards: 110 to 61 ms for writes from four to two, which is now the default; 89 and 54 ms with one and zstd on the fleet. A lease: lookup p99 from 47 to 38 ms, but unsafe. |
 | Delivery p99 180 to 260 ms | The write's latency, and then a publication every 36 ms | A flush limit for streams: 128 ms against 130. Publication every 20 ms: 123; every 10 ms: 113. One shard and zstd on the fleet: 155 against 190. |
-| Cold readers at 0.55M changes/s; as-of queries of 52 s | Probably the blob store, as above; the readers' machines had idle cores | Only one: 32 requests in flight, which raised it from 0.37M, and cut queries from 192 s. Untried: a larger blob store, and reading a tiered file once for all its buckets. |
+| Cold readers at 0.55M changes/s; as-of queries of 52 s | One machine of the blob store relayed all of a reader's bytes, and fetched them twice | 32 requests in flight raised it from 0.37M, and cut queries from 192 s. [Later attacks](cold-reads.md#cold-reads-from-an-erasure-coded-store) doubled the rate on a smaller cluster. |
 | Latency of a second on one-core nodes | Tunnel, hypervisor and compiler leave under half a core for requests | Flush limits, no optimizing compiler, and background threads at full weight: see the runs above. None came near the limits. |
 | 750 nodes: the final comparison, and the generator above 3M/s | One thread per client serves 750 connections and 50,000 queues | None. The run was not repeated. |
