@@ -111,6 +111,9 @@ in sequence, through a reader's endpoint.
 
 The kept version ends a batch before 8 MiB, because a compacted row group alone can have that length. Fetching further ahead gained little, and slowed scans and commits.
 
+**Cost:** longer requests mean fewer connections. On the simulated store that sends 25 MB/s per request, a stream now reads 1.7, 2.4, 2.6 and 2.6 million changes/s. The previous code read
+2.1, 3.4, 3.4 and 3.7 a few minutes earlier. Fetching 32 MiB ahead would restore the number of requests in flight, for more memory; it was not tried on that store.
+
 "Before" is nearly twice as fast as the fleet was. Its store had more files than page cache, and its readers shared their machines with the load. So these figures do not prove the fleet's rate.
 
 ## Commits
