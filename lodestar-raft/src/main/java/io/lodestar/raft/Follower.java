@@ -6,9 +6,12 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Message.Append;
 import io.lodestar.raft.Message.AppendAccepted;
 import io.lodestar.raft.Message.AppendRejected;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving side of replication, for the leader of the current term. */
 final class Follower {
+  private record DroppedEntry(long leaderTerm, long index, long entryTerm, int byteCount) {}
+
   private final ReplicaState state;
 
   /**
@@ -18,8 +21,8 @@ final class Follower {
 
   private long verifiedTerm = -1;
 
-  /** The last term in which an entry was dropped for lack of space. */
-  private long droppingTerm = -1;
+  /** The last command that was dropped for lack of space. */
+  private @Nullable DroppedEntry dropped;
 
   private long acknowledgedIndex;
   private boolean acknowledgedReady;
@@ -32,7 +35,7 @@ final class Follower {
   void onAppend(int leaderId, Append append) {
     RaftLog log = state.log;
     long index = append.previousIndex();
-    if (droppingTerm == state.term && index > verifiedIndex && state.context.isOutOfSpace()) {
+    if (index > verifiedIndex && isDropping(append)) {
       // A rejection would only make the leader send the dropped entries again.
       state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
       return;
@@ -55,8 +58,9 @@ final class Follower {
       index++;
       if (index > log.getLastIndex()
           || (index > log.getStartIndex() && log.getTerm(index) != entry.term())) {
-        if (state.context.isOutOfSpace() && !canUseReserve(append, index, entry)) {
-          droppingTerm = state.term;
+        int byteCount = entry.payload().length;
+        if (entry.type() == Entry.COMMAND && !hasSpace(append, index, entry.term(), byteCount)) {
+          dropped = new DroppedEntry(state.term, index, entry.term(), byteCount);
           index--;
           break;
         }
@@ -81,6 +85,12 @@ final class Follower {
     }
     recordMatch(index);
     acknowledgmentRequested = true;
+  }
+
+  /** Forgets what is known to equal the leader's log. */
+  void forgetMatch() {
+    verifiedTerm = -1;
+    dropped = null;
   }
 
   boolean needsAcknowledgment() {
@@ -117,14 +127,23 @@ final class Follower {
   }
 
   /**
-   * A leader must commit its term's first entry before any replica can apply, tier and compact the
-   * entries before it, so those may use the last free space.
+   * Returns whether a command of {@code entryTerm} may be appended. A leader must commit its term's
+   * first entry before any replica can apply, tier and compact the entries before it, so those may
+   * use the reserve.
    */
-  private boolean canUseReserve(Append append, long index, Entry entry) {
-    return entry.type() != Entry.COMMAND
+  private boolean hasSpace(Append append, long index, long entryTerm, int byteCount) {
+    return !state.context.isOutOfSpace()
         || (index > append.commitIndex()
-            && entry.term() < append.term()
-            && state.context.hasReserveFor(entry.payload().length));
+            && entryTerm < append.term()
+            && state.context.hasReserveFor(byteCount));
+  }
+
+  /** Returns true while the leader would resend the dropped entry in vain. */
+  private boolean isDropping(Append append) {
+    return dropped != null
+        && dropped.leaderTerm() == state.term
+        && dropped.index() > verifiedIndex
+        && !hasSpace(append, dropped.index(), dropped.entryTerm(), dropped.byteCount());
   }
 
   private void recordMatch(long index) {

@@ -77,11 +77,16 @@ final class Recovery {
   /** Starts the round that {@link #trustsQuorum} waits for, unless it has started. */
   void checkReducedQuorum() {
     if (!trustsQuorum() && !roundOpen) {
-      state.recovering = true;
-      state.saveHardState();
-      bound = null;
-      startRound();
+      restart();
     }
+  }
+
+  /** Sets the mark, and takes no part until a new round is complete. */
+  void restart() {
+    state.recovering = true;
+    state.saveHardState();
+    bound = null;
+    startRound();
   }
 
   void startRound() {

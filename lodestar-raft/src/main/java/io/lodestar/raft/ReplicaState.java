@@ -156,6 +156,12 @@ final class ReplicaState {
     syncNeeded = true;
   }
 
+  /** Makes the log that of a new replica, without a configuration. */
+  void discardLog() {
+    limitDurableIndex(0);
+    reset(LogStart.createInitial(Configuration.UNKNOWN));
+  }
+
   void requireSnapshot() {
     appliedIndex = log.getStartIndex();
     snapshotPending = true;

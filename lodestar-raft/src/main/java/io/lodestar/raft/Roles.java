@@ -160,9 +160,29 @@ final class Roles {
   }
 
   private void onRecoveryRequest(int senderId, RecoveryRequest request) {
+    discardUnelectableLog();
     recovery.onRequest(senderId, request);
     if (request.firstRound()) {
       onPeerReset(senderId);
+    }
+  }
+
+  /**
+   * A new replica's log names it only once it has nearly caught up. If the majority is lost before
+   * that, it cannot be elected, and the next leader may replace entries that it holds as committed.
+   * That leader needs this replica's answer first, so the log is gone by then.
+   */
+  private void discardUnelectableLog() {
+    boolean hasLeader =
+        state.leaderId != NodeInfo.NO_NODE
+            && !state.context.getLostNodes().contains(state.leaderId);
+    if (!hasLeader
+        && state.log.getLastIndex() > 0
+        && !state.membership.getLatest().isMember(state.selfId)
+        && state.membership.isQuorumReduced()) {
+      state.discardLog();
+      follower.forgetMatch();
+      recovery.restart();
     }
   }
 

@@ -18,6 +18,7 @@ final class ModelNode implements RaftContext {
   MemoryLog log;
   boolean ready = true;
   boolean outOfSpace;
+  boolean hasReserve = true;
   boolean applies = true;
 
   /** If false, the disk stalls once the recovering mark has been cleared in memory. */
@@ -190,7 +191,7 @@ final class ModelNode implements RaftContext {
 
   @Override
   public boolean hasReserveFor(int byteCount) {
-    return true;
+    return hasReserve;
   }
 
   @Override

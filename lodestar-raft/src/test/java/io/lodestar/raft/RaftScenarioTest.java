@@ -286,6 +286,39 @@ class RaftScenarioTest {
     assertThat(third.raft.getAppliedIndex()).isGreaterThan(index);
   }
 
+  /** The fourth has only the leader's snapshot, which is older than the entry that adds it. */
+  @Test
+  void newReplicaDiscardsSnapshotThatIsAheadOfTheSurvivor() {
+    ModelNode fourth = cluster.getNode(4);
+    cluster.isolate(third.id);
+    for (int i = 0; i < 5; i++) {
+      cluster.propose(first);
+    }
+    cluster.runTicks(4);
+    first.compactLog();
+    first.crash();
+    second.crash();
+    fourth.crash();
+    fourth.image = new MemoryLog.Image(HardState.INITIAL, first.log.getStart(), List.of());
+    cluster.heal();
+    cluster.restart(fourth);
+    setPlacement(new Placement(2, List.of(2, 3, 4), List.of(1), false));
+    assertThat(fourth.log.getLastIndex()).isGreaterThan(third.log.getLastIndex());
+    cluster.allowLossOfCommittedEntries();
+
+    third.setLostNodes(Set.of(first.id, second.id));
+    fourth.setLostNodes(Set.of(first.id, second.id));
+    cluster.runTicks(60);
+    long index = 0;
+    for (int i = 0; i < 10; i++) {
+      index = cluster.propose(third);
+    }
+    cluster.runTicks(10);
+
+    assertThat(fourth.raft.getAppliedIndex()).isEqualTo(index);
+    assertThat(fourth.raft.getLatestConfiguration()).isEqualTo(third.raft.getLatestConfiguration());
+  }
+
   @Test
   void groupMovesToReplicaThatKnowsNoMember() {
     ModelNode fourth = cluster.getNode(4);
@@ -367,8 +400,11 @@ class RaftScenarioTest {
     assertThat(third.raft.getCommitIndex()).isEqualTo(droppedIndex);
   }
 
-  @Test
-  void followersOutOfSpaceLetNewLeaderCommitOlderEntries() {
+  /** Unsynced entries count against the reserve, so it can be short for a moment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followersOutOfSpaceLetNewLeaderCommitOlderEntries(boolean isReserveShortAtFirst) {
+    second.hasReserve = !isReserveShortAtFirst;
     second.outOfSpace = true;
     third.outOfSpace = true;
     long index = cluster.propose(first);
@@ -379,6 +415,11 @@ class RaftScenarioTest {
     third.crash();
     cluster.restart(first);
     cluster.runTicks(100);
+    if (isReserveShortAtFirst) {
+      assertThat(first.raft.getCommitIndex()).isLessThan(index);
+      second.hasReserve = true;
+      cluster.runTicks(20);
+    }
 
     assertThat(first.raft.getCommitIndex()).isGreaterThan(index);
   }

@@ -73,7 +73,7 @@ final class SpaceReserve {
    * all steps.
    */
   synchronized void fill(long targetBytes, long availableBytes) throws IOException {
-    if (filledBytes >= targetBytes) {
+    if (!depleted && filledBytes >= targetBytes) {
       return;
     }
     try (DiskFile file = disk.exists(path) ? disk.openFile(path) : disk.createFile(path)) {
