@@ -57,9 +57,11 @@ No run had a violation or a failed request. Each server thread's CPU time and th
 | 200,000 | `32069d1` | Invalid: the host took 5 to 20 of the 32 cores, and the generator was saturated. Write p99 was 2.5 s. |
 | 200,000 | `aefd64c` | Seven minutes met every limit. In the other three, write p99 was 150, 51 and 85 ms. |
 | 200,000 | The same, with compaction limited to 16 MiB/s per node instead of 64 | One minute met every limit. The host was noisier, from before the first compaction. |
+| 150,000 | `7b0a071` | Another machine, whose host took up to 1.8 cores, and on which a write cost 43 µs instead of 31. Two minutes met every limit; lookup p99 was 5.2 ms. |
+| 150,000 | `7b0a071` | Eight minutes met every limit. One had a lookup p99 of 3.2 ms, while the host took 3 cores. One had a write p99 of 62 ms, during compaction. |
 
 In the third run, writes were slow from 270 to 310 s and at 600 s, which is when history was compacted, about 6 GB at a time. The device's time in flushes rose from 0.3 to
-0.8 s per second, while the lookups' p99 only doubled. So the WAL's fsyncs wait behind those of the blob store, which shares the device in this profile.
+0.8 s per second, while the lookups' p99 only doubled. So the WAL's fsyncs seem to wait behind those of the blob store, which shares the device in this profile. No run had the blob store on another device.
 
 Slower compaction did not help. With a quarter of the rate, the fourth run still had windows with a write p99 of 118 to 189 ms and a lookup p99 of 2 to 3 ms, and the compaction lasted
 twice as long. Three alternating pairs of short runs showed no difference either: with 1.2 GB to compact, write p99 stayed at 13 ms both ways in the two pairs without stolen CPU time.
