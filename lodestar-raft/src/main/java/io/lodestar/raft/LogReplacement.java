@@ -30,7 +30,10 @@ final class LogReplacement {
   }
 
   void onRecoveryRequest(int nodeId) {
-    requesters.add(nodeId);
+    // An answer that names no lost node lets nobody start a log.
+    if (!state.context.getLostNodes().isEmpty()) {
+      requesters.add(nodeId);
+    }
   }
 
   /** Returns true if this replica must start the log. No answer may contain a configuration. */
@@ -59,6 +62,6 @@ final class LogReplacement {
 
   private static boolean hasNeverHadLog(Map<Integer, RecoveryResponse> answers, int nodeId) {
     RecoveryResponse answer = answers.get(nodeId);
-    return answer != null && !answer.dataLost();
+    return answer != null && !answer.dataLost() && !answer.lostNodes().isEmpty();
   }
 }

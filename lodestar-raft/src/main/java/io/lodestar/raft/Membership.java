@@ -120,6 +120,16 @@ final class Membership {
         : removeLostNodes(configuration.voters());
   }
 
+  /**
+   * Returns true if {@code configuration} has lost its majority, and the placement shows that its
+   * member {@code nodeId}, which is not lost, has left the group since.
+   */
+  boolean hasDeparted(Configuration configuration, int nodeId) {
+    return !context.getLostNodes().contains(nodeId)
+        && hasLostMajority(configuration)
+        && removeDepartedNodes(configuration, List.of(nodeId)).isEmpty();
+  }
+
   private boolean hasLostMajority(Configuration configuration) {
     return removeDepartedNodes(configuration, configuration.voters()).size()
         <= configuration.voters().size() / 2;

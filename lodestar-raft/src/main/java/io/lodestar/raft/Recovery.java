@@ -181,8 +181,20 @@ final class Recovery {
   private boolean isAwaited(int nodeId) {
     return nodeId != state.selfId
         && !answers.containsKey(nodeId)
+        && !hasDeparted(nodeId)
         && !(state.context.getLostNodes().contains(nodeId)
             && answers.values().stream().allMatch(answer -> answer.lostNodes().contains(nodeId)));
+  }
+
+  /** A learner that was cut off until its removal has no tombstone, and would never answer. */
+  private boolean hasDeparted(int nodeId) {
+    List<Configuration> memberships =
+        listConfigurations().stream()
+            .filter(configuration -> configuration.isMember(nodeId))
+            .toList();
+    return !memberships.isEmpty()
+        && memberships.stream()
+            .allMatch(configuration -> state.membership.hasDeparted(configuration, nodeId));
   }
 
   private void completeRoundIfAnswered() {

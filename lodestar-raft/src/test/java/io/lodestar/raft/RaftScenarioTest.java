@@ -319,6 +319,54 @@ class RaftScenarioTest {
     assertThat(fourth.raft.getLatestConfiguration()).isEqualTo(third.raft.getLatestConfiguration());
   }
 
+  /** The fourth was cut off for as long as it was a learner, so it has not even a tombstone. */
+  @Test
+  void survivorDoesNotWaitForLearnerThatNeverOpenedItsReplica() {
+    first.crash();
+    second.crash();
+    third.crash();
+    cluster.getNode(4).crash();
+    var configuration = new Configuration(0, 0, List.of(1, 2, 3), List.of(4), 2, 0);
+    third.image =
+        new MemoryLog.Image(
+            third.image.hardState(), LogStart.createInitial(configuration), List.of());
+    cluster.placement = new Placement(3, List.of(1, 2, 3), false);
+    cluster.allowLossOfCommittedEntries();
+    cluster.restart(third);
+
+    third.setLostNodes(Set.of(first.id, second.id));
+    third.raft.setSurvivors(List.of(third.id));
+    cluster.runTicks(60);
+
+    assertThat(cluster.findLeader()).isSameAs(third);
+  }
+
+  /** The second is a new replica of a move that is then cancelled. It deletes its replica. */
+  @Test
+  void requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog() {
+    ModelNode fourth = cluster.getNode(4);
+    cluster.nodes.forEach(ModelNode::crash);
+    cluster.allowLossOfCommittedEntries();
+    cluster.placement = new Placement(2, List.of(1, 2, 4), false);
+    for (ModelNode node : List.of(second, fourth)) {
+      node.image =
+          new MemoryLog.Image(
+              new HardState(0, HardState.NO_VOTE, true, false, 0),
+              MemoryLog.Image.EMPTY.start(),
+              List.of());
+      cluster.restart(node);
+    }
+    cluster.runTicks(20);
+    second.crash();
+    setPlacement(new Placement(3, List.of(1, 3, 4), false));
+
+    fourth.setLostNodes(Set.of(first.id, third.id));
+    fourth.raft.setSurvivors(List.of(fourth.id));
+    cluster.runTicks(80);
+
+    assertThat(cluster.findLeader()).isSameAs(fourth);
+  }
+
   @Test
   void groupMovesToReplicaThatKnowsNoMember() {
     ModelNode fourth = cluster.getNode(4);

@@ -244,8 +244,13 @@ public final class Bucket implements StateMachine, Changelog {
 
   @Override
   public boolean canApply() {
+    return !checkIndexFull() && !diverged;
+  }
+
+  /** Returns whether the index is full, and if so tells the replica when that has ended. */
+  private boolean checkIndexFull() {
     if (!context.index().isFull()) {
-      return !diverged;
+      return false;
     }
     if (!awaitingIndexSpace) {
       awaitingIndexSpace = true;
@@ -257,7 +262,7 @@ public final class Bucket implements StateMachine, Changelog {
                 replica.onStateMachineChanged();
               });
     }
-    return false;
+    return true;
   }
 
   @Override
@@ -310,7 +315,7 @@ public final class Bucket implements StateMachine, Changelog {
 
   @Override
   public boolean isOutOfSpace() {
-    return context.index().isFlushFailing() && context.index().isFull();
+    return context.index().isFlushFailing() && checkIndexFull();
   }
 
   @Override

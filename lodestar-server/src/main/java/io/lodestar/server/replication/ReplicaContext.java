@@ -91,7 +91,8 @@ final class ReplicaContext implements RaftContext {
 
   @Override
   public boolean isReady() {
-    return host.getDisk().isHealthy() && replica.getStateMachine().isReady() && !isOutOfSpace();
+    StateMachine machine = replica.getStateMachine();
+    return host.getDisk().isHealthy() && machine.isReady() && !machine.isOutOfSpace();
   }
 
   /** The controller's entries are small, and no WAL is freed unless it publishes history. */

@@ -73,7 +73,8 @@ public interface StateMachine {
 
   /**
    * Returns true while nothing can be applied until the disk has free space. A follower then stops
-   * appending, because its log would take that space, and a leader hands over.
+   * appending, because its log would take that space, and a leader hands over. Call {@link
+   * Replica#onStateMachineChanged} when it ends.
    */
   default boolean isOutOfSpace() {
     return false;

@@ -47,7 +47,7 @@ final class SegmentCollector {
   private volatile boolean spaceScarce;
 
   /** The free space and the spare files at the last measurement. */
-  private volatile long usableBytes = Long.MAX_VALUE;
+  private volatile long usableBytes;
 
   /** The log's appended bytes that were on disk before that measurement. */
   private long measuredLogBytes;
@@ -91,9 +91,11 @@ final class SegmentCollector {
     return log.getAppendedBytes() - measuredLogBytes + config.segmentSize() > usableBytes;
   }
 
-  /** Measures the free space first, which decides whether records may be moved. */
-  void start() {
-    maintainFiles(this::runStep);
+  /** Blocks to measure the free space, which decides whether anything may be appended or moved. */
+  void start() throws IOException {
+    usableBytes = files.getFreeBytes() + files.getSpareBytes();
+    measuredLogBytes = log.getAppendedBytes();
+    loop.execute(() -> maintainFiles(this::runStep));
   }
 
   /** Runs {@code callback} when the step in progress has ended, and starts no further step. */

@@ -83,7 +83,7 @@ public final class SharedWal implements Wal {
     // The id 0 stands for "none" in segment headers.
     var recovery = new WalRecovery(config, files).recover(witness, startId == 0 ? -1 : startId);
     var wal = new SharedWal(config, files, recovery, witness, environment, loop);
-    loop.execute(wal.collector::start);
+    wal.collector.start();
     return wal;
   }
 

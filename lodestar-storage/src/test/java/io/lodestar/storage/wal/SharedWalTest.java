@@ -133,6 +133,16 @@ class SharedWalTest {
     assertSurvivesPowerLoss();
   }
 
+  /** A leader may send a burst before the first background task has run. */
+  @Test
+  void knowsFromTheStartThatItIsOutOfSpace() throws IOException {
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + SEGMENT_SIZE / 2);
+
+    fixture.open();
+
+    assertThat(fixture.wal.isOutOfSpace()).isTrue();
+  }
+
   @Test
   void isFullAboveTheMaximumSize() throws IOException {
     fixture.config = new WalConfig(WalFixture.DIRECTORY, 1 << 20, 100_000, 0);

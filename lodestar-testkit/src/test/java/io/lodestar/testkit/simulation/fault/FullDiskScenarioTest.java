@@ -85,7 +85,7 @@ class FullDiskScenarioTest {
   /** Entries that are not applied cannot be cut, so they would keep the flush's space for good. */
   @Test
   void replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending() {
-    var scenario = new Scenario(6, 3, Map.of("index.memory", "512KiB"));
+    var scenario = new Scenario(6, 3, Map.of("index.memory", "512KiB", "balance.enabled", "false"));
     scenario.stopLoad();
     SimulatedNode node = scenario.awaitLeader();
     node.setDiskFault(NO_SPACE_FOR_INDEX);
@@ -100,7 +100,28 @@ class FullDiskScenarioTest {
     assertThat(scenario.awaitLeader()).isNotEqualTo(node);
     Replica replica = scenario.getReplica(node);
     assertThat(replica.getLastIndex() - replica.getAppliedIndex()).isLessThan(10);
+
+    // These idle groups learn in a new term that the replica is not ready, and must learn the rest.
+    List<Long> idleGroupIds =
+        node.listBuckets().stream()
+            .map(Bucket::getGroupId)
+            .filter(id -> id != scenario.groupId)
+            .toList();
+    for (long groupId : idleGroupIds) {
+      SimulatedNode leader = scenario.cluster.findLeader(groupId).orElseThrow();
+      scenario.cluster.getNodes().stream()
+          .filter(other -> !other.equals(node) && !other.equals(leader))
+          .forEach(
+              other -> leader.findReplica(groupId).orElseThrow().transferLeadership(other.getId()));
+    }
+    scenario.runMillis(3000);
     node.setDiskFault(MemoryDisk.FaultInjector.NONE);
+    scenario.runMillis(5000);
+    for (long groupId : idleGroupIds) {
+      SimulatedNode leader = scenario.cluster.findLeader(groupId).orElseThrow();
+      assertThat(leader.findReplica(groupId).orElseThrow().canTransferLeadership(node.getId()))
+          .isTrue();
+    }
     scenario.verify();
   }
 
