@@ -49,7 +49,11 @@ The proof has three parts:
 - Every other host answers a recovery round with no configuration and no known data loss, so none
   has ever had a log. One that was wiped could have moved the group, so that case stays unavailable.
 - Only the lowest id starts the log. Two survivors can have different placements, so a replica also
-  holds back once a lower id has asked it.
+  holds back once a lower id has asked it. Only an answer that names a lost node counts, on both
+  sides: otherwise a host of a move that was cancelled before the loss blocks the survivor for ever.
+
+What remains: such a host can still ask a survivor that already knows of some lost node. The survivor
+then holds back until it restarts, which makes it read the metadata linearizably again.
 
 The lost log's term and epoch are unknown. History refuses ranges from an older epoch, and a former
 member that was down could return with a higher term, so both skip 10,000 for each lost node. The

@@ -69,7 +69,22 @@ can also miss the table's creation, and survivors may crash after the loss. An `
 | 6447675 | A running node never reached the controller again | It had been cut off while the controller moved to new nodes, and all nodes that it knew were lost. The controller now sends its metadata to silent members. |
 | 6305479 | A wiped node never joined | All of its seeds were lost nodes. The runbook now says to replace them. |
 
-Seeds that end in 80 to 83 fill several disks, which [found more](full-disks.md).
+Seeds that end in 80 to 83 fill several disks, which [found more](full-disks.md). The first 100,000 seeds with both schedules found three more bugs:
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 7078175 | **A replica diverged**, and its checksum stopped it | A new replica had the lost leader's snapshot, but not the entry that added it. It could not be elected, so a shorter log won, and it kept the snapshot as committed. It now discards such a log. |
+| 7035180, 7054259 | A disk with free space counted as full for ever | The WAL's reserve had failed to grow, and stayed marked as depleted after its target had fallen again. |
+| 7040782 | A new leader never served | A follower dropped an entry while unsynced ones counted against its reserve, and never asked for it again. |
+
+The next 100,000, and 5,000 more of `LossDuringMoves` alone, found four stalls:
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 8008778 | A bucket stayed unavailable | The survivor's configuration named a learner that had been cut off until its removal. It had no replica and no tombstone, so it never answered. |
+| 9011678 | The same | No survivor had a log, and the only one held back for a lower id that had asked it during a move since cancelled ([empty disks](empty-disks.md)). This matches the first trial's untraced failure. |
+| 9027872 | A move never ended | An idle follower had reported that its index had no space, and never that this had ended. |
+| 8012881 | A disk stayed full | A restarted follower took a burst of entries before its WAL had first measured the free space. |
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
@@ -87,10 +102,15 @@ added with the fixes.
 | `7f1de86` | 3,000,000 to 3,098,999, and 10,000 from 3,100,000 | 6, fixed |
 | Three commits before `f3d1b5b` | 29,000 between 4,000,000 and 4,038,999 | 0 |
 | `f3d1b5b` | 5,000,000 to 5,099,999 | 0 |
+| `7b0a071` | 7,000,000 to 7,099,999 | 4, fixed |
+| `382f23d` | 8,000,000 to 8,099,999 | 2, fixed |
+| `382f23d` | 5,000 from 9,000,000 that end in 72 to 79 | 2, fixed |
+| `a262fc1` | 10,000,000 to 10,099,999 | 0 |
 
 The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
-514 simulated hours. It took 4 minutes on 80 cores. The last one applied 76 million writes through 2.0 million faults in 607
-simulated hours, and took 12 minutes on 32 cores.
+514 simulated hours. It took 4 minutes on 80 cores. The one on `f3d1b5b` applied 76 million writes through 2.0 million faults in 607
+simulated hours, and took 12 minutes on 32 cores. The last one applied 79 million writes through 2.0 million faults in 675 simulated hours, and took 8
+minutes on 64 cores. Each of the two batches before it still failed in the two new schedules, so rarer failures there are likely.
 
 More seeds of one schedule found less than new schedules did. Those 29,000 seeds all passed, while
 7,500 seeds of changed schedules found eight bugs in the same code.
@@ -123,6 +143,13 @@ rows marked new had no such test before.
 | A leaving replica not asked (new) | `survivorAsksLeavingReplicaBeforeItLeadsAlone` |
 | A lost node that the called node did not know (new) | `nodeThatMissedTheJoinOfLostNodeDeclaresItLost` |
 | A node that knows only lost nodes (new) | `controllerFindsNodeThatKnowsOnlyLostNodes` |
+| 7078175 (new) | `newReplicaDiscardsSnapshotThatIsAheadOfTheSurvivor` |
+| 7035180 (new) | `depletionEndsWhenTheTargetFallsToTheSizeOfTheFile` |
+| 7040782 (new) | `followersOutOfSpaceLetNewLeaderCommitOlderEntries`, with a reserve that is short at first |
+| 8008778 (new) | `survivorDoesNotWaitForLearnerThatNeverOpenedItsReplica` |
+| 9011678 (new) | `requestFromBeforeAnyLossDoesNotBlockTheReplacementOfLog` |
+| 9027872 (new) | `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
+| 8012881 (new) | `knowsFromTheStartThatItIsOutOfSpace` |
 | No reserve (new) | `nodesStartOnFullDisksAndReleaseTheirWal`, `diskWithoutFreeSpaceStartsAndFreesSegments` |
 | A full follower appends (new) | `followerKeepsRoomToReleaseItsWalAfterBlobOutage`, `replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending` |
 | A full follower blocks a new term (new) | `followersOutOfSpaceLetNewLeaderCommitOlderEntries` |

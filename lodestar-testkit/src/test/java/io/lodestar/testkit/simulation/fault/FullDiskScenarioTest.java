@@ -101,19 +101,13 @@ class FullDiskScenarioTest {
     Replica replica = scenario.getReplica(node);
     assertThat(replica.getLastIndex() - replica.getAppliedIndex()).isLessThan(10);
 
-    // These idle groups learn in a new term that the replica is not ready, and must learn the rest.
+    // After a reconnection, idle leaders hear that it is not ready. They must hear when that ends.
     List<Long> idleGroupIds =
         node.listBuckets().stream()
             .map(Bucket::getGroupId)
             .filter(id -> id != scenario.groupId)
             .toList();
-    for (long groupId : idleGroupIds) {
-      SimulatedNode leader = scenario.cluster.findLeader(groupId).orElseThrow();
-      scenario.cluster.getNodes().stream()
-          .filter(other -> !other.equals(node) && !other.equals(leader))
-          .forEach(
-              other -> leader.findReplica(groupId).orElseThrow().transferLeadership(other.getId()));
-    }
+    scenario.network.resetConnections(node.getHostName(), 1);
     scenario.runMillis(3000);
     node.setDiskFault(MemoryDisk.FaultInjector.NONE);
     scenario.runMillis(5000);
