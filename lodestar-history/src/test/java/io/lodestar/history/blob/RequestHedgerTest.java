@@ -27,7 +27,7 @@ class RequestHedgerTest {
   @Test
   void stalledAttemptIsOvertakenAndItsResponseDiscarded() {
     var stalled = new CompletableFuture<Integer>();
-    RequestHedger hedger = createHedger(2, Duration.ofMillis(200), THREAD_PER_TASK);
+    RequestHedger hedger = createHedger(2, Duration.ofSeconds(1), THREAD_PER_TASK);
 
     assertThat(sendRequest(hedger, endpoint -> endpoint == 0 ? stalled.join() : 1)).isEqualTo(1);
     assertThat(hedger.<Integer>sendOnce(endpoint -> endpoint)).isEqualTo(1);

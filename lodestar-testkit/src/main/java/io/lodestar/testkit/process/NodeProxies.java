@@ -35,6 +35,9 @@ public final class NodeProxies implements AutoCloseable {
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
 
+  /** Lets new links share one scan. A scan each would time them out, and they would reconnect. */
+  private final Object scanLock = new Object();
+
   NodeProxies(Supplier<Map<Integer, Long>> processIds) {
     this.processIds = processIds;
   }
@@ -172,7 +175,11 @@ public final class NodeProxies implements AutoCloseable {
         return;
       }
       if (initiator == UNKNOWN) {
-        identifyInitiators();
+        synchronized (scanLock) {
+          if (initiator == UNKNOWN) {
+            identifyInitiators();
+          }
+        }
       }
       var direction =
           towardNode ? new Direction(initiator, nodeId) : new Direction(nodeId, initiator);
