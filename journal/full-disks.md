@@ -2,7 +2,7 @@
 
 ## Problem
 
-A [soak](promise-check.md#the-third-soak-a-full-disk) filled its disks, and they stayed full: the WAL was cut only below the last index flush, and the flush
+A [soak](soak.md#the-third-soak-a-full-disk) filled its disks, and they stayed full: the WAL was cut only below the last index flush, and the flush
 needed the WAL's space. A node on such a disk did not start either. The simulator had missed both, because its full disks were always freed from outside.
 
 The first fix cut the tiered WAL without a flush. That is safe: a restart then finds an index behind its log, like a follower that has received a

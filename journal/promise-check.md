@@ -60,27 +60,10 @@ Each reported a violation that was none.
 `RecordingCheckerTest` breaks each rule in an otherwise correct recording. With the leadership confirmation of lookups
 removed from the server, a run with three faults reported 5 stale lookups.
 
-## The first two soaks
-
-The first had servers of 4 cores, `wal.retained-size=1GiB` (about 40 s of changes), a fault every minute and one MinIO server of
-2 cores, on virtual machines with up to 26% steal time. Writes kept their rate, and there was no violation, but the live
-readers fell ever further behind, to 238 s after 12 minutes. The likely cause: once a reader leaves the hot log it reads
-from the blob store, and one small server cannot feed 36 of them. That run was stopped. The second had 8 cores, 3 GiB of
-retained WAL, zstd streams and a fault every 100 s; these were changed together, so their separate effects are unknown.
-
-It stopped after 1,369 s ([figures](../docs/promise-check.md#soak)). Readers recovered from a lag of 89 s early on. Later
-they fell 113 s behind, near the retention of two minutes, and reads then failed until the benchmark gave up on one
-reader. Probably retention overtook them, which fails a stream by design. That is not proven: the report keeps only the
-first errors, and those were all from the backfill defect above. While readers were catching up, writes and lookups
-took seconds at p99 although the servers were half idle, so catch-up traffic probably filled the network.
-
-A repetition needs a retention of ten minutes or more, a blob store with the disk for it, and a log of each distinct
-error. Whether catch-up reads need a rate limit is open.
-
 ## The check after the changes to lookups, streams and recovery
 
 Lookups now ask one follower, so the check got five replicas and a partition that leaves a leader one follower. It had also never
-created a table during a fault. [The results](../docs/promise-check.md#results) are for the code after the first finding.
+created a table during a fault.
 
 **A refused creation took effect.** The first run with new tables found it. The client sent `createTable` to an isolated node, and repeated it on
 another after a second. The controller refused that copy, because only four of five nodes were running, and the client reported
@@ -101,20 +84,23 @@ Lodestar has no repair for a lost object, even while the WAL still holds its cha
 **No fault test was weakened** by those changes, by a reading of every changed line of the tests and the simulator. Seeds that end in 87 to 99 may now lose a majority
 in harder ways, and no regression seed is among them.
 
-## The third soak: a full disk
+## The last repetitions
 
-Until the outage below, readers caught up after every fault. But the servers had disks of 8 GiB. The WAL took 3.5 GiB, and the index grew by 0.8 GiB every
-two minutes, to 4.3 to 4.7 GiB for about 1 GB of rows, because a resident bucket merges only at four times its rows.
+The check ran again on `7b0a071` and after each later fix, on `382f23d` and `a262fc1`. No completed run had a violation.
 
-| Time | Event |
+**One local run on `382f23d` did not complete.** It had five replicas, and shared ten cores with two other clusters. From the start of a partition, links between nodes that were not
+cut off carried nothing for three minutes, and the run ended because the nodes were not ready. The likely cause is the test's proxies: during a partition each new connection scanned
+`/proc` on its own, timed out, and was replaced by another. No thread dump was taken. The connections now share one scan. With that change the same seed passed on `a262fc1`, again beside other clusters.
+Another seed passed without the change, so this does not prove the cause.
+
+Every change to an existing test since `452e85a` was read for weakening.
+
+| Change | Verdict |
 |---|---|
-| 745 s | The first disk is full for a second, until a merge frees space. |
-| 768 s | The third server's disk is full, and stays so: its index flushes fail each second. |
-| 867 s | A partition cuts off the first server. Writes stall for 15 s, since the third cannot append. |
-| 955 s | After a reboot, the third server exits with `No space left on device`. |
-| 1,028 s | The second server is killed. With no majority for 45 s, 550,000 requests fail. |
+| The simulator killed any node whose graceful stop took 40 s. | It would have hidden a stop that hangs. Now only on a disk with a capacity limit. |
+| The checkout example was started with the launcher's JVM options, to keep a JVM warning out of its output. | That no longer showed that the client needs none of them. Now only the logging options. |
+| `SharedWalTest` got two more segments of capacity, and expects one more file. Random damage spares the WAL's reserve. | The reserve takes that space, and holds no data. |
+| The simulated disk's capacity rises to its used space after a power loss. | A real disk cannot hold more than its capacity either. |
+| Seeds that end in 72 to 83 have new schedules. | No earlier regression seed is among them. |
 
-There was no violation until the run was stopped at 1,150 s; the final comparison and `audit` did not run. The disk was too small, but two defects made it
-an outage, and both have since been [fixed](full-disks.md): a node could not start on a full disk, and a running one could not free space. The first guess for the latter, that
-retained WAL is not released, was wrong. By the code, the WAL is cut only below the last index flush, which was two minutes old. The next flush needed about
-0.4 GiB per shard, and the WAL's reserve of four segments does not count it. The simulator's full disk is freed from outside, so it never showed this.
+[The soaks](soak.md) have their own entry.
