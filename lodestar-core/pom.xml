@@ -68,6 +68,7 @@
             </goals>
             <configuration>
               <includes>
+                <include>**/DiscardingConnection*</include>
                 <include>**/ManualEventLoop*</include>
               </includes>
               <!-- A build that skips the tests must still resolve this jar. -->

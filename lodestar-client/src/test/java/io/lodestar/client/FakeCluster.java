@@ -22,6 +22,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.ManualEventLoop;
@@ -239,26 +240,13 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     Responses.writeRow(response, tag, id, value, 0, value.length);
   }
 
-  private abstract static class BaseConnection implements Connection {
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {}
-  }
-
-  private final class FakeConnection extends BaseConnection {
+  private final class FakeConnection extends DiscardingConnection {
     private final int nodeId;
     private final ConnectionListener listener;
     private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
     private boolean closed;
     private final Connection serverSide =
-        new BaseConnection() {
+        new DiscardingConnection() {
           @Override
           public void send(byte[] frame, int offset, int length) {
             byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);

@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ class CallSchedulerTest {
     public void onClose(Connection connection, Throwable cause) {}
   }
 
-  private static final class Caller implements Connection {
+  private static final class Caller extends DiscardingConnection {
     final int index;
     boolean reading = true;
 
@@ -80,19 +81,8 @@ class CallSchedulerTest {
     }
 
     @Override
-    public void send(byte[] frame, int offset, int length) {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
     public void setReading(boolean newReading) {
       reading = newReading;
     }
-
-    @Override
-    public void close() {}
   }
 }

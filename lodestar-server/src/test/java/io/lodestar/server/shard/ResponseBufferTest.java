@@ -3,7 +3,7 @@ package io.lodestar.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.server.replication.ReplicaHost;
 import java.time.Duration;
@@ -74,21 +74,10 @@ class ResponseBufferTest {
     return new ResponseBuffer(loop, host, new RecordingConnection());
   }
 
-  private final class RecordingConnection implements Connection {
+  private final class RecordingConnection extends DiscardingConnection {
     @Override
     public void send(byte[] frame, int offset, int length) {
       frames.add(new SentFrame(loop.getNanoTime() / 1_000_000, length - 1));
     }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {}
   }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
-import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
@@ -66,21 +66,5 @@ class SubscriberFuzzTest {
     return random.nextInt(10) == 0
         ? Arrays.copyOf(frame, random.nextInt(1, 2 * frame.length))
         : frame;
-  }
-
-  private static final class DiscardingConnection implements Connection {
-    @Override
-    public void send(byte[] frame, int offset, int length) {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {}
   }
 }

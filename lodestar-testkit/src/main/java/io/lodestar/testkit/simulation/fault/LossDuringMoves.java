@@ -13,16 +13,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Like {@link MajorityLoss}, but nodes are drained and added while one lags, so that the two nodes
  * are destroyed during moves of which the survivors know different parts.
  */
 final class LossDuringMoves {
-  private static final Logger logger = LoggerFactory.getLogger(LossDuringMoves.class);
-
   private static final List<FaultKind> EXTRA_FAULTS =
       List.of(
           FaultKind.NEW_COLUMN,
@@ -67,14 +63,7 @@ final class LossDuringMoves {
     candidates.remove(laggingNode);
     Collections.shuffle(candidates, random);
     List<SimulatedNode> victims = candidates.subList(0, 2);
-    logger.info("Destroying {} while {} lags", victims, laggingNode);
-    victims.forEach(SimulatedNode::destroy);
-    simulation.getNetwork().resetConnections(laggingNode.getHostName(), 1);
-    load.stop();
-    changes.stop();
-    workload.discardClients();
-    simulation.getNetwork().heal();
-    simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    MajorityLoss.destroyNodes(cluster, victims, laggingNode, workload, load, changes);
 
     var operator = new Operator(cluster, workload);
     operator.awaitSurvivors();

@@ -92,14 +92,7 @@ final class MajorityLoss {
     cluster.partitionFromNodes(laggingNode);
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
 
-    logger.info("Destroying {} while {} lags", victims, laggingNode);
-    victims.forEach(SimulatedNode::destroy);
-    simulation.getNetwork().resetConnections(laggingNode.getHostName(), 1);
-    load.stop();
-    changes.stop();
-    workload.discardClients();
-    simulation.getNetwork().heal();
-    simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
+    destroyNodes(cluster, victims, laggingNode, workload, load, changes);
     declareLost(workload, victims.getFirst());
     if (hasExtraFaults) {
       remainingCrashCount = CRASH_COUNT;
@@ -111,6 +104,25 @@ final class MajorityLoss {
         "every group has three replicas again",
         () -> remainingCrashCount == 0 && cluster.isFullyReplicated(3));
     workload.restartAdminClient();
+  }
+
+  /** Destroys {@code victims}, ends the load and the other faults, and heals the network. */
+  static void destroyNodes(
+      SimulatedCluster cluster,
+      List<SimulatedNode> victims,
+      SimulatedNode laggingNode,
+      Workload workload,
+      RandomLoad load,
+      FaultSchedule changes) {
+    Simulation simulation = cluster.getSimulation();
+    logger.info("Destroying {} while {} lags", victims, laggingNode);
+    victims.forEach(SimulatedNode::destroy);
+    simulation.getNetwork().resetConnections(laggingNode.getHostName(), 1);
+    load.stop();
+    changes.stop();
+    workload.discardClients();
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(3000)));
   }
 
   private static void declareLost(Workload workload, SimulatedNode node) {
