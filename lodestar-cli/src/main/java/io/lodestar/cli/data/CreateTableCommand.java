@@ -1,26 +1,15 @@
 package io.lodestar.cli.data;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import io.lodestar.cli.ClientOptions;
-import io.lodestar.cli.ExitCodes;
-import io.lodestar.cli.output.OutputOptions;
-import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code lodestar table create}. */
 @Command(name = "create", description = "Creates a table.")

@@ -65,6 +65,9 @@ public final class Bucket implements StateMachine, Changelog {
   /** Set for good when an entry does not continue this replica's checksum. */
   private boolean diverged;
 
+  /** Set for good once the metadata or the log says that the table was dropped. */
+  private boolean dropped;
+
   private boolean awaitingIndexSpace;
   private boolean closed;
 
@@ -94,6 +97,7 @@ public final class Bucket implements StateMachine, Changelog {
     announcer = new KeyAnnouncer(table.schema(), index);
     adoptLoggedSchema();
     rows.updateReadiness();
+    adoptLoggedFence();
   }
 
   public Replica getReplica() {
@@ -104,7 +108,7 @@ public final class Bucket implements StateMachine, Changelog {
    * Returns the index if it reflects exactly the changes below {@link #getEndOffset}, else null.
    */
   public @Nullable BucketIndex getReadyIndex() {
-    return isReady() ? rows.getIndex() : null;
+    return isReady() && !dropped ? rows.getIndex() : null;
   }
 
   /** Takes a newer definition of the table. A schema narrower than the log's is ignored. */
@@ -115,6 +119,30 @@ public final class Bucket implements StateMachine, Changelog {
     if (isWider && leader != null) {
       leader.setSchema(table.schema());
     }
+  }
+
+  /**
+   * Stops serving and indexing for good. As the leader, now or later, this replica also commits the
+   * fence, which does the same to the replicas whose nodes have not heard of the drop.
+   */
+  public void markDropped() {
+    if (!dropped) {
+      dropped = true;
+      rows.close();
+      replica.onStateMachineChanged();
+      context.listener().onDrop(this);
+      proposeMissingFence();
+    }
+  }
+
+  /** Returns whether the fence is committed, after which no replica can serve. */
+  public boolean isFenced() {
+    return state.isFenced();
+  }
+
+  @Override
+  public boolean isDropped() {
+    return dropped;
   }
 
   /** Starts to load the session of {@code run} into the CPU cache. Calls in a row overlap. */
@@ -233,7 +261,10 @@ public final class Bucket implements StateMachine, Changelog {
     adoptLoggedSchema();
     hotLog.getIndex().offer(state.getPosition());
     ChangeBatch batch = Entries.getChanges(bucket, payload);
-    rows.apply(batch);
+    if (!dropped) {
+      rows.apply(batch);
+      adoptLoggedFence();
+    }
     if (leader != null) {
       leader.onApplied();
     }
@@ -249,7 +280,7 @@ public final class Bucket implements StateMachine, Changelog {
 
   /** Returns whether the index is full, and if so tells the replica when that has ended. */
   private boolean checkIndexFull() {
-    if (!context.index().isFull()) {
+    if (dropped || !context.index().isFull()) {
       return false;
     }
     if (!awaitingIndexSpace) {
@@ -306,11 +337,12 @@ public final class Bucket implements StateMachine, Changelog {
     } else {
       rows.clear();
     }
+    adoptLoggedFence();
   }
 
   @Override
   public boolean isReady() {
-    return rows.isReady() && !diverged;
+    return (dropped || rows.isReady()) && !diverged;
   }
 
   @Override
@@ -394,7 +426,7 @@ public final class Bucket implements StateMachine, Changelog {
         new ReadListener() {
           @Override
           public void onConfirmed(long readIndex) {
-            callback.accept(isLeader() ? getEndOffset() : NOT_LEADER);
+            callback.accept(isLeader() && !dropped ? getEndOffset() : NOT_LEADER);
           }
 
           @Override
@@ -421,7 +453,7 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   private boolean isServing() {
-    return isLeader() && isReady();
+    return isLeader() && isReady() && !dropped;
   }
 
   private void startLeading() {
@@ -432,7 +464,20 @@ public final class Bucket implements StateMachine, Changelog {
     } else {
       epochStarter = null;
       leader = new Leader(context, replica, state, rows, table, bucket);
+      proposeMissingFence();
       context.listener().onLeadershipChange(this);
+    }
+  }
+
+  private void proposeMissingFence() {
+    if (dropped && leader != null && !state.isFenced()) {
+      leader.proposeFence();
+    }
+  }
+
+  private void adoptLoggedFence() {
+    if (state.isFenced()) {
+      markDropped();
     }
   }
 

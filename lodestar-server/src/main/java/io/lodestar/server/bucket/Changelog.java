@@ -30,6 +30,9 @@ public interface Changelog {
     return getTable().getGroupId(getBucket());
   }
 
+  /** Returns whether the table was dropped. The replica then exists only to tier its changes. */
+  boolean isDropped();
+
   /** Returns whether this replica believes that it leads. That is no proof. */
   boolean isLeader();
 

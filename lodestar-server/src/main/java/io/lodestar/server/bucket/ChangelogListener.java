@@ -16,6 +16,9 @@ public interface ChangelogListener {
   /** Called after {@link Changelog#isLeader} changed. */
   default void onLeadershipChange(Changelog changelog) {}
 
-  /** Called when the replica is dropped or moved away, or the shard stops. */
+  /** Called after {@link Changelog#isDropped} became true, possibly before {@link #onOpen}. */
+  default void onDrop(Changelog changelog) {}
+
+  /** Called when the replica is deleted or moved away, or the shard stops. */
   default void onClose(Changelog changelog) {}
 }

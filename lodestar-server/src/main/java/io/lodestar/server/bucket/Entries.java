@@ -24,10 +24,12 @@ import java.util.zip.CRC32C;
  *      SCHEMA   string of column definitions
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog; alone in its entry.
  *               Unless keepsLog is set, the bucket continues at historyEndOffset.
+ *      FENCE    no field. The table was dropped, and no write follows.
  * </pre>
  */
 final class Entries {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+  static final int MIN_FORMAT_VERSION = 1;
   static final int HEADER_LENGTH = 33;
 
   static final int SESSION = 1;
@@ -35,6 +37,7 @@ final class Entries {
   static final int EXPIRY = 3;
   static final int SCHEMA = 4;
   static final int EPOCH = 5;
+  static final int FENCE = 6;
 
   private static final int VERSION_OFFSET = 8;
   private static final int TIMESTAMP_OFFSET = 9;
@@ -70,11 +73,11 @@ final class Entries {
       throw new MalformedDataException(
           "an entry has " + payload.length + " bytes; its header needs " + HEADER_LENGTH);
     }
-    if (payload[VERSION_OFFSET] != FORMAT_VERSION) {
+    if (payload[VERSION_OFFSET] < MIN_FORMAT_VERSION || payload[VERSION_OFFSET] > FORMAT_VERSION) {
       throw new MalformedDataException(
           "entry format version "
               + payload[VERSION_OFFSET]
-              + " is not supported; expected "
+              + " is not supported; expected at most "
               + FORMAT_VERSION);
     }
     return getBaseOffset(payload) == position.endOffset()

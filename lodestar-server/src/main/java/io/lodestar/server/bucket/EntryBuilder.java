@@ -83,6 +83,10 @@ final class EntryBuilder {
     records.writeBoolean(keepsLog);
   }
 
+  void addFence() {
+    records.writeByte(Entries.FENCE);
+  }
+
   void addSchema(Schema schema) {
     records.writeByte(Entries.SCHEMA);
     records.writeString(LogState.formatColumns(schema.getColumns()));

@@ -164,9 +164,20 @@ final class Leader {
     }
   }
 
+  /** Refuses the queued writes, and proposes the fence behind those that it has evaluated. */
+  void proposeFence() {
+    abandonQueue();
+    entry.addFence();
+    proposer.requestSeal();
+  }
+
   void stop() {
-    loader.close();
     proposer.abandon();
+    abandonQueue();
+  }
+
+  private void abandonQueue() {
+    loader.close();
     prefetchQueue.clear();
     while (!queue.isEmpty()) {
       queue.removeFirst().onAbandoned();

@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -18,13 +19,15 @@ import java.util.stream.Collectors;
  * sessions.
  */
 final class LogState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int MIN_FORMAT_VERSION = 2;
   private static final int TYPICAL_RUN_COUNT = 24;
 
   private final SessionTable sessions;
   private LogPosition position;
   private List<Column> columns;
   private Epoch epoch;
+  private boolean fenced;
 
   /**
    * The last entry that {@link #sessions} reflects. After a log reset it is ahead of {@link
@@ -62,6 +65,11 @@ final class LogState {
     return epoch;
   }
 
+  /** Returns whether the log holds the fence of a dropped table. No epoch removes it. */
+  boolean isFenced() {
+    return fenced;
+  }
+
   SessionTable getSessions() {
     return sessions;
   }
@@ -97,28 +105,41 @@ final class LogState {
     epoch.write(output);
     output.writeVarLong(sessionIndex);
     sessions.write(output);
+    output.writeBoolean(fenced);
   }
 
   static LogState read(ByteReader input) {
-    return new LogState(
-        readPosition(input),
-        parseColumns(input.readString()),
-        Epoch.read(input),
-        input.readVarLong(),
-        SessionTable.read(input));
+    int version = readVersion(input);
+    var state =
+        new LogState(
+            LogPosition.read(input),
+            parseColumns(input.readString()),
+            Epoch.read(input),
+            input.readVarLong(),
+            SessionTable.read(input));
+    state.fenced = version >= 3 && input.readBoolean();
+    return state;
   }
 
   /** Decodes only the position at the start of an encoded state. */
   static LogPosition readPosition(ByteReader input) {
+    readVersion(input);
+    return LogPosition.read(input);
+  }
+
+  @CanIgnoreReturnValue
+  private static int readVersion(ByteReader input) {
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           "bucket state format version "
               + version
               + " is not supported; expected "
+              + MIN_FORMAT_VERSION
+              + " to "
               + FORMAT_VERSION);
     }
-    return LogPosition.read(input);
+    return version;
   }
 
   static String formatColumns(List<Column> columns) {
@@ -179,6 +200,7 @@ final class LogState {
       int kind = input.readByte();
       switch (kind) {
         case Entries.SESSION -> {
+          checkState(!fenced, "entry %s has a write after the fence", position.index());
           session =
               sessions.touch(
                   input.readLong(),
@@ -199,6 +221,7 @@ final class LogState {
           requireNonNull(session)
               .addResult(status, offset, status == WriteStatus.REJECTED ? input.readString() : "");
         }
+        case Entries.FENCE -> fenced = true;
         case Entries.EXPIRY -> sessions.expire(input.readLong());
         case Entries.SCHEMA -> columns = parseColumns(input.readString());
         default -> throw new MalformedDataException("unknown entry record kind " + kind);

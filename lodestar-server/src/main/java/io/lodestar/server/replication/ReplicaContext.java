@@ -98,8 +98,10 @@ final class ReplicaContext implements RaftContext {
   /** The controller's entries are small, and no WAL is freed unless it publishes history. */
   @Override
   public boolean isOutOfSpace() {
+    StateMachine machine = replica.getStateMachine();
     return groupId != GroupIds.CONTROLLER
-        && (host.getDisk().isOutOfSpace() || replica.getStateMachine().isOutOfSpace());
+        && (host.getDisk().isOutOfSpace() || machine.isOutOfSpace())
+        && !(machine.isDropped() && hasReserveFor(0));
   }
 
   @Override

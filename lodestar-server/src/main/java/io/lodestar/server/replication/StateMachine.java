@@ -79,4 +79,12 @@ public interface StateMachine {
   default boolean isOutOfSpace() {
     return false;
   }
+
+  /**
+   * Returns true once the group is being deleted. Its last entries may use the WAL's reserve,
+   * because they are what frees its space.
+   */
+  default boolean isDropped() {
+    return false;
+  }
 }

@@ -32,6 +32,11 @@ final class ChangelogListeners implements ChangelogListener {
   }
 
   @Override
+  public void onDrop(Changelog changelog) {
+    listeners.forEach(listener -> listener.onDrop(changelog));
+  }
+
+  @Override
   public void onClose(Changelog changelog) {
     listeners.forEach(listener -> listener.onClose(changelog));
   }

@@ -96,7 +96,10 @@ public final class Shard {
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            new WriteBacklog(loop, options.requestBytes() / 8), buckets::get, wal, host);
+            new WriteBacklog(loop, options.requestBytes() / 8),
+            this::findUndroppedBucket,
+            wal,
+            host);
     retention = new LogRetention(loop, wal, index, buckets.values(), options);
   }
 
@@ -224,6 +227,11 @@ public final class Shard {
           index.close();
           wal.close(onDone);
         });
+  }
+
+  private @Nullable Bucket findUndroppedBucket(long groupId) {
+    Bucket bucket = buckets.get(groupId);
+    return bucket == null || bucket.isDropped() ? null : bucket;
   }
 
   private void updateTable(ClusterMetadata metadata, TableMetadata table) {

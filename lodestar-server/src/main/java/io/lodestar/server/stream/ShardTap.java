@@ -50,7 +50,14 @@ final class ShardTap implements ChangelogListener {
 
   @Override
   public void onOpen(Changelog changelog) {
-    changelogs.put(changelog.getGroupId(), changelog);
+    if (!changelog.isDropped()) {
+      changelogs.put(changelog.getGroupId(), changelog);
+    }
+  }
+
+  @Override
+  public void onDrop(Changelog changelog) {
+    onClose(changelog);
   }
 
   @Override

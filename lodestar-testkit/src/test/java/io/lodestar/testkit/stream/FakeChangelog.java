@@ -72,7 +72,10 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
-  public TableInfo getTable() {
+  public boolean isDropped() { return false; }
+
+ @Override
+ public TableInfo getTable() {
     return table;
   }
 
