@@ -44,6 +44,7 @@ public final class Controller {
   private final NodeContext node;
   private final LeaderClient client;
   private final ControllerState state = new ControllerState();
+  private final AgeModule age = new AgeModule();
   private final ControllerReplica replica;
   private final Executor planningExecutor;
   private @Nullable Leader leader;
@@ -53,6 +54,7 @@ public final class Controller {
     this.client = client;
     planningExecutor = node.environment().newBlockingExecutor("planner", 1);
     replica = new ControllerReplica(node, host, state, new RoleListener());
+    addModule(age);
     client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
     registerRpc(ControllerRpcs.PING, (_, request) -> completedFuture(request));
     registerRpc(
@@ -182,6 +184,11 @@ public final class Controller {
     @Override
     public EventLoop getEventLoop() {
       return node.controlLoop();
+    }
+
+    @Override
+    public long getAgeMicros() {
+      return age.getAgeMicros();
     }
 
     @Override

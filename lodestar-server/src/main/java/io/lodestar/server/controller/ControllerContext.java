@@ -12,6 +12,13 @@ import java.util.concurrent.CompletableFuture;
 public interface ControllerContext {
   EventLoop getEventLoop();
 
+  /**
+   * Returns the cluster's age, on the leader. Two readings, on any leaders, never differ by more
+   * than the true time between them, whatever the wall clocks do, so expiry can rely on it. It can
+   * step back at an election, and has no meaning in another cluster.
+   */
+  long getAgeMicros();
+
   /** Returns the metadata as of the last applied command. Valid only on a controller replica. */
   ClusterMetadata getMetadata();
 

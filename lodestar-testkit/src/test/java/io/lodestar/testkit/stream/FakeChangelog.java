@@ -72,10 +72,12 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
-  public boolean isDropped() { return false; }
+  public boolean isDropped() {
+    return false;
+  }
 
- @Override
- public TableInfo getTable() {
+  @Override
+  public TableInfo getTable() {
     return table;
   }
 

@@ -1,0 +1,110 @@
+package io.lodestar.server.controller;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accumulates the cluster's age: the monotonic time for which the controller has had a leader. Each
+ * leader continues from the last logged age, so an election or a restart can only lose time.
+ */
+final class AgeModule implements ControllerModule {
+  private static final int FORMAT_VERSION = 1;
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Allows for a monotonic clock that runs 0.1% fast. */
+  private static final long NANOS_PER_AGE_MICRO = 1001;
+
+  private @Nullable ControllerContext context;
+  private long loggedAgeMicros;
+  private long termStartAgeMicros;
+  private long termStartNanos;
+
+  /** Null unless this node leads. */
+  private EventLoop.@Nullable Timer timer;
+
+  /** See {@link ControllerContext#getAgeMicros}. */
+  long getAgeMicros() {
+    // After a term has ended, its unfinished work continues on that term's scale.
+    return termStartAgeMicros + (getLoop().getNanoTime() - termStartNanos) / NANOS_PER_AGE_MICRO;
+  }
+
+  @Override
+  public String getName() {
+    return "age";
+  }
+
+  @Override
+  public void start(ControllerContext newContext) {
+    context = newContext;
+    termStartNanos = getLoop().getNanoTime();
+  }
+
+  @Override
+  public Object applyCommand(byte[] command) {
+    long ageMicros = decodeAge(command);
+    checkState(
+        ageMicros >= loggedAgeMicros,
+        "ageMicros=%s is below loggedAgeMicros=%s",
+        ageMicros,
+        loggedAgeMicros);
+    loggedAgeMicros = ageMicros;
+    return Empty.INSTANCE;
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return encodeAge(loggedAgeMicros);
+  }
+
+  @Override
+  public void installSnapshot(byte[] snapshot) {
+    loggedAgeMicros = decodeAge(snapshot);
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    termStartAgeMicros = loggedAgeMicros;
+    termStartNanos = getLoop().getNanoTime();
+    timer = getLoop().schedule(LOG_INTERVAL_NANOS, this::logAge);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    requireNonNull(timer).cancel();
+    timer = null;
+  }
+
+  private void logAge() {
+    timer = getLoop().schedule(LOG_INTERVAL_NANOS, this::logAge);
+    requireNonNull(context).propose(encodeAge(getAgeMicros()), Empty.class);
+  }
+
+  private EventLoop getLoop() {
+    return requireNonNull(context).getEventLoop();
+  }
+
+  private static byte[] encodeAge(long ageMicros) {
+    var output = new ByteWriter();
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarLong(ageMicros);
+    return output.toByteArray();
+  }
+
+  private static long decodeAge(byte[] bytes) {
+    var input = new ByteReader(bytes);
+    int formatVersion = input.readByte();
+    checkState(
+        formatVersion == FORMAT_VERSION,
+        "the cluster's age has format version %s; expected %s",
+        formatVersion,
+        FORMAT_VERSION);
+    return input.readVarLong();
+  }
+}
