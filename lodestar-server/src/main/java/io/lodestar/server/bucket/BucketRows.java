@@ -33,11 +33,7 @@ final class BucketRows {
 
     @Override
     public void applyChanges(ChangeBatch batch) {
-      checkState(
-          isActive() && batch.baseOffset() == indexedOffset,
-          "baseOffset=%s differs from indexedOffset=%s",
-          batch.baseOffset(),
-          indexedOffset);
+      checkState(isActive(), "the recovery has ended");
       writeChanges(batch);
       updateReadiness();
     }
@@ -148,7 +144,7 @@ final class BucketRows {
     }
   }
 
-  private void writeChanges(ChangeBatch batch) {
+  private void writeChanges(ChangeBatch batch) { checkState(batch.baseOffset() == indexedOffset, "baseOffset=%s differs from indexedOffset=%s", batch.baseOffset(), indexedOffset);
     Schema schema = changelog.getTable().schema();
     byte[] array = batch.array();
     ChangeReader changes = new ChangeReader().wrap(batch);

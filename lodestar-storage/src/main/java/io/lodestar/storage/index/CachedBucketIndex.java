@@ -255,6 +255,7 @@ final class CachedBucketIndex implements BucketIndex {
         || (owner.dirtyRows.getCount() == 0 && !isStateChanged)) {
       return null;
     }
+    checkState(flushingRows == null, "groupId=%s is already being flushed", groupId);
     isStateChanged = false;
     byte[] state = listener.captureState();
     DirtyRows.Snapshot rows = owner.dirtyRows.freeze(cache.getLog());
@@ -365,7 +366,7 @@ final class CachedBucketIndex implements BucketIndex {
     private @Nullable ReadCallback callback;
 
     private long flushCountAtStart = NOT_READ;
-    private final RowLookup lookup;
+    private RowLookup lookup;
 
     Read(byte[] key, long sortKey, ReadQueue queue, @Nullable ReadCallback callback) {
       this.queue = queue;
@@ -413,6 +414,8 @@ final class CachedBucketIndex implements BucketIndex {
           return;
         }
         if (flushCountAtStart != flushCount) {
+          // The outcome is outdated, and an engine that finds no row would leave it in place.
+          lookup = new RowLookup(source, sortKey, key);
           submitToDisk();
           return;
         }

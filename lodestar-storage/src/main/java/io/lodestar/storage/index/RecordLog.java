@@ -154,6 +154,11 @@ final class RecordLog {
 
   /** Starts a new generation. The previous one must be durable. */
   void freezeGeneration() {
+    checkState(
+        durableGeneration == activeGeneration - 1,
+        "activeGeneration=%s is frozen at durableGeneration=%s",
+        activeGeneration,
+        durableGeneration);
     activeGeneration++;
     // The last records of a warm-up would otherwise stay clean forever.
     if (!hasNewCleanRecord && cleanTail.length > 0) {
@@ -187,6 +192,11 @@ final class RecordLog {
   /** Frees the oldest evictable chunk, none of whose records may be in the address table. */
   void freeOldestChunk() {
     Chunk chunk = evictableChunks.removeFirst();
+    checkState(
+        chunk.generation <= durableGeneration,
+        "a chunk of generation=%s is freed at durableGeneration=%s",
+        chunk.generation,
+        durableGeneration);
     memory = memory.withChunk(chunk.id, NO_ARRAY);
     usedChunkIds.clear(chunk.id);
     usedBytes -= chunk.array.length;

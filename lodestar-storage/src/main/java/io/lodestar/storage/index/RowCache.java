@@ -1,5 +1,7 @@
 package io.lodestar.storage.index;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.RowLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -297,6 +299,12 @@ final class RowCache {
     if (log.getDirtyPosition(address) < 0) {
       owner.cleanRecordCount--;
     }
+    // A wrong count would let a flush delete runs that hold the only copy of a row.
+    checkState(
+        owner.liveBytes >= 0 && owner.cleanRecordCount >= 0,
+        "liveBytes=%s or cleanRecordCount=%s is negative",
+        owner.liveBytes,
+        owner.cleanRecordCount);
   }
 
   private int appendDirtyRecord(RecordOwner owner, byte status, byte[] row, int rowOffset) {

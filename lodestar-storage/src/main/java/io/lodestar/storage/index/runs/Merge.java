@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.runs;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
 import java.util.List;
@@ -59,6 +61,17 @@ final class Merge implements AutoCloseable {
     List<Run> runs = runsByPartition.getOrDefault(partition, List.of());
     int start = runs.indexOf(inputs.getFirst());
     if (start >= 0) {
+      int end = Math.min(start + inputs.size(), runs.size());
+      // Otherwise the output would hide a newer run, or uncover rows that its dropped tombstones
+      // hid.
+      checkState(
+          runs.subList(start, end).equals(inputs.subList(0, end - start))
+              && (!includesBase || end == runs.size()),
+          "the %s inputs of a merge with includesBase=%s are not consecutive from run %s of %s",
+          inputs.size(),
+          includesBase,
+          start,
+          runs.size());
       runs.removeAll(inputs);
       runs.add(start, output);
     }

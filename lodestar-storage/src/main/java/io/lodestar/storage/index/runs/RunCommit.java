@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.runs;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
@@ -113,6 +115,12 @@ final class RunCommit implements IndexEngine.Commit {
     RunPartition partition = (RunPartition) update.partition();
     partition.coverage = update.coverage();
     List<Run> runs = runsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    long newestGeneration = runs.isEmpty() ? Long.MIN_VALUE : runs.getFirst().getGeneration();
+    checkState(
+        newestGeneration < run.getGeneration(),
+        "generation=%s is flushed after generation=%s",
+        run.getGeneration(),
+        newestGeneration);
     runs.removeIf(old -> old.getGeneration() <= update.coverage().supersededGeneration());
     runs.addFirst(run);
   }

@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.runs;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.FileRead;
 import io.lodestar.storage.index.engine.CorruptIndexException;
@@ -35,6 +37,8 @@ final class RunSearch {
   private byte[] buffer;
 
   private RunSearch(int index, RowLookup lookup, byte[] sharedBuffer) {
+    checkState(
+        lookup.getRow() == null, "the lookup of sortKey=%s already has a row", lookup.getSortKey());
     this.index = index;
     this.lookup = lookup;
     this.sharedBuffer = sharedBuffer;

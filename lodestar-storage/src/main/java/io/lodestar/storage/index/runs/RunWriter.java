@@ -1,5 +1,6 @@
 package io.lodestar.storage.index.runs;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
@@ -98,6 +99,11 @@ final class RunWriter implements AutoCloseable {
   void addRow(RowIterator source) throws IOException {
     long sortKey = source.getSortKey();
     int length = source.getLength();
+    checkState(
+        rowCount == 0 || sortKey >= lastSortKey,
+        "sortKey=%s follows lastSortKey=%s",
+        sortKey,
+        lastSortKey);
     if (rowCount == 0) {
       beginBlock(length);
     } else if (buffer.getLength() + length > blockLimit && sortKey != lastSortKey) {

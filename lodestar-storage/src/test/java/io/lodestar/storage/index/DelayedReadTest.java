@@ -1,0 +1,80 @@
+package io.lodestar.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.index.ModelBucket.RowKey;
+import io.lodestar.storage.index.runs.RunEngine;
+import io.lodestar.storage.wal.SteppedEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Suspends disk reads at each of their steps, for several flushes and merges. */
+final class DelayedReadTest {
+  private final SteppedEnvironment environment = new SteppedEnvironment(new SplittableRandom(1));
+  private final SteppedEnvironment readEnvironment =
+      new SteppedEnvironment(new SplittableRandom(1));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void readReflectsTheWritesThatOvertookIt(int completedStepCount) throws IOException {
+    var bucket = new ModelBucket(1, openIndex());
+    List<RowKey> keys = IntStream.range(0, 10).mapToObj(id -> new RowKey(-1, id)).toList();
+    keys.forEach(key -> bucket.putRow(key, 100));
+    evictRows(bucket);
+    keys.forEach(bucket::checkKey);
+    assertThat(bucket.pendingReadCount).isEqualTo(keys.size());
+    for (int step = 0; step < completedStepCount; step++) {
+      readEnvironment.runTask();
+    }
+
+    keys.subList(0, 5).forEach(bucket::deleteRow);
+    keys.subList(5, 10).forEach(key -> bucket.putRow(key, 50));
+    // The merges of these rounds drop the tombstones.
+    for (int round = 0; round < 5; round++) {
+      evictRows(bucket);
+    }
+    readEnvironment.runUntilIdle();
+    keys.forEach(bucket::checkKey);
+    readEnvironment.runUntilIdle();
+
+    assertThat(bucket.pendingReadCount).isZero();
+  }
+
+  private ShardIndex openIndex() throws IOException {
+    var options = new IndexOptions(IndexOptions.MIN_MEMORY_BYTES);
+    var engine =
+        new RunEngine(
+            environment,
+            environment,
+            new MemoryDisk(),
+            Path.of("/runs"),
+            options.getEngineBytes(),
+            /* usesDirectIo= */ false);
+    var reads =
+        new ReadQueue(
+            readEnvironment,
+            engine,
+            readEnvironment.newBlockingExecutor("read", 1),
+            ReadQueue.MAX_BATCH_SIZE,
+            ReadQueue.MAX_BATCH_SIZE);
+    Executor executor = environment.newBlockingExecutor("flush", 1);
+    return new CachedShardIndex(environment, engine, options, reads, reads, executor, executor);
+  }
+
+  private void evictRows(ModelBucket bucket) {
+    int valueLength = 500;
+    for (int id = 0; id < 3 * IndexOptions.MIN_MEMORY_BYTES / valueLength; id++) {
+      bucket.putRow(new RowKey(id, id), valueLength);
+      if (id % 50 == 0) {
+        environment.runOneSecond();
+      }
+    }
+  }
+}
