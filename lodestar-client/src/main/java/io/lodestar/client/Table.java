@@ -217,7 +217,9 @@ public final class Table {
 
   public CompletableFuture<ChangeStream> openStreamAsync(StreamOptions options) {
     List<String> columns = options.columns();
-    return columns == null || columns.stream().allMatch(getSchema()::hasColumn)
+    // Old changes do not reveal an added column, so a stream of all columns needs the current
+    // schema.
+    return columns != null && columns.stream().allMatch(getSchema()::hasColumn)
         ? ChangeStream.open(context, options)
         : context.refreshInfo().thenCompose(unused -> ChangeStream.open(context, options));
   }

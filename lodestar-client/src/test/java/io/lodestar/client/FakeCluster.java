@@ -228,10 +228,20 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     assertThat(input.readByte()).isEqualTo(LookupRequests.KEY);
     long tag = input.readVarLong();
     assertThat(input.readVarLong()).isEqualTo(table.getGroupId(0));
+    int columnCount = input.readVarInt();
     long id = Bytes.getLong(input.readSizedBytes(), 0);
     Refusal refusal = checkLeadership(nodeId);
     if (refusal != null) {
       Responses.writeLookupRefusal(response, tag, refusal, leaderId, "refused");
+      return;
+    }
+    if (columnCount < table.schema().getColumnCount()) {
+      Responses.writeLookupRefusal(
+          response,
+          tag,
+          Refusal.SCHEMA_OUTDATED,
+          columnCount,
+          table.schema().getColumn(columnCount).toString());
       return;
     }
     var row = new RowBuilder(table.schema());

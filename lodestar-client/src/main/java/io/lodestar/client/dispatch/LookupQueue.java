@@ -44,6 +44,7 @@ final class LookupQueue extends BucketQueue {
 
   @Override
   void encodeRequests(ShardLink target, RequestFrames frames) {
+    int columnCount = table.getInfo().schema().getColumnCount();
     while (canSend() && frames.hasLookupSpace()) {
       Lookup lookup = unsent.removeFirst();
       if (lookup.completed) {
@@ -52,7 +53,7 @@ final class LookupQueue extends BucketQueue {
       }
       inFlightCount++;
       lookup.queue = this;
-      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId);
+      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, columnCount);
       frames.recordLookup();
     }
   }
@@ -77,7 +78,9 @@ final class LookupQueue extends BucketQueue {
   /** Follows the delivery of the answer to a lookup's latest transmission. */
   void finishTransmission(Lookup lookup) {
     if (!lookup.completed) {
-      retryWithNewSchema(lookup);
+      // The row has a column that was added meanwhile. The next transmission fetches it.
+      requeue(lookup);
+      requestSend();
       return;
     }
     inFlightCount--;
@@ -95,7 +98,9 @@ final class LookupQueue extends BucketQueue {
       return;
     }
     requeue(lookup);
-    if (source.equals(link)) {
+    if (refusal == Refusal.SCHEMA_OUTDATED && table.addColumns(detail, message)) {
+      requestSend();
+    } else if (source.equals(link)) {
       handleRefusal(source, refusal, detail, message);
     } else {
       requestSend();
@@ -148,14 +153,6 @@ final class LookupQueue extends BucketQueue {
       lookup.fail(failure);
     }
     dispatcher.release(lookup);
-  }
-
-  private void retryWithNewSchema(Lookup lookup) {
-    table.requestSchemaRefresh();
-    requeue(lookup);
-    if (link != null) {
-      backOff("the row has a column that this client's schema lacks");
-    }
   }
 
   private static boolean hasUnknownColumns(RowReader reader, byte[] value, int offset) {

@@ -10,6 +10,8 @@ import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +113,25 @@ public final class TableContext {
     }
     return CompletableFuture.supplyAsync(() -> fetchRouting(true), client.getLoop())
         .thenCompose(Function.identity());
+  }
+
+  /**
+   * Takes the definitions of the columns from {@code firstColumn} on, which a bucket's leader sent.
+   *
+   * @return false if they are invalid
+   */
+  public boolean addColumns(long firstColumn, String definitions) {
+    Schema schema = info.schema();
+    try {
+      List<Column> columns = Column.parseList(definitions);
+      for (Column column : columns.stream().skip(schema.getColumnCount() - firstColumn).toList()) {
+        schema = schema.withColumn(column);
+      }
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+    updateInfo(info.withSchema(schema));
+    return true;
   }
 
   void updateRouting(TableRouting delta) {

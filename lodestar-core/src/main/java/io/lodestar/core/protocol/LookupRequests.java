@@ -6,8 +6,10 @@ import io.lodestar.core.bytes.ByteWriter;
  * Encodes {@link FrameType#LOOKUP} frames: the type byte, then any number of requests.
  *
  * <pre>
- * byte KEY,    varlong tag, varlong groupId, varint length, key
- * byte PREFIX, varlong tag, varlong groupId, varint length, bucket key, varint length, afterKey
+ * byte KEY,    header, varint length, key
+ * byte PREFIX, header, varint length, bucket key, varint length, afterKey
+ *
+ * header       varlong tag, varlong groupId, varint columnCount (of the client's schema)
  * </pre>
  *
  * Each gets one response that echoes {@code tag}, in any order.
@@ -19,8 +21,14 @@ public final class LookupRequests {
   private LookupRequests() {}
 
   public static void writeKeyLookup(
-      ByteWriter frame, long tag, long groupId, byte[] key, int offset, int length) {
-    writeHeader(frame, KEY, tag, groupId);
+      ByteWriter frame,
+      long tag,
+      long groupId,
+      int columnCount,
+      byte[] key,
+      int offset,
+      int length) {
+    writeHeader(frame, KEY, tag, groupId, columnCount);
     frame.writeSizedBytes(key, offset, length);
   }
 
@@ -29,15 +37,22 @@ public final class LookupRequests {
    * the previous page.
    */
   public static void writePrefixLookup(
-      ByteWriter frame, long tag, long groupId, byte[] bucketKey, byte[] afterKey) {
-    writeHeader(frame, PREFIX, tag, groupId);
+      ByteWriter frame,
+      long tag,
+      long groupId,
+      int columnCount,
+      byte[] bucketKey,
+      byte[] afterKey) {
+    writeHeader(frame, PREFIX, tag, groupId, columnCount);
     frame.writeSizedBytes(bucketKey);
     frame.writeSizedBytes(afterKey);
   }
 
-  private static void writeHeader(ByteWriter frame, int kind, long tag, long groupId) {
+  private static void writeHeader(
+      ByteWriter frame, int kind, long tag, long groupId, int columnCount) {
     frame.writeByte(kind);
     frame.writeVarLong(tag);
     frame.writeVarLong(groupId);
+    frame.writeVarInt(columnCount);
   }
 }

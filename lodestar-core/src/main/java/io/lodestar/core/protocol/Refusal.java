@@ -38,7 +38,12 @@ public enum Refusal {
   INVALID(7),
 
   /** The caller lacks the permission. */
-  PERMISSION_DENIED(8);
+  PERMISSION_DENIED(8),
+  /**
+   * A lookup's schema lacks columns. The detail is the index of the first, and the message their
+   * definitions.
+   */
+  SCHEMA_OUTDATED(9);
 
   private static final Refusal[] BY_CODE = values();
 

@@ -1,4 +1,7 @@
 package io.lodestar.server.shard;
+import java.util.stream.Collectors;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.Column;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -103,7 +106,7 @@ final class RequestDispatcher {
       }
       long tag = input.readVarLong();
       Bucket bucket = buckets.apply(input.readVarLong());
-      byte[] key = input.readSizedBytes();
+      int columnCount = input.readVarInt(); byte[] key = input.readSizedBytes();
       byte[] afterKey = kind == LookupRequests.PREFIX ? input.readSizedBytes() : null;
       if (bucket == null) {
         Responses.writeLookupRefusal(
@@ -115,10 +118,14 @@ final class RequestDispatcher {
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.READ, bucket.getTable().name()));
-      } else {
-        bucket.submitLookup(responder, tag, key, afterKey);
-      }
-    }
+      } else if (columnCount < bucket.getTable().schema().getColumnCount()) {
+  refuseOutdatedSchema(responder, tag, bucket.getTable().schema(), columnCount);
+ } else { bucket.submitLookup(responder, tag, key, afterKey); } } }
+
+  /** An old row does not reveal an added column, and the client must not need the controller for it. */
+  private static void refuseOutdatedSchema(Responder responder, long tag, Schema schema, int knownColumnCount) {
+    String definitions = schema.getColumns().stream().skip(knownColumnCount).map(Column::toString).collect(Collectors.joining(", "));
+    Responses.writeLookupRefusal(responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
   }
 
   private @Nullable String describeOverload() {
