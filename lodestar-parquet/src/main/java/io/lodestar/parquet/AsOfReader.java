@@ -7,6 +7,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ColumnVector;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -110,6 +111,11 @@ public final class AsOfReader implements RowCursor {
    */
   public long getExaminedEndOffset(int bucket) {
     return coldRows.getExaminedEndOffset(bucket);
+  }
+
+  @Override
+  public Projection getProjection() {
+    return rows.getProjection();
   }
 
   @Override

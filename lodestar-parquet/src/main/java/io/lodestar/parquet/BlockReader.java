@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.DecodedBlock;
@@ -44,7 +45,7 @@ public final class BlockReader implements Closeable {
   /** A column to read. {@code slot} is its value slot, or -1 for a key column. */
   private record ProjectedColumn(int column, int slot) {}
 
-  private final @Nullable BitSet columns;
+  private final Projection projection;
   private final PageScanner scanner;
   private final List<ProjectedColumn> projectedColumns = new ArrayList<>();
   private @Nullable FileLayout layout;
@@ -65,7 +66,7 @@ public final class BlockReader implements Closeable {
    */
   public BlockReader(FileOpener opener, @Nullable BitSet columns, List<FileSlice> slices) {
     SliceOrder.checkContiguous(slices);
-    this.columns = columns;
+    projection = new Projection(columns);
     scanner = new PageScanner(new FooterCache(opener), slices, this::selectFields);
   }
 
@@ -100,7 +101,7 @@ public final class BlockReader implements Closeable {
     Schema schema = newLayout.getSchema();
     for (int column = 0, nextSlot = 0; column < schema.getColumnCount(); column++) {
       int slot = schema.isKeyColumn(column) ? -1 : nextSlot++;
-      if (columns == null || columns.get(column)) {
+      if (projection.contains(column)) {
         projectedColumns.add(new ProjectedColumn(column, slot));
         fields.set(newLayout.getColumnField(column));
         if (slot >= 0) {

@@ -9,6 +9,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.row.Projection;
 import io.lodestar.parquet.column.ColumnVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -31,7 +32,7 @@ public final class ChangelogReader implements ChangeSource {
 
   private static final int MAX_PREFIX_LENGTH = 5;
 
-  private final @Nullable BitSet columns;
+  private final Projection projection;
   private final PageScanner scanner;
   private final ByteWriter output = new ByteWriter();
   private final IntArrayList changeOffsets = new IntArrayList();
@@ -51,7 +52,7 @@ public final class ChangelogReader implements ChangeSource {
 
   ChangelogReader(FooterCache footers, @Nullable BitSet columns, List<FileSlice> slices) {
     SliceOrder.checkContiguous(slices);
-    this.columns = columns;
+    projection = new Projection(columns);
     scanner = new PageScanner(footers, slices, this::selectFields);
   }
 
@@ -119,7 +120,7 @@ public final class ChangelogReader implements ChangeSource {
 
   private BitSet selectFields(FileLayout layout) {
     checkArgument(!layout.isBase(), "expected a changelog file, found a base");
-    assembler = new RowAssembler(layout, columns);
+    assembler = new RowAssembler(layout, projection);
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX, FileLayout.PREVIOUS_OFFSET_INDEX + 1);
     fields.set(FileLayout.CHANGED_INDEX, assembler.hasValueColumns());
@@ -200,7 +201,8 @@ public final class ChangelogReader implements ChangeSource {
                 end - start,
                 array,
                 arrayOffset,
-                changeOffsets.getInt(end - firstRow) - arrayOffset));
+                changeOffsets.getInt(end - firstRow) - arrayOffset,
+                projection));
         start = end;
       }
     }

@@ -3,6 +3,7 @@ package io.lodestar.parquet;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.Projection;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private final RowSelection selection;
+  private final Projection projection;
   private final IntFunction<SupersededVersions> buckets;
   private final PageScanner scanner;
   private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
@@ -42,13 +44,14 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
       IntFunction<SupersededVersions> buckets) {
     this.selection = selection;
     this.buckets = buckets;
+    projection = new Projection(selection.columns());
     scanner = new PageScanner(footers, slices, this);
   }
 
   @Override
   public BitSet selectFields(FileLayout layout) {
     isBase = layout.isBase();
-    assembler = new RowAssembler(layout, selection.columns());
+    assembler = new RowAssembler(layout, projection);
     filters =
         selection.filter().stream()
             .map(
@@ -89,6 +92,11 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
 
   long getExaminedEndOffset(int examinedBucket) {
     return examinedEndOffsets.get(examinedBucket);
+  }
+
+  @Override
+  public Projection getProjection() {
+    return projection;
   }
 
   @Override

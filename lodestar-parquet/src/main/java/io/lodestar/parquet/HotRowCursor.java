@@ -6,6 +6,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import java.io.IOException;
 import java.util.function.IntFunction;
@@ -49,6 +50,11 @@ final class HotRowCursor implements RowCursor {
       superseded = buckets.apply(bucket);
       change.wrap(batch);
     }
+  }
+
+  @Override
+  public Projection getProjection() {
+    return change.getProjection();
   }
 
   @Override

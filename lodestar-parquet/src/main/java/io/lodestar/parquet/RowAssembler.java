@@ -1,21 +1,22 @@
 package io.lodestar.parquet;
 
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ColumnVector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes rows of a page as keys, values and undo sections, in the schema of their file. Columns
- * outside the projection are null, and the key ends with its last projected column.
+ * Encodes a {@link Projection} of the rows of a page as keys, values and undo sections, in the
+ * schema of their file.
  */
 final class RowAssembler {
   private final FileLayout layout;
   private final int slotCount;
   private final int bitmapLength;
+  private final int[] keyColumns;
 
   /** The projected value slots. */
   private final int[] slots;
@@ -31,27 +32,20 @@ final class RowAssembler {
 
   private int maxRowLength;
 
-  /** {@code columns} is null for all columns of the file. */
-  RowAssembler(FileLayout layout, @Nullable BitSet columns) {
+  RowAssembler(FileLayout layout, Projection projection) {
     this.layout = layout;
     Schema schema = layout.getSchema();
     slotCount = schema.getValueColumnCount();
     bitmapLength = Bytes.getBitmapLength(slotCount);
     excludedSlots = new byte[bitmapLength];
-    IntArrayList projectedSlots = new IntArrayList();
     for (int slot = 0; slot < slotCount; slot++) {
-      if (columns == null || columns.get(schema.getValueColumn(slot))) {
-        projectedSlots.add(slot);
-      } else {
+      if (!projection.contains(schema.getValueColumn(slot))) {
         Bytes.setBit(excludedSlots, 0, slot);
       }
     }
-    slots = projectedSlots.toIntArray();
-    int keyCount = schema.getKeyColumnCount();
-    while (columns != null && keyCount > 0 && !columns.get(schema.getKeyColumn(keyCount - 1))) {
-      keyCount--;
-    }
-    keys = new ColumnVector[keyCount];
+    slots = projection.listValueSlots(schema);
+    keyColumns = projection.listKeyColumns(schema);
+    keys = new ColumnVector[keyColumns.length];
     values = new ColumnVector[slots.length];
     oldValues = new ColumnVector[slotCount];
   }
@@ -162,7 +156,7 @@ final class RowAssembler {
   }
 
   private int getKeyField(int slot) {
-    return layout.getColumnField(layout.getSchema().getKeyColumn(slot));
+    return layout.getColumnField(keyColumns[slot]);
   }
 
   private int getValueField(int slot) {

@@ -1,5 +1,6 @@
 package io.lodestar.parquet;
 
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,6 +21,11 @@ public interface RowCursor extends Closeable {
   /** Returns the timestamp of that change. */
   long getTimestampMicros();
 
+  /** Returns the columns that the encoded key and value have. */
+  default Projection getProjection() {
+    return Projection.ALL;
+  }
+
   /** Returns the array that holds the encoded key and value. */
   byte[] getArray();
 
@@ -33,7 +39,7 @@ public interface RowCursor extends Closeable {
 
   /** Points {@code row} at the current row. */
   default void readRow(RowReader row) {
-    row.wrapKey(getArray(), getKeyOffset(), getKeyLength());
+    row.wrapProjectedKey(getArray(), getKeyOffset(), getProjection());
     row.wrapValue(getArray(), getValueOffset());
   }
 }

@@ -9,6 +9,7 @@ import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BatchCursor;
 import io.lodestar.core.stream.BlockCursor;
@@ -71,7 +72,7 @@ public final class ChangeStream implements AutoCloseable {
     Schema schema = table.getInfo().schema();
     emptyCursor = new BatchCursor(schema, List.of());
     openCursor = emptyCursor;
-    blockCursor = new BlockCursor(schema);
+    blockCursor = new BlockCursor(schema, new Projection(plan.getColumnSet()));
     columns =
         projection != null ? projection : IntStream.range(0, schema.getColumnCount()).toArray();
   }
@@ -199,7 +200,7 @@ public final class ChangeStream implements AutoCloseable {
     }
     Delivery delivery = queue.take(timeoutNanos);
     if (delivery != null && delivery.schema().getColumnCount() > getSchema().getColumnCount()) {
-      blockCursor = new BlockCursor(delivery.schema());
+      blockCursor = new BlockCursor(delivery.schema(), blockCursor.getProjection());
       if (projection == null) {
         columns = IntStream.range(0, getSchema().getColumnCount()).toArray();
       }

@@ -1,5 +1,7 @@
 package io.lodestar.core.change;
 
+import io.lodestar.core.row.Projection;
+
 /**
  * Consecutive changes of one bucket with one timestamp, normally those of one log entry. They are
  * encoded in {@code array[arrayOffset, arrayOffset + byteCount)}, which is never modified.
@@ -11,7 +13,28 @@ public record ChangeBatch(
     int changeCount,
     byte[] array,
     int arrayOffset,
-    int byteCount) {
+    int byteCount,
+    Projection projection) {
+  /** Creates a batch that has all columns. */
+  public ChangeBatch(
+      int bucket,
+      long baseOffset,
+      long timestampMicros,
+      int changeCount,
+      byte[] array,
+      int arrayOffset,
+      int byteCount) {
+    this(
+        bucket,
+        baseOffset,
+        timestampMicros,
+        changeCount,
+        array,
+        arrayOffset,
+        byteCount,
+        Projection.ALL);
+  }
+
   /** Returns the exclusive end offset. */
   public long getEndOffset() {
     return baseOffset + changeCount;
@@ -28,6 +51,6 @@ public record ChangeBatch(
     int start = reader.skipTo(from);
     int end = reader.skipTo(to);
     return new ChangeBatch(
-        bucket, from, timestampMicros, (int) (to - from), array, start, end - start);
+        bucket, from, timestampMicros, (int) (to - from), array, start, end - start, projection);
   }
 }

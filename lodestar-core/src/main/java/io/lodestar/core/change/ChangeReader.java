@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 
 /**
@@ -26,6 +27,7 @@ public final class ChangeReader {
   public static final long NO_OFFSET = -1;
 
   private final ByteReader input = new ByteReader();
+  private Projection projection = Projection.ALL;
   private long nextOffset;
   private long endOffset;
   private ChangeType type = ChangeType.INSERT;
@@ -41,6 +43,7 @@ public final class ChangeReader {
   @CanIgnoreReturnValue
   public ChangeReader wrap(ChangeBatch batch) {
     input.wrap(batch.array(), batch.arrayOffset(), batch.byteCount());
+    projection = batch.projection();
     nextOffset = batch.baseOffset();
     endOffset = batch.getEndOffset();
     return this;
@@ -88,6 +91,10 @@ public final class ChangeReader {
     return previousOffset;
   }
 
+  public Projection getProjection() {
+    return projection;
+  }
+
   /** Returns the array into which the key, value and undo offsets point. */
   public byte[] getArray() {
     return input.getArray();
@@ -131,7 +138,7 @@ public final class ChangeReader {
 
   /** Points {@code row} at the after-image or, for a delete, at the deleted row. */
   public void readRow(RowReader row) {
-    row.wrapKey(getArray(), keyOffset, keyLength);
+    row.wrapProjectedKey(getArray(), keyOffset, projection);
     row.wrapValue(getArray(), valueOffset);
   }
 

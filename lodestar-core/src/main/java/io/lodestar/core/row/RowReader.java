@@ -48,16 +48,23 @@ public final class RowReader {
     return this;
   }
 
-  /**
-   * Locates the key columns. Those beyond {@code length}, as in a projection without the key, are
-   * null.
-   */
+  /** Locates the key columns. Those beyond {@code length}, as in a bucket key, are null. */
   public void wrapKey(byte[] array, int offset, int length) {
     keyArray = array;
     int position = offset;
     for (int slot = 0; slot < schema.getKeyColumnCount(); slot++) {
       position =
           locateCell(schema.getKeyColumn(slot), array, position, position >= offset + length);
+    }
+  }
+
+  /** Locates the cells of a projected key. The other key columns are null. */
+  public void wrapProjectedKey(byte[] array, int offset, Projection projection) {
+    keyArray = array;
+    int position = offset;
+    for (int slot = 0; slot < schema.getKeyColumnCount(); slot++) {
+      int column = schema.getKeyColumn(slot);
+      position = locateCell(column, array, position, !projection.contains(column));
     }
   }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.Iterator;
@@ -18,12 +19,15 @@ public final class BatchCursor implements ChangeCursor {
   private final RowReader before;
   private final RowReader after;
   private final Iterator<ChangeBatch> batches;
+  private final Projection projection;
   private ChangeBatch batch = NO_BATCH;
 
+  /** All {@code batches} have the same projection. */
   public BatchCursor(Schema schema, List<ChangeBatch> batches) {
     before = new RowReader(schema);
     after = new RowReader(schema);
     this.batches = batches.iterator();
+    projection = batches.isEmpty() ? Projection.ALL : batches.get(0).projection();
   }
 
   @Override
@@ -41,6 +45,11 @@ public final class BatchCursor implements ChangeCursor {
   @Override
   public Schema getSchema() {
     return after.getSchema();
+  }
+
+  @Override
+  public Projection getProjection() {
+    return projection;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lodestar.core.stream;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -10,6 +11,7 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
@@ -34,6 +36,7 @@ public final class BlockCursor implements ChangeCursor {
   private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
 
   private final Schema schema;
+  private final Projection projection;
   private final ByteWriter decoded = new ByteWriter();
   private final ColumnPosition[] positions;
   private final RowReader row;
@@ -55,6 +58,11 @@ public final class BlockCursor implements ChangeCursor {
   private long rangeEndOffset;
 
   public BlockCursor(Schema schema) {
+    this(schema, Projection.ALL);
+  }
+
+  public BlockCursor(Schema schema, Projection projection) {
+    this.projection = projection;
     this.schema = schema;
     row = new RowReader(schema);
     before = new RowReader(schema);
@@ -124,7 +132,12 @@ public final class BlockCursor implements ChangeCursor {
         return;
       }
     }
-    throw new IllegalArgumentException("column " + column + " is not in the block");
+    checkArgument(
+        column >= 0 && column < positions.length && projection.contains(column),
+        "column %s is not among the stream's columns",
+        column);
+    // The column was added after the block's changes were encoded.
+    values.setNulls(changeCount);
   }
 
   @Override
@@ -151,6 +164,11 @@ public final class BlockCursor implements ChangeCursor {
   @Override
   public Schema getSchema() {
     return schema;
+  }
+
+  @Override
+  public Projection getProjection() {
+    return projection;
   }
 
   @Override

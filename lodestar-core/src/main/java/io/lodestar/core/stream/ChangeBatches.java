@@ -2,6 +2,7 @@ package io.lodestar.core.stream;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
@@ -14,9 +15,10 @@ import java.util.List;
 public final class ChangeBatches {
   private ChangeBatches() {}
 
-  /** Consumes {@code cursor}. A key is cut off before its first column that is not projected. */
+  /** Consumes {@code cursor}. The batches have its projection. */
   public static List<ChangeBatch> copyOf(ChangeCursor cursor) {
     List<ChangeBatch> batches = new ArrayList<>();
+    int[] keyColumns = cursor.getProjection().listKeyColumns(cursor.getSchema());
     var changes = new ByteWriter();
     var key = new ByteWriter();
     var value = new ByteWriter();
@@ -27,7 +29,7 @@ public final class ChangeBatches {
       int changeCount = 0;
       changes.clear();
       do {
-        writeChange(cursor, key, value, changes);
+        writeChange(cursor, keyColumns, key, value, changes);
         changeCount++;
         hasChange = cursor.next();
       } while (hasChange
@@ -36,21 +38,30 @@ public final class ChangeBatches {
       byte[] array = changes.toByteArray();
       batches.add(
           new ChangeBatch(
-              bucket, baseOffset, timestampMicros, changeCount, array, 0, array.length));
+              bucket,
+              baseOffset,
+              timestampMicros,
+              changeCount,
+              array,
+              0,
+              array.length,
+              cursor.getProjection()));
     }
     return batches;
   }
 
   private static void writeChange(
-      ChangeCursor cursor, ByteWriter key, ByteWriter value, ByteWriter output) {
+      ChangeCursor cursor, int[] keyColumns, ByteWriter key, ByteWriter value, ByteWriter output) {
     ChangeType type = cursor.getType();
     RowReader row = type == ChangeType.DELETE ? cursor.getBefore() : cursor.getAfter();
     Schema schema = row.getSchema();
     key.clear();
-    for (int slot = 0;
-        slot < schema.getKeyColumnCount() && !row.isNull(schema.getKeyColumn(slot));
-        slot++) {
-      row.copyCell(schema.getKeyColumn(slot), key);
+    for (int column : keyColumns) {
+      if (row.isNull(column)) {
+        throw new MalformedDataException(
+            "key column " + column + " is null at offset " + cursor.getOffset());
+      }
+      row.copyCell(column, key);
     }
     value.clear();
     value.writeVarInt(schema.getValueColumnCount());

@@ -1,6 +1,7 @@
 package io.lodestar.core.stream;
 
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 
@@ -15,6 +16,8 @@ public interface ChangeCursor {
 
   /** Returns the schema of the images. It can gain columns from one cursor to the next. */
   Schema getSchema();
+
+  Projection getProjection();
 
   int getBucket();
 

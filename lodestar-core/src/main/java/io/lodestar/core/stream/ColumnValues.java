@@ -53,12 +53,19 @@ public final class ColumnValues {
     return lengths[valueIndex];
   }
 
-  void locateValues(byte[] sections, int width, int count, BlockCursor.ColumnPosition position) {
-    if (offsets.length < 2 * count) {
-      offsets = new int[3 * count];
-      lengths = new int[offsets.length];
-      changeIndexes = new int[offsets.length];
+  void setNulls(int count) {
+    ensureCapacity(count);
+    changeCount = count;
+    valueCount = count;
+    for (int index = 0; index < count; index++) {
+      offsets[index] = 0;
+      lengths[index] = NULL_LENGTH;
+      changeIndexes[index] = index;
     }
+  }
+
+  void locateValues(byte[] sections, int width, int count, BlockCursor.ColumnPosition position) {
+    ensureCapacity(count);
     array = sections;
     changeCount = count;
     int[] indexes = changeIndexes;
@@ -83,6 +90,14 @@ public final class ColumnValues {
             position.oldCellOffset);
     if (cellsEnd > position.cellsEnd || oldCellsEnd > position.oldCellsEnd) {
       throw new MalformedDataException("the cells of column " + position.column + " are truncated");
+    }
+  }
+
+  private void ensureCapacity(int count) {
+    if (offsets.length < 2 * count) {
+      offsets = new int[3 * count];
+      lengths = new int[offsets.length];
+      changeIndexes = new int[offsets.length];
     }
   }
 

@@ -3,6 +3,7 @@ package io.lodestar.core.stream;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.List;
@@ -37,6 +38,11 @@ public final class SelectionCursor implements ChangeCursor {
   @Override
   public Schema getSchema() {
     return source.getSchema();
+  }
+
+  @Override
+  public Projection getProjection() {
+    return source.getProjection();
   }
 
   @Override

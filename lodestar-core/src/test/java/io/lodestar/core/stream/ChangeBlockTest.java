@@ -1,6 +1,7 @@
 package io.lodestar.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -9,6 +10,7 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RandomRows;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
@@ -127,6 +129,48 @@ class ChangeBlockTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void copyingKeepsEveryProjectedKeyColumn(long seed) {
+    var random = new SplittableRandom(seed);
+    Schema schema = RandomRows.drawSchema(random);
+    List<ChangeBatch> batches = drawBatches(List.of(schema), random);
+    BitSet columns = BitSet.valueOf(random.longs(4).toArray());
+    var cursor = new BlockCursor(schema, new Projection(columns));
+    var expected = new BatchCursor(schema, batches);
+    for (ChangeBlock block : new BlockEncoder(schema).encodeBlocks(batches, selectAll(schema))) {
+      var actual =
+          new BatchCursor(schema, ChangeBatches.copyOf(cursor.wrap(toFrame(block, columns))));
+      while (actual.next()) {
+        assertThat(expected.next()).isTrue();
+        assertThat(describeChange(actual, selectAll(schema), true))
+            .isEqualTo(describeChange(expected, columns, true));
+      }
+    }
+    assertThat(expected.next()).isFalse();
+  }
+
+  @Test
+  void columnAddedAfterEncodingIsNullInEveryChange() {
+    Schema oldSchema = Schema.parse("id INT, stock BIGINT", "id");
+    List<ChangeBatch> batches = drawBatches(List.of(oldSchema), new SplittableRandom(1));
+    ChangeBlock block =
+        new BlockEncoder(oldSchema).encodeBlocks(batches, selectAll(oldSchema)).get(0);
+    BitSet columns = BitSet.valueOf(new long[] {0b110});
+    var cursor =
+        new BlockCursor(oldSchema.withColumn(Column.parse("note STRING")), new Projection(columns));
+    var values = new ColumnValues();
+    cursor.wrap(toFrame(block, columns)).readColumn(1, values);
+
+    cursor.readColumn(2, values);
+
+    assertThat(values.getValueCount())
+        .isEqualTo(batches.stream().mapToInt(ChangeBatch::changeCount).sum());
+    assertThat(IntStream.range(0, values.getValueCount())).allMatch(values::isNull);
+    assertThatThrownBy(() -> cursor.readColumn(0, values))
+        .hasMessage("column 0 is not among the stream's columns");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void mutatedFramesDecodeOrAreRejectedAsMalformed(long seed) {
     var random = new SplittableRandom(seed);
     Schema schema = RandomRows.drawSchema(random);
@@ -155,11 +199,7 @@ class ChangeBlockTest {
   private static void readAllColumns(BlockCursor cursor) {
     var values = new ColumnValues();
     for (int column = 0; column < cursor.getSchema().getColumnCount(); column++) {
-      try {
-        cursor.readColumn(column, values);
-      } catch (IllegalArgumentException columnIsMissing) {
-        continue;
-      }
+      cursor.readColumn(column, values);
       IntStream.range(0, values.getValueCount())
           .forEach(
               index ->

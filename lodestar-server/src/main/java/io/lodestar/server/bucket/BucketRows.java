@@ -144,7 +144,12 @@ final class BucketRows {
     }
   }
 
-  private void writeChanges(ChangeBatch batch) { checkState(batch.baseOffset() == indexedOffset, "baseOffset=%s differs from indexedOffset=%s", batch.baseOffset(), indexedOffset);
+  private void writeChanges(ChangeBatch batch) {
+    checkState(
+        batch.baseOffset() == indexedOffset,
+        "baseOffset=%s differs from indexedOffset=%s",
+        batch.baseOffset(),
+        indexedOffset);
     Schema schema = changelog.getTable().schema();
     byte[] array = batch.array();
     ChangeReader changes = new ChangeReader().wrap(batch);

@@ -1,7 +1,4 @@
 package io.lodestar.server.shard;
-import java.util.stream.Collectors;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.schema.Column;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -9,6 +6,8 @@ import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +106,8 @@ final class RequestDispatcher {
       }
       long tag = input.readVarLong();
       Bucket bucket = buckets.apply(input.readVarLong());
-      int columnCount = input.readVarInt(); byte[] key = input.readSizedBytes();
+      int columnCount = input.readVarInt();
+      byte[] key = input.readSizedBytes();
       byte[] afterKey = kind == LookupRequests.PREFIX ? input.readSizedBytes() : null;
       if (bucket == null) {
         Responses.writeLookupRefusal(
@@ -119,13 +120,25 @@ final class RequestDispatcher {
             0,
             caller.formatDenial(Permission.READ, bucket.getTable().name()));
       } else if (columnCount < bucket.getTable().schema().getColumnCount()) {
-  refuseOutdatedSchema(responder, tag, bucket.getTable().schema(), columnCount);
- } else { bucket.submitLookup(responder, tag, key, afterKey); } } }
+        refuseOutdatedSchema(responder, tag, bucket.getTable().schema(), columnCount);
+      } else {
+        bucket.submitLookup(responder, tag, key, afterKey);
+      }
+    }
+  }
 
-  /** An old row does not reveal an added column, and the client must not need the controller for it. */
-  private static void refuseOutdatedSchema(Responder responder, long tag, Schema schema, int knownColumnCount) {
-    String definitions = schema.getColumns().stream().skip(knownColumnCount).map(Column::toString).collect(Collectors.joining(", "));
-    Responses.writeLookupRefusal(responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
+  /**
+   * An old row does not reveal an added column, and the client must not need the controller for it.
+   */
+  private static void refuseOutdatedSchema(
+      Responder responder, long tag, Schema schema, int knownColumnCount) {
+    String definitions =
+        schema.getColumns().stream()
+            .skip(knownColumnCount)
+            .map(Column::toString)
+            .collect(Collectors.joining(", "));
+    Responses.writeLookupRefusal(
+        responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
   }
 
   private @Nullable String describeOverload() {
