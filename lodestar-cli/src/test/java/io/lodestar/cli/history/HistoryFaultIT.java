@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.ProcessCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -70,6 +75,46 @@ class HistoryFaultIT {
       refused.join();
       model.awaitColdOnly();
       model.verifyViews();
+    }
+  }
+
+  @Test
+  void nodeWithEmptyMountPointTreatsTheStoreAsDown() throws Exception {
+    Path sharedVolume = Files.createDirectory(directory.resolve("shared"));
+    Path mountPoint = Files.createDirectory(directory.resolve("mount"));
+    ClusterSpec spec =
+        ProcessCluster.createTestSpec(3)
+            .withSettings(ModelTable.FAST_HISTORY)
+            .withSetting("blob.location", sharedVolume.toString())
+            .withNodeSetting(1, "blob.location", mountPoint.toString());
+    try (ProcessCluster cluster = ProcessCluster.start(directory.resolve("cluster"), spec);
+        ModelTable model = ModelTable.create(cluster, "stock", Map.of());
+        HttpClient http = HttpClient.newHttpClient()) {
+      model.writeRandomRows(500);
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  URI.create(
+                      "http://"
+                          + cluster.getNode(1).getHttpAddress()
+                          + "/iceberg/v1/namespaces/default/tables/stock_changelog"))
+              .build();
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("ServiceUnavailableException", "is not the blob store of this cluster");
+
+      Path localDirectory = directory.resolve("local");
+      Files.move(mountPoint, localDirectory);
+      Files.createSymbolicLink(mountPoint, sharedVolume);
+      model.awaitColdOnly();
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+          .isEqualTo(200);
+
+      Files.delete(mountPoint);
+      Files.createSymbolicLink(mountPoint, localDirectory);
+      model.writeRandomRows(500);
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+          .isEqualTo(503);
+      model.verifyViews();
+      assertThat(localDirectory.resolve("clusters")).doesNotExist();
     }
   }
 

@@ -12,9 +12,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.RangeReadable;
 import org.apache.iceberg.io.SeekableInputStream;
@@ -40,6 +43,7 @@ public final class BlobStore implements AutoCloseable {
   private final String root;
   private final Signer signer;
   private final @Nullable Executor readExecutor;
+  private final @Nullable StoreIdentity identity;
 
   /** Takes ownership of {@code io}, whose input streams must be {@link RangeReadable}. */
   public BlobStore(DelegateFileIO io, String root, Signer signer) {
@@ -48,6 +52,16 @@ public final class BlobStore implements AutoCloseable {
 
   /** With a {@code readExecutor}, readers of history keep several requests in flight. */
   BlobStore(DelegateFileIO io, String root, Signer signer, @Nullable Executor readExecutor) {
+    this(io, root, signer, readExecutor, null);
+  }
+
+  private BlobStore(
+      DelegateFileIO io,
+      String root,
+      Signer signer,
+      @Nullable Executor readExecutor,
+      @Nullable StoreIdentity identity) {
+    this.identity = identity;
     this.readExecutor = readExecutor;
     this.io = io;
     this.root = root.replaceAll("/+$", "");
@@ -84,6 +98,30 @@ public final class BlobStore implements AutoCloseable {
     return new BlobStore(io, root.toString(), Signer.NONE);
   }
 
+  /**
+   * Returns a view of this store that is down while it lacks the {@link StoreIdentity} of {@code
+   * clusterId}: every write, deletion, listing and lookup of a missing object then fails. A read
+   * that succeeds needs no check, because names are unique and objects immutable.
+   */
+  public BlobStore requireIdentity(UUID clusterId) {
+    return new BlobStore(io, root, signer, readExecutor, new StoreIdentity(this, clusterId));
+  }
+
+  /** Throws if this view requires an identity, and the store is unreachable or lacks it. */
+  public void checkIdentity() {
+    if (identity != null) {
+      identity.verifyStore();
+    }
+  }
+
+  /** A volume can be mounted during a request. An S3 location cannot, which saves a round trip. */
+  void checkIdentityBeforeRequest() {
+    if (identity != null && !(root.startsWith("s3://") && identity.isVerified())) {
+      identity.verifyStore();
+    }
+  }
+
+  /** Returns the underlying access, which checks no identity. */
   public FileIO getFileIO() {
     return io;
   }
@@ -100,7 +138,12 @@ public final class BlobStore implements AutoCloseable {
 
   /** Starts an object, which appears when the stream is closed. */
   public PositionOutputStream create(String name) {
-    return io.newOutputFile(getLocation(name)).createOrOverwrite();
+    return newOutputFile(name).createOrOverwrite();
+  }
+
+  /** Returns {@code name} as a destination for Iceberg's writers. */
+  public OutputFile newOutputFile(String name) {
+    return new VerifiedOutputFile(io.newOutputFile(getLocation(name)), this);
   }
 
   public void write(String name, byte[] content) {
@@ -119,6 +162,10 @@ public final class BlobStore implements AutoCloseable {
       return input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + getLocation(name), e);
+    } catch (RuntimeException e) {
+      // A wrong store explains a missing object.
+      checkIdentity();
+      throw e;
     }
   }
 
@@ -139,25 +186,35 @@ public final class BlobStore implements AutoCloseable {
   }
 
   public boolean exists(String name) {
-    return io.newInputFile(getLocation(name)).exists();
+    checkIdentityBeforeRequest();
+    boolean exists = io.newInputFile(getLocation(name)).exists();
+    if (!exists) {
+      checkIdentity();
+    }
+    return exists;
   }
 
   /** Returns the names below {@code directory}, at any depth. Recent objects may be missing. */
   public Iterable<String> list(String directory) {
-    return Iterables.transform(
-        io.listPrefix(getLocation(directory) + "/"),
-        file -> file.location().substring(root.length() + 1));
+    checkIdentityBeforeRequest();
+    Iterable<FileInfo> files = io.listPrefix(getLocation(directory) + "/");
+    checkIdentity();
+    return Iterables.transform(files, file -> file.location().substring(root.length() + 1));
   }
 
   /** Deletes those of {@code names} that exist. */
   public void delete(List<String> names) {
     if (!names.isEmpty()) {
+      checkIdentity();
       io.deleteFiles(Lists.transform(names, this::getLocation));
+      checkIdentity();
     }
   }
 
   public void deleteDirectory(String directory) {
+    checkIdentity();
     io.deletePrefix(getLocation(directory) + "/");
+    checkIdentity();
   }
 
   @Override

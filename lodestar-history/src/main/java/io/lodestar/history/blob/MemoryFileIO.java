@@ -29,7 +29,7 @@ public final class MemoryFileIO extends SimpleFileIO {
   }
 
   private static final long serialVersionUID = 1L;
-  private static final String ROOT = "memory://blob";
+  public static final String ROOT = "memory://blob";
 
   private final ConcurrentSkipListMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private transient volatile FaultInjector faultInjector = FaultInjector.NONE;

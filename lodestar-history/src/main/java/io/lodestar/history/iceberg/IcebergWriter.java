@@ -278,7 +278,7 @@ public final class IcebergWriter {
   }
 
   private OutputFile newOutputFile(String name) {
-    return store.getBlobStore().getFileIO().newOutputFile(store.getLocation(name));
+    return store.getBlobStore().newOutputFile(store.getBlobName(name));
   }
 
   private static ByteBuffer encodeInt(int value) {

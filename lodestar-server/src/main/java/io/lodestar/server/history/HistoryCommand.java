@@ -9,6 +9,7 @@ import java.util.UUID;
 /** A change of the controller's replicated history state, stored as JSON. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
+  @JsonSubTypes.Type(value = HistoryCommand.ChooseStore.class, name = "chooseStore"),
   @JsonSubTypes.Type(value = HistoryCommand.AcceptFile.class, name = "accept"),
   @JsonSubTypes.Type(value = HistoryCommand.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
@@ -17,6 +18,9 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
 })
 sealed interface HistoryCommand {
+  /** Binds the cluster to the blob store with the claim {@code storeId}, unless it is bound. */
+  record ChooseStore(UUID storeId) implements HistoryCommand {}
+
   /** Queues a file for publication, if it continues the accepted ranges. */
   record AcceptFile(int tableId, ChangelogFile file, int[] epochs) implements HistoryCommand {}
 

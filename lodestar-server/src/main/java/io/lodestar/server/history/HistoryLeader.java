@@ -45,6 +45,11 @@ final class HistoryLeader {
     return restorer;
   }
 
+  /** Lets nodes read the empty history of the cluster's first table before the next tick. */
+  void scheduleStoreClaim() {
+    context.getLoop().execute(context::claimStore);
+  }
+
   void close() {
     context.close();
     timer.cancel();

@@ -60,6 +60,9 @@ final class HistoryModule implements ControllerModule {
   @Override
   public void onMetadataChanged(ClusterMetadata previous, ClusterMetadata current) {
     state.updateTables(previous, current);
+    if (leader != null && current.lastTableId() > previous.lastTableId()) {
+      leader.scheduleStoreClaim();
+    }
   }
 
   @Override

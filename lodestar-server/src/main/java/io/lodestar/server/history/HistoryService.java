@@ -31,6 +31,7 @@ public final class HistoryService {
 
   private final NodeContext node;
   private final HistoryOptions options;
+  private final BlobStore uncheckedBlobs;
   private final HistoryReader reader;
   private final Executor readExecutor;
   private final Executor commitExecutor;
@@ -53,7 +54,11 @@ public final class HistoryService {
     tickNanos =
         Math.clamp(
             config.get(Settings.TIERING_INTERVAL).toNanos() / 6, MIN_TICK_NANOS, MAX_TICK_NANOS);
-    var store = new HistoryStore(blobs, HistoryStore.DEFAULT_CACHE_BYTES);
+    uncheckedBlobs = blobs;
+    var store =
+        new HistoryStore(
+            blobs.requireIdentity(node.metadata().get().clusterId()),
+            HistoryStore.DEFAULT_CACHE_BYTES);
     reader =
         new HistoryReader(
             store,
@@ -123,6 +128,11 @@ public final class HistoryService {
   /** Stops the controller's history work. Call it on the control loop. */
   public void close() {
     module.onLeadershipLost();
+  }
+
+  /** Returns the store at the node's {@code blob.location}, which may not be the cluster's. */
+  BlobStore getUncheckedBlobStore() {
+    return uncheckedBlobs;
   }
 
   NodeContext getNode() {

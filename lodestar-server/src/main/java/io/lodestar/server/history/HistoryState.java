@@ -7,21 +7,31 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The history part of the controller's replicated state. Deterministic, and free of I/O. */
 final class HistoryState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private record Snapshot(
       int formatVersion,
+      @Nullable UUID storeId,
       SortedMap<Integer, TableHistory.Snapshot> tables,
       SortedMap<UUID, String> droppedTables) {}
 
   private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
   private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
+
+  private @Nullable UUID storeId;
+
+  /** Returns the id of the cluster's blob store, or null before one is chosen. */
+  @Nullable UUID findStoreId() {
+    return storeId;
+  }
 
   /** Returns the state of a table, or throws {@link RpcError#NOT_FOUND}. */
   TableHistory getTable(int tableId) {
@@ -39,6 +49,8 @@ final class HistoryState {
 
   void applyCommand(HistoryCommand command) {
     switch (command) {
+      case HistoryCommand.ChooseStore choose ->
+          storeId = Objects.requireNonNullElse(storeId, choose.storeId());
       case HistoryCommand.AcceptFile accept ->
           getTable(accept.tableId()).acceptFile(accept.file(), accept.epochs());
       case HistoryCommand.Publish publish -> getTable(publish.tableId()).publish(publish);
@@ -71,16 +83,17 @@ final class HistoryState {
   byte[] createSnapshot() {
     SortedMap<Integer, TableHistory.Snapshot> snapshots = new TreeMap<>();
     tables.forEach((id, table) -> snapshots.put(id, table.createSnapshot()));
-    return Json.encode(new Snapshot(FORMAT_VERSION, snapshots, droppedTables));
+    return Json.encode(new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables));
   }
 
   void installSnapshot(byte[] bytes) {
     Snapshot snapshot = Json.decode(bytes, Snapshot.class);
     checkState(
-        snapshot.formatVersion() == FORMAT_VERSION,
-        "history state has format version %s; expected %s",
+        snapshot.formatVersion() >= 1 && snapshot.formatVersion() <= FORMAT_VERSION,
+        "history state has format version %s; expected 1..%s",
         snapshot.formatVersion(),
         FORMAT_VERSION);
+    storeId = snapshot.storeId();
     tables.clear();
     snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
     droppedTables.clear();

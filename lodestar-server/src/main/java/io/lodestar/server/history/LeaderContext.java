@@ -15,12 +15,19 @@ final class LeaderContext {
   private final HistoryService service;
   private final ControllerContext controller;
   private final HistoryState state;
+  private final StoreClaimer claimer;
   private boolean closed;
 
   LeaderContext(HistoryService service, ControllerContext controller, HistoryState state) {
     this.service = service;
     this.controller = controller;
     this.state = state;
+    claimer = new StoreClaimer(this, service.getUncheckedBlobStore());
+  }
+
+  /** See {@link StoreClaimer#claimStore}. */
+  CompletableFuture<Empty> claimStore() {
+    return claimer.claimStore();
   }
 
   HistoryService getService() {

@@ -233,7 +233,8 @@ final class TablePublisher {
     TableInfo definition = table;
     long nowMicros = context.getLoop().getCurrentTimeMicros();
     return context
-        .runBlocking(() -> findNewerMarker(published))
+        .claimStore()
+        .thenCompose(_ -> context.runBlocking(() -> findNewerMarker(published)))
         .thenCompose(
             newer -> {
               if (newer.isEmpty()) {

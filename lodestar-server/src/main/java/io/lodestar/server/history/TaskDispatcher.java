@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +29,8 @@ final class TaskDispatcher {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final long TASK_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(6);
 
+  private static final long STORE_FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private record Job(
       MaintenanceTask task, CompletableFuture<MaintenanceTask.Result> result, int failureCount) {}
 
@@ -35,6 +40,9 @@ final class TaskDispatcher {
 
   /** The nodes that refused or failed a task since the last poll. */
   private final Set<Integer> excludedNodes = new HashSet<>();
+
+  /** When each node last failed to reach the blob store, for the recent failures. */
+  private final Map<Integer, Long> storeFailureNanos = new HashMap<>();
 
   private List<NodeInfo> workers = List.of();
   private boolean hasDedicatedWorkers;
@@ -55,10 +63,15 @@ final class TaskDispatcher {
 
   /** Queues {@code task}. The result fails after {@link #MAX_ATTEMPT_COUNT} failed runs. */
   CompletableFuture<MaintenanceTask.Result> submitTask(MaintenanceTask task) {
-    var result = new CompletableFuture<MaintenanceTask.Result>();
-    queue.add(new Job(task, result, 0));
-    context.getLoop().execute(this::assignJobs);
-    return result;
+    return context
+        .claimStore()
+        .thenCompose(
+            _ -> {
+              var result = new CompletableFuture<MaintenanceTask.Result>();
+              queue.add(new Job(task, result, 0));
+              context.getLoop().execute(this::assignJobs);
+              return result;
+            });
   }
 
   /** Queues {@code tasks}. The result has their order, and completes only when all have ended. */
@@ -68,11 +81,7 @@ final class TaskDispatcher {
   }
 
   void poll() {
-    workers = findLiveNodes(NodeState.WORKER);
-    hasDedicatedWorkers = !workers.isEmpty();
-    if (!hasDedicatedWorkers) {
-      workers = findLiveNodes(NodeState.ACTIVE);
-    }
+    selectWorkers();
     for (int nodeId : List.copyOf(jobsByNode.keySet())) {
       if (!context.getController().isNodeLive(nodeId)) {
         queue.addFirst(requireNonNull(jobsByNode.remove(nodeId)));
@@ -82,11 +91,27 @@ final class TaskDispatcher {
     assignJobs();
   }
 
+  /** Avoids the nodes that cannot reach the blob store, unless none can. */
+  private void selectWorkers() {
+    long nowNanos = context.getLoop().getNanoTime();
+    storeFailureNanos.values().removeIf(nanos -> nowNanos - nanos >= STORE_FAILURE_PENALTY_NANOS);
+    workers = findLiveNodes(NodeState.WORKER);
+    hasDedicatedWorkers = !workers.isEmpty();
+    if (!hasDedicatedWorkers) {
+      workers = findLiveNodes(NodeState.ACTIVE);
+    }
+    if (workers.isEmpty() && !storeFailureNanos.isEmpty()) {
+      storeFailureNanos.clear();
+      selectWorkers();
+    }
+  }
+
   private List<NodeInfo> findLiveNodes(NodeState state) {
     return context.getController().getMetadata().getMembers().stream()
         .filter(node -> node.state() == state)
         .map(NodeMetadata::info)
         .filter(node -> context.getController().isNodeLive(node.id()))
+        .filter(node -> !storeFailureNanos.containsKey(node.id()))
         .toList();
   }
 
@@ -122,8 +147,12 @@ final class TaskDispatcher {
       job.result().complete(result);
     } else {
       excludedNodes.add(nodeId);
+      RpcError error = RpcException.from(failure).getError();
+      if (error == RpcError.FAILED_PRECONDITION) {
+        storeFailureNanos.put(nodeId, context.getLoop().getNanoTime());
+      }
       int failureCount =
-          switch (RpcException.from(failure).getError()) {
+          switch (error) {
             case UNAVAILABLE -> job.failureCount();
             case INVALID_ARGUMENT -> MAX_ATTEMPT_COUNT;
             default -> job.failureCount() + 1;

@@ -8,12 +8,17 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.node.NodeContext;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Runs the controller's maintenance tasks on this node, one at a time, on one thread. */
 final class TaskWorker {
-  /** Fails with {@code UNAVAILABLE} while the node runs another task. */
+  /**
+   * Fails with {@code UNAVAILABLE} while the node runs another task, and with {@code
+   * FAILED_PRECONDITION} if it cannot reach the cluster's blob store.
+   */
   static final RpcMethod<MaintenanceTask, MaintenanceTask.Result> RUN_TASK =
       RpcMethod.of(
           "history.runTask", MaintenanceTask.class, MaintenanceTask.Result.class, Permission.NODE);
@@ -35,7 +40,29 @@ final class TaskWorker {
     }
     busy = true;
     long seed = loop.getRandom().nextLong();
-    return BlockingCalls.run(executor, loop, () -> task.run(reader, seed))
+    return BlockingCalls.run(executor, loop, () -> runBlocking(task, seed))
         .whenComplete((_, _) -> busy = false);
+  }
+
+  private MaintenanceTask.Result runBlocking(MaintenanceTask task, long seed) {
+    try {
+      return task.run(reader, seed);
+    } catch (IOException e) {
+      checkStoreReachable();
+      throw new RpcException(
+          RpcError.INTERNAL, Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    } catch (RuntimeException e) {
+      checkStoreReachable();
+      throw e;
+    }
+  }
+
+  private void checkStoreReachable() {
+    try {
+      reader.getStore().getBlobStore().checkIdentity();
+    } catch (RuntimeException e) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION, "cannot reach the blob store: " + e.getMessage());
+    }
   }
 }

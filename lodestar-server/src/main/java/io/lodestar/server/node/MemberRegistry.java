@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The addresses of each cluster's nodes, as empty objects in the blob store. A sole seed that has
  * lost its disk has no other way to find its cluster.
  */
-final class MemberRegistry {
+public final class MemberRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(MemberRegistry.class);
   private static final String DIRECTORY = "members";
   private static final Pattern OBJECT_NAME =
@@ -42,9 +42,14 @@ final class MemberRegistry {
     this.loop = loop;
   }
 
+  /** Returns the name of the object that a member writes to the store that it sees. */
+  public static String getObjectName(UUID clusterId, Address address) {
+    return getDirectory(clusterId) + "/" + URLEncoder.encode(address.toString(), UTF_8);
+  }
+
   /** Records a member in the background, so that a blob outage does not delay its start. */
   void registerMember(UUID clusterId, Address address) {
-    String name = getDirectory(clusterId) + "/" + URLEncoder.encode(address.toString(), UTF_8);
+    String name = getObjectName(clusterId, address);
     executor.execute(
         () -> {
           try {

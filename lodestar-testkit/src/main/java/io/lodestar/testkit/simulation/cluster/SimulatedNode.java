@@ -46,7 +46,7 @@ public final class SimulatedNode {
 
   private final int id;
   private final Simulation simulation;
-  private final MemoryFileIO blobs;
+  private final SimulatedMount blobs;
 
   /** The cluster's settings, which each start reads again. */
   private final Map<String, String> settings;
@@ -63,7 +63,7 @@ public final class SimulatedNode {
   SimulatedNode(int id, Simulation simulation, MemoryFileIO blobs, Map<String, String> settings) {
     this.id = id;
     this.simulation = simulation;
-    this.blobs = blobs;
+    this.blobs = new SimulatedMount(blobs);
     this.settings = settings;
   }
 
@@ -176,6 +176,11 @@ public final class SimulatedNode {
     kill();
     powerLossPending = false;
     disk = replacement;
+  }
+
+  /** Makes the node see {@code volume} at its blob location, at once and after restarts. */
+  public void mountBlobs(MemoryFileIO volume) {
+    blobs.setVolume(volume);
   }
 
   /** Kills the process for good. */
