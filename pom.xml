@@ -20,11 +20,14 @@
     <module>lodestar-check</module>
     <module>lodestar-cli</module>
     <module>lodestar-flink</module>
+    <module>lodestar-model-test</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <flink.version>2.3.0</flink.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <excludedGroups>integration</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>

@@ -12,7 +12,6 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
-    <flink.version>2.3.0</flink.version>
   </properties>
 
   <dependencies>

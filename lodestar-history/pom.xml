@@ -11,7 +11,6 @@
 
   <properties>
     <aws.version>2.59.7</aws.version>
-    <iceberg.version>1.12.0</iceberg.version>
   </properties>
 
   <dependencies>
