@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,13 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Starts the nodes that are down, and waits until they are ready. */
   public void startAll() {
+    cluster.start();
+  }
+
+  /** Stops all nodes gracefully, and starts them with a modified specification. */
+  public void restartAll(UnaryOperator<ClusterSpec> modification) {
+    cluster.stop();
+    cluster.updateSpec(modification.apply(cluster.getSpec()));
     cluster.start();
   }
 
