@@ -2,6 +2,7 @@ package io.lodestar.client.dispatch;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.Refusal;
@@ -162,6 +163,7 @@ abstract class BucketQueue {
     return switch (refusal) {
       case INVALID -> new LodestarException(ErrorCode.INVALID_ARGUMENT, message);
       case PERMISSION_DENIED -> new LodestarException(ErrorCode.PERMISSION_DENIED, message);
+      case OUTCOME_UNKNOWN -> new OutcomeUnknownException(message);
       default -> null;
     };
   }

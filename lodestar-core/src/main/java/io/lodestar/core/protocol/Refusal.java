@@ -43,7 +43,10 @@ public enum Refusal {
    * A lookup's schema lacks columns. The detail is the index of the first, and the message their
    * definitions.
    */
-  SCHEMA_OUTDATED(9);
+  SCHEMA_OUTDATED(9),
+
+  /** A lost entry may have held the result of the idempotency key. A retry is refused too. */
+  OUTCOME_UNKNOWN(10);
 
   private static final Refusal[] BY_CODE = values();
 

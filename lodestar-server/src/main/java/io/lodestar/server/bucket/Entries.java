@@ -17,14 +17,18 @@ import java.util.zip.CRC32C;
  * 25 int  changeCount
  * 29 int  changesLength
  * 33 changes, then records, each a kind byte and:
- *      SESSION  long id, long stamp, varlong confirmedSequence, varlong firstSequence
+ *      SESSION  long id, long stamp, varlong fingerprint, varlong confirmedSequence,
+ *               varlong firstSequence
  *      RESULT   byte status, varint offset - baseOffset (APPLIED) or string (REJECTED);
  *               the result of the next sequence of the preceding SESSION
  *      EXPIRY   long id
  *      SCHEMA   string of column definitions
- *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog; alone in its entry.
- *               Unless keepsLog is set, the bucket continues at historyEndOffset.
+ *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
+ *               (from version 2); alone in its entry. Unless keepsLog is set, the bucket
+ *               continues at historyEndOffset.
  *      FENCE    no field. The table was dropped, and no write follows.
+ *      COMMIT   varlong index of an entry that was committed before this one was proposed
+ *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  * </pre>
  */
 final class Entries {
@@ -38,6 +42,8 @@ final class Entries {
   static final int SCHEMA = 4;
   static final int EPOCH = 5;
   static final int FENCE = 6;
+  static final int COMMIT = 7;
+  static final int LOST_SESSION_EXPIRY = 8;
 
   private static final int VERSION_OFFSET = 8;
   private static final int TIMESTAMP_OFFSET = 9;
@@ -82,6 +88,10 @@ final class Entries {
     }
     return getBaseOffset(payload) == position.endOffset()
         && getChecksum(payload) == computeChecksum(position.checksum(), payload);
+  }
+
+  static int getFormatVersion(byte[] payload) {
+    return payload[VERSION_OFFSET];
   }
 
   static long getChecksum(byte[] payload) {

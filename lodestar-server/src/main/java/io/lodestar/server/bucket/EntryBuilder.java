@@ -77,10 +77,20 @@ final class EntryBuilder {
     records.writeLong(sessionId);
   }
 
-  void addEpoch(Epoch epoch, boolean keepsLog) {
+  void addLostSessionExpiry() {
+    records.writeByte(Entries.LOST_SESSION_EXPIRY);
+  }
+
+  void addCommit(long committedIndex) {
+    records.writeByte(Entries.COMMIT);
+    records.writeVarLong(committedIndex);
+  }
+
+  void addEpoch(Epoch epoch, boolean keepsLog, boolean mayLackEntries) {
     records.writeByte(Entries.EPOCH);
     epoch.write(records);
     records.writeBoolean(keepsLog);
+    records.writeBoolean(mayLackEntries);
   }
 
   void addFence() {

@@ -66,10 +66,15 @@ final class EpochStarter {
         });
   }
 
+  /** The first epoch of a restored table follows no loss. */
+  private boolean mayLackEntries() {
+    return replica.getCommittedConfiguration().epoch() > 0;
+  }
+
   private void proposeEpoch(HistoryFence.HistoryEnd end, boolean keepsLog) {
     if (!cancelled) {
       EntryBuilder entry = new EntryBuilder(position);
-      entry.addEpoch(new Epoch(number, end.offset()), keepsLog);
+      entry.addEpoch(new Epoch(number, end.offset()), keepsLog, mayLackEntries());
       replica.propose(
           entry.seal(Math.max(context.loop().getCurrentTimeMicros(), end.timestampMicros())));
     }

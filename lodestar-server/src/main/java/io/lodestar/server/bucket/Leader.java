@@ -7,9 +7,11 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ final class Leader {
   /** A run between its arrival and its response. */
   private final class PendingRun implements Proposer.Waiter {
     final Responder responder;
-    final WriteRun run;
+    WriteRun run;
     final long startNanos = context.writeMetrics().startRequest();
     SessionOverlay.@Nullable ActiveSession session;
     long sequence;
@@ -56,6 +58,11 @@ final class Leader {
     @Override
     public void onApplied() {
       Session committed = requireNonNull(state.getSessions().find(run.sessionId()));
+      if (run.hasIdempotencyKey() && run.firstSequence() < committed.getConfirmedSequence()) {
+        Refusal refusal = Refusal.OUTCOME_UNKNOWN;
+        Responses.writeWriteRefusal(
+            responder.getFrame(), run, refusal, 0, SessionOverlay.describe(refusal));
+      }
       for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
           answered < run.getEndSequence();
           answered++) {
@@ -104,6 +111,7 @@ final class Leader {
   private int loggedColumnCount;
   private long queuedBytes;
   private long lastExpiryNanos;
+  private EventLoop.@Nullable Timer lostSessionTimer;
 
   Leader(
       BucketContext context,
@@ -121,6 +129,14 @@ final class Leader {
     loader = new RowLoader(rows, overlay, table, bucket, this::drainQueue);
     evaluator = new Evaluator(table.schema(), overlay, loader, entry);
     loggedColumnCount = state.getColumns().size();
+    if (state.getSessions().mayLackSessions()) {
+      long elapsedNanos = context.loop().getNanoTime() - state.getSessions().getLossNanos();
+      lostSessionTimer =
+          context
+              .loop()
+              .schedule(
+                  Math.max(0, getSessionTimeoutNanos() - elapsedNanos), this::expireLostSessions);
+    }
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
@@ -153,6 +169,7 @@ final class Leader {
   }
 
   void seal() {
+    sessions.logCommit(state.getPosition().index(), entry);
     proposer.seal();
   }
 
@@ -177,6 +194,9 @@ final class Leader {
   }
 
   private void abandonQueue() {
+    if (lostSessionTimer != null) {
+      lostSessionTimer.cancel();
+    }
     loader.close();
     prefetchQueue.clear();
     while (!queue.isEmpty()) {
@@ -215,6 +235,7 @@ final class Leader {
     long nowMicros = context.loop().getCurrentTimeMicros();
     Refusal refusal = sessions.check(pending.run, nowMicros);
     if (refusal == null) {
+      pending.run = sessions.skipIfPossiblyLost(pending.run);
       pending.session = sessions.admit(pending.run);
     }
     expireSessions();
@@ -306,9 +327,18 @@ final class Leader {
       return;
     }
     lastExpiryNanos = nowNanos;
-    if (sessions.startExpiry(nowNanos - 1000 * context.sessionTimeoutMicros(), entry)) {
+    if (sessions.startExpiry(nowNanos - getSessionTimeoutNanos(), entry)) {
       awaitEntry(sessions::finishExpiry, () -> {});
     }
+  }
+
+  private void expireLostSessions() {
+    sessions.expireLostSessions(entry);
+    proposer.requestSeal();
+  }
+
+  private long getSessionTimeoutNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros());
   }
 
   private void awaitEntry(Runnable whenApplied, Runnable whenAbandoned) {

@@ -84,7 +84,7 @@ final class LogState {
     ByteReader records = Entries.getRecords(payload);
     if (records.hasRemaining() && payload[records.getPosition()] == Entries.EPOCH) {
       records.skip(1);
-      return applyEpoch(Epoch.read(records), records.readBoolean());
+      return applyEpoch(records, Entries.getFormatVersion(payload), nowNanos);
     }
     if (index > sessionIndex) {
       sessions.prefetchAll(listSessionIds(Entries.getRecords(payload)));
@@ -116,7 +116,7 @@ final class LogState {
             parseColumns(input.readString()),
             Epoch.read(input),
             input.readVarLong(),
-            SessionTable.read(input));
+            SessionTable.read(input, version));
     state.fenced = version >= 3 && input.readBoolean();
     return state;
   }
@@ -150,13 +150,9 @@ final class LogState {
     return text.isEmpty() ? List.of() : Column.parseList(text);
   }
 
-  private boolean applyEpoch(Epoch newEpoch, boolean keepsLog) {
-    if (newEpoch.number() > epoch.number()) {
-      epoch = newEpoch;
-      // Results may have been lost, so no retry can be told from a first attempt.
-      sessions.expireAll(position.timestampMicros());
-      sessionIndex = position.index();
-    }
+  private boolean applyEpoch(ByteReader record, int entryVersion, long nowNanos) {
+    Epoch newEpoch = Epoch.read(record);
+    boolean keepsLog = record.readBoolean();
     if (!keepsLog) {
       position =
           new LogPosition(
@@ -165,6 +161,16 @@ final class LogState {
               position.timestampMicros(),
               position.checksum(),
               position.byteCount());
+    }
+    if (newEpoch.number() > epoch.number()) {
+      epoch = newEpoch;
+      if (entryVersion == 1) {
+        // The entries that follow it may open the session of an idempotency key again.
+        sessions.expireAll(position.timestampMicros(), _ -> true);
+      } else {
+        sessions.enterEpoch(position, keepsLog, record.readBoolean(), nowNanos);
+      }
+      sessionIndex = position.index();
     }
     return keepsLog;
   }
@@ -207,6 +213,7 @@ final class LogState {
                   input.readLong(),
                   input.readVarLong(),
                   input.readVarLong(),
+                  position.index(),
                   nowNanos);
           long firstSequence = input.readVarLong();
           checkState(
@@ -223,6 +230,8 @@ final class LogState {
         }
         case Entries.FENCE -> fenced = true;
         case Entries.EXPIRY -> sessions.expire(input.readLong());
+        case Entries.COMMIT -> sessions.setCommittedIndex(input.readVarLong());
+        case Entries.LOST_SESSION_EXPIRY -> sessions.expireLostSessions();
         case Entries.SCHEMA -> columns = parseColumns(input.readString());
         default -> throw new MalformedDataException("unknown entry record kind " + kind);
       }

@@ -2,8 +2,10 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of one client's session: the results that the client has not confirmed. */
@@ -17,6 +19,9 @@ final class Session {
 
   /** By this process's monotonic clock, so that a wall clock that jumps expires nothing. */
   private long lastActiveNanos;
+
+  /** The entry that holds the result of the idempotency key; 0 if it precedes the current epoch. */
+  private long keyIndex;
 
   /** The results of {@code [confirmedSequence, nextSequence)} are retained. */
   private long confirmedSequence;
@@ -52,6 +57,26 @@ final class Session {
     return fingerprint;
   }
 
+  boolean hasIdempotencyKey() {
+    return fingerprint != WriteFingerprints.NONE;
+  }
+
+  long getKeyIndex() {
+    return keyIndex;
+  }
+
+  void setKeyIndex(long index) {
+    keyIndex = index;
+  }
+
+  /** Returns whether a retained result names a change at or after {@code offset}. */
+  boolean hasChangeFrom(long offset) {
+    return LongStream.range(confirmedSequence, nextSequence)
+        .anyMatch(
+            sequence ->
+                getStatus(sequence) == WriteStatus.APPLIED && getOffset(sequence) >= offset);
+  }
+
   long getLastActiveNanos() {
     return lastActiveNanos;
   }
@@ -66,7 +91,6 @@ final class Session {
 
   /** Notes activity, and forgets the results below {@code newConfirmedSequence}. */
   void touch(long newConfirmedSequence, long nowNanos) {
-
     lastActiveNanos = nowNanos;
     confirmedSequence = Math.max(confirmedSequence, newConfirmedSequence);
     nextSequence = Math.max(nextSequence, confirmedSequence);
@@ -116,6 +140,9 @@ final class Session {
     output.writeLong(id);
     output.writeLong(stamp);
     output.writeVarLong(fingerprint);
+    if (hasIdempotencyKey()) {
+      output.writeVarLong(keyIndex);
+    }
     output.writeVarLong(confirmedSequence);
     output.writeVarLong(nextSequence - confirmedSequence);
     for (long sequence = confirmedSequence; sequence < nextSequence; sequence++) {
@@ -125,8 +152,12 @@ final class Session {
     }
   }
 
-  static Session read(ByteReader input) {
+  static Session read(ByteReader input, int stateVersion) {
     Session session = new Session(input.readLong(), input.readLong(), input.readVarLong());
+    if (session.hasIdempotencyKey()) {
+      // Version 2 has no index. Any commit record follows the entry, and so covers index 1 too.
+      session.keyIndex = stateVersion > 2 ? input.readVarLong() : 1;
+    }
     session.touch(input.readVarLong(), 0);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       session.addResult(

@@ -35,9 +35,12 @@ final class SessionOverlay {
   private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet expiringIds = new LongOpenHashSet();
+  private boolean mayLackSessions;
+  private long loggedCommitIndex;
 
   SessionOverlay(SessionTable table) {
     this.table = table;
+    mayLackSessions = table.mayLackSessions();
   }
 
   /** Returns why {@code run} cannot be evaluated now, or null if it can. */
@@ -49,8 +52,10 @@ final class SessionOverlay {
     Session committed = active == null ? table.find(run.sessionId()) : null;
 
     if (active == null && committed == null) {
+      // A lost session can have any stamp, since its client's clock may be ahead.
+      long maxLeadMicros = mayLackSessions && !run.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
       if (run.sessionStamp() <= table.getStampFloor()
-          || run.sessionStamp() > getNewStamp(nowMicros) + MAX_STAMP_LEAD_MICROS) {
+          || run.sessionStamp() > getNewStamp(nowMicros) + maxLeadMicros) {
         return Refusal.SESSION_EXPIRED;
       }
       if (table.getSessions().size() + activeSessions.size() >= MAX_SESSION_COUNT) {
@@ -70,11 +75,15 @@ final class SessionOverlay {
         : null;
   }
 
-  /** Returns the message for a result of {@link #check}. */
+  /** Returns the message for a refusal that concerns a session. */
   static String describe(Refusal refusal) {
     return switch (refusal) {
       case SESSION_EXPIRED, NOT_READY -> "the session has expired";
       case INVALID -> "the idempotency key was already used for a different write";
+      case OUTCOME_UNKNOWN ->
+          "the outcome of this idempotency key is unknown: a node that was declared lost may have"
+              + " held its result. This attempt had no effect, and repetitions get the same answer."
+              + " New keys work again when session.timeout has passed since the loss";
       case SEQUENCE_GAP -> "an earlier write of the session is missing";
       default ->
           "the bucket has "
@@ -87,7 +96,32 @@ final class SessionOverlay {
 
   /** Returns a stamp with which a new session can open. */
   long getNewStamp(long nowMicros) {
-    return Math.max(nowMicros, table.getStampFloor() + 1);
+    long minStamp = table.getStampFloor() + 1;
+    return mayLackSessions ? minStamp : Math.max(nowMicros, minStamp);
+  }
+
+  /**
+   * Returns {@code run}, with its writes confirmed if a lost entry may have held its idempotency
+   * key. The key then opens without a result, so its outcome stays unknown while it is repeated.
+   */
+  WriteRun skipIfPossiblyLost(WriteRun run) {
+    return mayLackSessions && run.hasIdempotencyKey() && table.find(run.sessionId()) == null
+        ? run.withWritesConfirmed()
+        : run;
+  }
+
+  /** Logs that the sessions of lost entries have timed out, so that unknown keys are new again. */
+  void expireLostSessions(EntryBuilder entry) {
+    mayLackSessions = false;
+    entry.addLostSessionExpiry();
+  }
+
+  /** Lets a survivor keep the results of the applied keys even if history replaces its log. */
+  void logCommit(long appliedIndex, EntryBuilder entry) {
+    if (entry.getLength() > 0 && table.hasKeyAfter(loggedCommitIndex)) {
+      loggedCommitIndex = appliedIndex;
+      entry.addCommit(appliedIndex);
+    }
   }
 
   /** Admits a run that passed {@link #check}, until {@link #release}. */

@@ -61,7 +61,7 @@ class SessionOverlayTest {
   @Test
   void newEpochExpiresKnownAndLostSessions() {
     commitWrite(newRun(1, 500, 0, 0));
-    entry.addEpoch(new Epoch(1, 40), false);
+    entry.addEpoch(new Epoch(1, 40), false, true);
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
     assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
