@@ -48,19 +48,42 @@ public final class Units {
           "h", TimeUnit.HOURS.toNanos(1),
           "d", TimeUnit.DAYS.toNanos(1));
 
+  /** Units that commonly have another meaning than the one that ignoring case would give them. */
+  private static final Pattern MONTHS_OR_MINUTES = Pattern.compile("M");
+
+  private static final Pattern BITS_OR_BYTES = Pattern.compile("[KMGT][iI]?b");
+
   private Units() {}
 
   /** Returns the number of bytes in {@code text}. A number without a unit is in bytes. */
   public static long parseSize(String text) {
+    checkArgument(
+        !hasUnit(text, BITS_OR_BYTES),
+        "size '%s' is ambiguous, because 'b' can mean bits; write bytes with 'B', as in 64MiB",
+        text);
     return parseQuantity(text, BYTES_PER_UNIT, "a size such as 64MiB (B, KiB, MiB, GiB, TiB)");
   }
 
   /** Returns the duration in {@code text}. Only {@code 0} needs no unit. */
   public static Duration parseDuration(String text) {
+    checkArgument(
+        !isAmbiguousDuration(text),
+        "duration '%s' is ambiguous, because 'M' can mean months or minutes; write days with 'd' or minutes with 'min'",
+        text);
     return text.trim().equals("0")
         ? Duration.ZERO
         : Duration.ofNanos(
             parseQuantity(text, NANOS_PER_UNIT, "a duration such as 30s (us, ms, s, m, h, d)"));
+  }
+
+  /** Returns whether {@code text} can mean months as well as minutes. */
+  public static boolean isAmbiguousDuration(String text) {
+    return hasUnit(text, MONTHS_OR_MINUTES);
+  }
+
+  private static boolean hasUnit(String text, Pattern unit) {
+    Matcher matcher = QUANTITY.matcher(text.trim());
+    return matcher.matches() && unit.matcher(matcher.group(2)).matches();
   }
 
   private static long parseQuantity(String text, Map<String, Long> units, String expected) {

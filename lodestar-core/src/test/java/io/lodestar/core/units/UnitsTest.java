@@ -22,6 +22,16 @@ class UnitsTest {
   }
 
   @Test
+  void rejectsOnlyAmbiguousLetterCase() {
+    assertThatThrownBy(() -> Units.parseDuration("6M")).hasMessageContaining("months or minutes");
+    assertThatThrownBy(() -> Units.parseSize("100Mb")).hasMessageContaining("bits");
+    assertThatThrownBy(() -> Units.parseSize("1 Gib")).hasMessageContaining("bits");
+    assertThat(Units.parseDuration("6m")).hasMinutes(6);
+    assertThat(Units.parseDuration("6MIN")).hasMinutes(6);
+    assertThat(Units.parseDuration("7D")).hasDays(7);
+  }
+
+  @Test
   void rejectsInvalidQuantities() {
     assertThatThrownBy(() -> Units.parseDuration("5")).hasMessageContaining("such as 30s");
     assertThatThrownBy(() -> Units.parseSize("-1MiB")).hasMessageContaining("'-1MiB'");

@@ -7,6 +7,7 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableStatus;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.monitoring.ShardSample.LeaderSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -96,6 +97,17 @@ final class NodeMetrics {
         "Bytes written by index flushes and merges.",
         shard -> shard.index().flushedBytes() + shard.index().mergedBytes());
     addHistoryLag(metadata);
+  }
+
+  void addClockMetrics(ClusterClock clock) {
+    addGauge(
+        "clock_verified",
+        "1 if this node has the time from a majority of clocks that agree.",
+        clock.readTime().verified() ? 1 : 0);
+    addGauge(
+        "clock_offset_seconds",
+        "How far this node's wall clock is ahead of the cluster time.",
+        clock.findWallClockErrorMicros().orElse(0) / 1e6);
   }
 
   /** Adds what only the controller's leader knows. */

@@ -13,6 +13,8 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.clock.ClockSynchronizer;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
@@ -256,10 +258,12 @@ public final class Node {
             config,
             resources.environment(),
             loop,
+            new ClusterClock(loop),
             newCache::getMetadata,
             rpcServer,
             rpcClient,
             leaderClient);
+    new ClockSynchronizer(context).start();
     return Member.open(context, resources, leaderClient, newCache, this::markReady);
   }
 

@@ -6,6 +6,7 @@ import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.controller.ControllerClient;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ public record NodeContext(
     ServerConfig config,
     Environment environment,
     EventLoop controlLoop,
+    ClusterClock clock,
     Supplier<ClusterMetadata> metadata,
     RpcServer rpcServer,
     RpcClient rpcClient,
