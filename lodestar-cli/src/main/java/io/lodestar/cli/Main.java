@@ -1,5 +1,6 @@
 package io.lodestar.cli;
 
+import java.util.Locale;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
@@ -80,6 +81,8 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    // Numbers in messages and reports have the same digits and separators on every machine.
+    Locale.setDefault(Locale.ROOT);
     System.exit(run(StandardStreams.ofProcess(), args));
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import java.util.TimeZone;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -30,6 +31,9 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private final Connection connection;
 
   public EmbeddedDatabase() throws IOException, SQLException {
+    // The driver converts timestamps through the JVM's zone, which loses the offset around a
+    // daylight saving transition. It does so for nested values before any getter can intervene.
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     spillDirectory = Files.createTempDirectory("lodestar-sql");
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
@@ -37,7 +41,8 @@ public final class EmbeddedDatabase implements AutoCloseable {
     settings.setProperty("temp_directory", spillDirectory.toString());
 
     connection = new DuckDBDriver().connect("jdbc:duckdb:", settings);
-    execute("SET GLOBAL TimeZone = 'UTC'");
+    // Both default to the machine's; a Thai locale would count years in the Buddhist era.
+    execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'");
   }
 
   /**
@@ -68,7 +73,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
   private static @Nullable Object readValue(ResultSet results, int column) throws SQLException {
     Object value = results.getObject(column);
-    // A Timestamp depends on the JVM's time zone, in which the time may not exist.
+    // A Timestamp uses the Julian calendar before October 1582, in which the date may not exist.
     return value instanceof Timestamp
         ? results.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC)
         : convertValue(value);

@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -45,39 +46,22 @@ final class SqlCatalog {
     registerFunction("lodestar_changes", this::getChanges);
   }
 
-  /**
-   * Defines the tables that {@code query} mentions, or all if it mentions none, as {@code SHOW
-   * TABLES} does not.
-   */
+  /** Defines the tables that {@code query} can observe. */
   void defineTables(String query) throws SQLException {
-    List<String> allNames = client.getAdmin().listTables().stream().map(TableInfo::name).toList();
-    List<String> mentioned =
-        allNames.stream().filter(name -> foldCase(query).contains(foldCase(name))).toList();
-    List<String> names = mentioned.isEmpty() ? allNames : mentioned;
-    Map<String, List<String>> spellings =
-        names.stream().collect(Collectors.groupingBy(SqlCatalog::foldCase));
+    QueryWords words = new QueryWords(query);
+    List<String> names =
+        client.getAdmin().listTables().stream().map(TableInfo::name).toList();
+    boolean definesAll = words.readsCatalog() || names.stream().noneMatch(words::mentionsTable);
+    Set<String> foldedNames = names.stream().map(SqlCatalog::foldCase).collect(Collectors.toSet());
     for (String name : names) {
-      List<String> equalNames = requireNonNull(spellings.get(foldCase(name)));
-      if (equalNames.size() > 1) {
-        // SQL ignores letter case, so only the exact spelling in the query can tell them apart.
-        List<String> spelled = equalNames.stream().filter(query::contains).toList();
-        checkArgument(
-            mentioned.isEmpty() || spelled.size() == 1,
-            "the tables %s differ only in letter case; spell exactly one of them",
-            equalNames);
-        if (!spelled.contains(name)) {
-          continue;
-        }
+      if (!definesAll && !words.mentionsTable(name)) {
+        continue;
       }
       defineRelation(name, name + "_as_of", "lodestar_rows", name, getRows(name, null));
+      String changelog = name + CHANGELOG_SUFFIX;
       // A table that is itself named NAME_changelog takes precedence.
-      if (!spellings.containsKey(foldCase(name) + CHANGELOG_SUFFIX)) {
-        defineRelation(
-            name + CHANGELOG_SUFFIX,
-            name + CHANGELOG_SUFFIX + "_since",
-            "lodestar_changes",
-            name,
-            getChanges(name, null));
+      if (!foldedNames.contains(foldCase(changelog))) {
+        defineRelation(changelog, changelog + "_since", "lodestar_changes", name, getChanges(name, null));
       }
     }
   }

@@ -1,5 +1,9 @@
 package io.lodestar.cli.sql;
 
+import java.util.TimeZone;
+import java.util.List;
+import java.time.Instant;
+import io.lodestar.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -147,6 +151,47 @@ class SqlAndImportIT {
   }
 
   @Test
+  void keepsInstantsAroundDaylightSavingTransitions() throws IOException {
+    List<String> times =
+        List.of("2026-03-08T02:30:00Z", "2026-11-01T08:30:00Z", "2026-11-01T09:30:00Z", "2026-11-01T16:00:00Z");
+    Table table = createTable("zoned", "seen TIMESTAMP", "seen");
+    Table copy = createTable("zoned_copy", "seen TIMESTAMP", "seen");
+    times.forEach(time -> table.upsertRow(Row.of("seen", Instant.parse(time))));
+    Path file = directory.resolve("zoned.parquet");
+    runInPacificTime("sql", "COPY zoned TO '" + file + "'");
+    runInPacificTime("import", "zoned_copy", file.toString());
+
+    assertThat(times).allMatch(time -> copy.lookupRow(Row.of("seen", Instant.parse(time))).isPresent());
+    CliRun run = runInPacificTime("sql", "SELECT seen, [{'t': seen::TIMESTAMP}] AS nested FROM zoned ORDER BY 1");
+    assertThat(run.getField("seen")).isEqualTo(times);
+    assertThat(run.getLines()).map(line -> line.at("/nested/0/t").asText()).isEqualTo(times);
+  }
+
+  @Test
+  void usesTheGregorianCalendarInEveryLocale() throws Exception {
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp", System.getProperty("java.class.path"), Main.class.getName(),
+            "sql", "SELECT year(to_timestamp(0)) AS y", "--server=" + cluster.getServers());
+    command.environment().put("LC_ALL", "th_TH.UTF-8");
+    Process process = command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    assertThat(process.getInputStream()).hasContent("{\"y\":1970}\n");
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void listsEveryTableWhateverNamesTheQueryContains() {
+    for (String name : List.of("t", "tables", "Other")) {
+      createTable(name, "id STRING", "id").upsertRow(Row.of("id", name));
+    }
+    for (String query : List.of("SHOW TABLES", "SELECT table_name AS name FROM information_schema.tables t")) {
+      assertThat(runQuery(query).getField("name")).contains("t", "tables", "Other");
+    }
+    assertThat(runQuery("FROM OTHER").getField("id")).containsExactly("Other");
+  }
+
+  @Test
   void reportsAnErrorThatOccursAfterManyRows() {
     assertThat(runQuery("SELECT 'it''s' AS text; -- comment").getField("text"))
         .containsExactly("it's");
@@ -174,6 +219,16 @@ class SqlAndImportIT {
   private static Table createTable(String name, String columns, String key) {
     return client.createTable(
         TableSpec.of(name, Schema.parse(columns, key)).withBucketCount(4).withReplicaCount(1));
+  }
+
+  private static CliRun runInPacificTime(String... args) {
+    TimeZone original = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("America/Los_Angeles"));
+    try {
+      return runCommand(args).expectExitCode(0);
+    } finally {
+      TimeZone.setDefault(original);
+    }
   }
 
   private static CliRun runQuery(String query) {

@@ -76,7 +76,7 @@ public final class CurrentRowsView {
   }
 
   private static String formatTable(Head head, TableInfo table, TableKind kind, String condition) {
-    return "`%s%s@%d` WHERE %s"
+    return "`%s%s@%s` WHERE %s"
         .formatted(table.name(), kind.getSuffix(), head.sequence(), condition);
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import java.util.Locale;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,6 +31,7 @@ public final class ServerMain {
 
   /** Takes the path of a configuration file. */
   public static void main(String[] args) {
+    Locale.setDefault(Locale.ROOT);
     try {
       checkArgument(args.length == 1, "expected one argument, the configuration file");
       runServer(new ServerConfig(ServerConfig.readFile(Path.of(args[0])), Machine.detect()));
