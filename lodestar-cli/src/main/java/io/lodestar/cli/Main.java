@@ -1,6 +1,5 @@
 package io.lodestar.cli;
 
-import java.util.Locale;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +27,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;

@@ -1,5 +1,7 @@
 package io.lodestar.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.schema.Column;
 import java.math.BigDecimal;
 
@@ -19,6 +21,13 @@ public final class NumericField<T extends Number> extends Field<T> {
   }
 
   public Assignment subtractValue(T amount) {
+    if (amount instanceof Double || amount instanceof Float) {
+      checkArgument(
+          Double.isFinite(amount.doubleValue()),
+          "cannot subtract %s from column '%s'",
+          amount,
+          getName());
+    }
     return Assignment.addValue(getName(), new BigDecimal(amount.toString()).negate());
   }
 }

@@ -1,7 +1,6 @@
 package io.lodestar.cli.sql;
 
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 

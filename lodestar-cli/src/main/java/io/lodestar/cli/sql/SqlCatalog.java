@@ -1,9 +1,5 @@
 package io.lodestar.cli.sql;
 
-import java.util.Set;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
@@ -15,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -49,8 +46,7 @@ final class SqlCatalog {
   /** Defines the tables that {@code query} can observe. */
   void defineTables(String query) throws SQLException {
     QueryWords words = new QueryWords(query);
-    List<String> names =
-        client.getAdmin().listTables().stream().map(TableInfo::name).toList();
+    List<String> names = client.getAdmin().listTables().stream().map(TableInfo::name).toList();
     boolean definesAll = words.readsCatalog() || names.stream().noneMatch(words::mentionsTable);
     Set<String> foldedNames = names.stream().map(SqlCatalog::foldCase).collect(Collectors.toSet());
     for (String name : names) {
@@ -61,7 +57,8 @@ final class SqlCatalog {
       String changelog = name + CHANGELOG_SUFFIX;
       // A table that is itself named NAME_changelog takes precedence.
       if (!foldedNames.contains(foldCase(changelog))) {
-        defineRelation(changelog, changelog + "_since", "lodestar_changes", name, getChanges(name, null));
+        defineRelation(
+            changelog, changelog + "_since", "lodestar_changes", name, getChanges(name, null));
       }
     }
   }

@@ -1,13 +1,10 @@
 package io.lodestar.cli.sql;
 
-import java.util.TimeZone;
-import java.util.List;
-import java.time.Instant;
-import io.lodestar.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.lodestar.cli.CliRun;
+import io.lodestar.cli.Main;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -21,7 +18,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
+import java.util.TimeZone;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -153,7 +153,11 @@ class SqlAndImportIT {
   @Test
   void keepsInstantsAroundDaylightSavingTransitions() throws IOException {
     List<String> times =
-        List.of("2026-03-08T02:30:00Z", "2026-11-01T08:30:00Z", "2026-11-01T09:30:00Z", "2026-11-01T16:00:00Z");
+        List.of(
+            "2026-03-08T02:30:00Z",
+            "2026-11-01T08:30:00Z",
+            "2026-11-01T09:30:00Z",
+            "2026-11-01T16:00:00Z");
     Table table = createTable("zoned", "seen TIMESTAMP", "seen");
     Table copy = createTable("zoned_copy", "seen TIMESTAMP", "seen");
     times.forEach(time -> table.upsertRow(Row.of("seen", Instant.parse(time))));
@@ -161,8 +165,11 @@ class SqlAndImportIT {
     runInPacificTime("sql", "COPY zoned TO '" + file + "'");
     runInPacificTime("import", "zoned_copy", file.toString());
 
-    assertThat(times).allMatch(time -> copy.lookupRow(Row.of("seen", Instant.parse(time))).isPresent());
-    CliRun run = runInPacificTime("sql", "SELECT seen, [{'t': seen::TIMESTAMP}] AS nested FROM zoned ORDER BY 1");
+    assertThat(times)
+        .allMatch(time -> copy.lookupRow(Row.of("seen", Instant.parse(time))).isPresent());
+    CliRun run =
+        runInPacificTime(
+            "sql", "SELECT seen, [{'t': seen::TIMESTAMP}] AS nested FROM zoned ORDER BY 1");
     assertThat(run.getField("seen")).isEqualTo(times);
     assertThat(run.getLines()).map(line -> line.at("/nested/0/t").asText()).isEqualTo(times);
   }
@@ -172,8 +179,12 @@ class SqlAndImportIT {
     var command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-cp", System.getProperty("java.class.path"), Main.class.getName(),
-            "sql", "SELECT year(to_timestamp(0)) AS y", "--server=" + cluster.getServers());
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "sql",
+            "SELECT year(to_timestamp(0)) AS y",
+            "--server=" + cluster.getServers());
     command.environment().put("LC_ALL", "th_TH.UTF-8");
     Process process = command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
     assertThat(process.getInputStream()).hasContent("{\"y\":1970}\n");
@@ -185,7 +196,8 @@ class SqlAndImportIT {
     for (String name : List.of("t", "tables", "Other")) {
       createTable(name, "id STRING", "id").upsertRow(Row.of("id", name));
     }
-    for (String query : List.of("SHOW TABLES", "SELECT table_name AS name FROM information_schema.tables t")) {
+    for (String query :
+        List.of("SHOW TABLES", "SELECT table_name AS name FROM information_schema.tables t")) {
       assertThat(runQuery(query).getField("name")).contains("t", "tables", "Other");
     }
     assertThat(runQuery("FROM OTHER").getField("id")).containsExactly("Other");

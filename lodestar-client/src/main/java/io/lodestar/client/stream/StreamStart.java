@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.stream.ReaderRpcs;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +24,12 @@ public sealed interface StreamStart {
   record Latest() implements StreamStart {}
 
   /** The first change at or after {@code time}, or the current end if there is none. */
-  record AtTime(Instant time) implements StreamStart {}
+  record AtTime(Instant time) implements StreamStart {
+    /** Rounds up to the precision of timestamps, so that no earlier change is included. */
+    public AtTime {
+      time = time.plusNanos(999).truncatedTo(ChronoUnit.MICROS);
+    }
+  }
 
   /**
    * The offsets that a named reader has committed; see {@link NamedReaders}.

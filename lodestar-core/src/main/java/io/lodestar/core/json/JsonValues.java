@@ -128,9 +128,9 @@ public final class JsonValues {
             default -> true;
           };
       return hasTextForm ? Values.parse(column, text) : Values.convert(column, text);
-    } else if (token == JsonToken.VALUE_NUMBER_INT) {
+    } else if (token == JsonToken.VALUE_NUMBER_INT && !floating) {
       return Values.convert(column, parser.getNumberValue());
-    } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+    } else if (token.isNumeric()) {
       // BigDecimal has no negative zero, and a double has too few digits for a decimal.
       boolean isZero = floating && parser.getDecimalValue().signum() == 0;
       return Values.convert(

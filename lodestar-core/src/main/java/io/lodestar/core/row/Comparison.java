@@ -80,7 +80,10 @@ public record Comparison(int column, Operator operator, byte[] cell) implements 
     }
   }
 
-  /** Creates a comparison. {@code value} is null exactly for the two null tests. */
+  /**
+   * Creates a comparison. {@code value} is null exactly for the two null tests. If it exceeds the
+   * column's precision or range, the result is an equivalent comparison with a value of the column.
+   */
   public static Comparison of(
       Schema schema, String columnName, Operator operator, @Nullable Object value) {
     checkArgument(
@@ -90,10 +93,35 @@ public record Comparison(int column, Operator operator, byte[] cell) implements 
         columnName,
         value);
     int column = schema.getColumnIndex(columnName);
-    ByteWriter cell = new ByteWriter();
-    if (value != null) {
-      Cells.write(schema.getColumn(column), value, cell);
+    if (value == null) {
+      return new Comparison(column, operator, new byte[0]);
     }
+    Literal literal = Literal.of(schema.getType(column), value);
+    if (literal.order() == 0) {
+      return ofColumnValue(schema, column, operator, literal.neighbor());
+    }
+    boolean isAbove = literal.order() > 0;
+    return switch (operator) {
+      case LESS, LESS_OR_EQUAL ->
+          ofColumnValue(
+              schema, column, isAbove ? Operator.LESS_OR_EQUAL : Operator.LESS, literal.neighbor());
+      case GREATER, GREATER_OR_EQUAL ->
+          ofColumnValue(
+              schema,
+              column,
+              isAbove ? Operator.GREATER : Operator.GREATER_OR_EQUAL,
+              literal.neighbor());
+      // No row equals the constant, and none is below the minimum.
+      case EQUAL ->
+          ofColumnValue(schema, column, Operator.LESS, Literal.getMinValue(schema.getType(column)));
+      default -> new Comparison(column, Operator.IS_NOT_NULL, new byte[0]);
+    };
+  }
+
+  private static Comparison ofColumnValue(
+      Schema schema, int column, Operator operator, Object value) {
+    ByteWriter cell = new ByteWriter();
+    Cells.write(schema.getColumn(column), value, cell);
     return new Comparison(column, operator, cell.toByteArray());
   }
 

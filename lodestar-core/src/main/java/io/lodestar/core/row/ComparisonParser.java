@@ -69,6 +69,7 @@ public final class ComparisonParser {
         schema,
         column.name(),
         operator,
-        Values.parse(column, quoted == null ? term.group("bare") : quoted.replace("''", "'")));
+        Values.parseLiteral(
+            column, quoted == null ? term.group("bare") : quoted.replace("''", "'")));
   }
 }

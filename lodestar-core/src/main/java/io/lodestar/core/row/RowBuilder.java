@@ -61,7 +61,7 @@ public final class RowBuilder {
     int start = cells.getLength();
     Cells.write(
         schema.getColumn(column),
-        isFloatingKey(column) ? normalizeZero(column, value) : value,
+        schema.isKeyColumn(column) ? normalizeKey(column, value) : value,
         cells);
     return finishCell(column, start);
   }
@@ -203,15 +203,20 @@ public final class RowBuilder {
     return this;
   }
 
-  private boolean isFloatingKey(int column) {
-    DataType.Kind kind = schema.getType(column).kind();
-    return (kind == DataType.Kind.FLOAT || kind == DataType.Kind.DOUBLE)
-        && schema.isKeyColumn(column);
-  }
-
-  /** Keys are compared as bytes, so -0.0 must be encoded as 0.0. */
-  private Object normalizeZero(int column, Object value) {
-    return ((Number) Values.convert(schema.getColumn(column), value)).doubleValue() + 0d;
+  /**
+   * Keys are compared as bytes: equal values must share an encoding, and distinct times must not.
+   */
+  private Object normalizeKey(int column, Object value) {
+    return switch (schema.getType(column).kind()) {
+      // The addition turns -0.0 into 0.0.
+      case FLOAT, DOUBLE ->
+          ((Number) Values.convert(schema.getColumn(column), value)).doubleValue() + 0d;
+      case TIMESTAMP -> {
+        Values.checkTimestampPrecision(schema.getColumn(column), value);
+        yield value;
+      }
+      default -> value;
+    };
   }
 
   private void checkNullable(int column) {

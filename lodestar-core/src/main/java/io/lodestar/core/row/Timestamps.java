@@ -16,8 +16,11 @@ public final class Timestamps {
 
   /** Drops nanoseconds. Throws {@link ArithmeticException} outside the range of a long. */
   public static long toMicros(Instant instant) {
+    // Before the epoch, whole seconds alone can overflow although the sum does not.
+    long carry = instant.getEpochSecond() < 0 ? 1 : 0;
     return Math.addExact(
-        Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
+        Math.multiplyExact(instant.getEpochSecond() + carry, 1_000_000L),
+        instant.getNano() / 1000 - carry * 1_000_000L);
   }
 
   public static Instant toInstant(long micros) {

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -91,26 +92,41 @@ public final class Values {
    * @throws IllegalArgumentException naming the column, if {@code text} is not such a value
    */
   public static Object parse(Column column, String text) {
-    Object value;
+    Object value = parseLiteral(column, text);
+    checkTimestampPrecision(column, value);
+    return convert(column, value);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for an instant that {@link #convert} would truncate.
+   */
+  public static void checkTimestampPrecision(Column column, Object value) {
+    if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MICROS).equals(time)) {
+      throw new IllegalArgumentException(
+          "column '"
+              + column.name()
+              + "' cannot hold "
+              + time
+              + ", which is more precise than microseconds");
+    }
+  }
+
+  /** Like {@link #parse}, but the result may exceed the precision or range of {@code column}. */
+  static Object parseLiteral(Column column, String text) {
     try {
-      value =
-          switch (column.type().kind()) {
-            case BOOLEAN -> parseBoolean(text);
-            case INT, BIGINT, DECIMAL -> parseDecimal(text);
-            case FLOAT, DOUBLE ->
-                text.equals("NaN") || text.endsWith("Infinity")
-                    ? (Object) Double.valueOf(text)
-                    : parseDecimal(text);
-            case STRING -> text;
-            case BYTES -> Base64.getDecoder().decode(text);
-            case DATE -> LocalDate.parse(text);
-            case TIMESTAMP -> Timestamps.parse(text);
-            case UUID -> parseUuid(text);
-          };
+      return switch (column.type().kind()) {
+        case BOOLEAN -> parseBoolean(text);
+        case INT, BIGINT, DECIMAL -> parseDecimal(text);
+        case FLOAT, DOUBLE -> parseFloatingPoint(text);
+        case STRING -> text;
+        case BYTES -> Base64.getDecoder().decode(text);
+        case DATE -> LocalDate.parse(text);
+        case TIMESTAMP -> Timestamps.parse(text);
+        case UUID -> parseUuid(text);
+      };
     } catch (IllegalArgumentException | DateTimeException e) {
       throw newMismatchException(column, text, e);
     }
-    return convert(column, value);
   }
 
   /** Returns the text that {@link #parse} reads. */
@@ -121,7 +137,7 @@ public final class Values {
     return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
   }
 
-  private static BigDecimal toDecimal(Number number) {
+  static BigDecimal toDecimal(Number number) {
     if (number instanceof Long || number instanceof Integer) {
       return BigDecimal.valueOf(number.longValue());
     }
@@ -139,10 +155,12 @@ public final class Values {
   }
 
   private static boolean isOverflow(Number source, double converted) {
-    boolean sourceIsInfinite =
-        (source instanceof Double || source instanceof Float)
-            && Double.isInfinite(source.doubleValue());
-    return Double.isInfinite(converted) && !sourceIsInfinite;
+    return Double.isInfinite(converted) && !isNonFinite(source);
+  }
+
+  static boolean isNonFinite(Number number) {
+    return (number instanceof Double || number instanceof Float)
+        && !Double.isFinite(number.doubleValue());
   }
 
   /** UTF-8 encoding would replace such a character silently, and merge distinct keys. */
@@ -158,6 +176,15 @@ public final class Values {
   private static Boolean parseBoolean(String text) {
     checkArgument(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
     return Boolean.valueOf(text);
+  }
+
+  private static Number parseFloatingPoint(String text) {
+    if (text.equals("NaN") || text.endsWith("Infinity")) {
+      return Double.valueOf(text);
+    }
+    BigDecimal decimal = parseDecimal(text);
+    // BigDecimal has no negative zero.
+    return decimal.signum() == 0 && text.startsWith("-") ? Double.valueOf(-0.0) : decimal;
   }
 
   private static BigDecimal parseDecimal(String text) {

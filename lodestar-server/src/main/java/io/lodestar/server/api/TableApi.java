@@ -76,6 +76,7 @@ public final class TableApi {
     try {
       if (path.isEmpty()) {
         call.checkMethod("GET");
+        call.checkQueryParameters();
         sendValue(
             call,
             Map.of(
@@ -100,7 +101,10 @@ public final class TableApi {
               "GET",
               call.getCaller().canDescribe(name) ? Permission.AUTHENTICATED : Permission.READ,
               name,
-              (_, table) -> sendValue(call, describeTable(table.refreshInfo())));
+              (_, table) -> {
+                call.checkQueryParameters();
+                sendValue(call, describeTable(table.refreshInfo()));
+              });
       case "write" -> serve(call, "POST", Permission.WRITE, name, rows::write);
       case "lookup" -> serve(call, "POST", Permission.READ, name, rows::lookUp);
       case "multi-get" -> serve(call, "POST", Permission.READ, name, rows::lookUpMany);

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Turns one write into its changes and its result, against the overlay and then the applied rows.
  */
 final class Evaluator {
+  /** Zero in every numeric type. */
+  private static final byte[] ZERO_CELL = new byte[16];
+
   private final Schema schema;
   private final Overlay overlay;
   private final RowSource rows;
@@ -216,17 +219,18 @@ final class Evaluator {
     }
     byte[] array = operation.getArray();
     int operandOffset = operation.getOperandOffset(column);
-    if (action == OperationWriter.SET || before.isNull(column)) {
+    if (action == OperationWriter.SET) {
       output.writeBytes(
           array, operandOffset, schema.skipCell(column, array, operandOffset) - operandOffset);
       return true;
     }
     DataType type = schema.getType(column);
+    boolean isNull = before.isNull(column);
     try {
       Cells.writeSum(
           type,
-          before.getArray(column),
-          before.getCellOffset(column),
+          isNull ? ZERO_CELL : before.getArray(column),
+          isNull ? 0 : before.getCellOffset(column),
           array,
           operandOffset,
           output);

@@ -43,24 +43,21 @@ class EvaluatorTest {
   private final Overlay overlay = new Overlay();
   private final EntryBuilder entry = new EntryBuilder(state.getPosition());
   private final RandomGenerator random = new SplittableRandom(7);
-  private final Evaluator evaluator =
-      new Evaluator(
-          SCHEMA,
-          overlay,
-          new RowSource() {
-            @Override
-            public boolean find(byte[] key, int keyOffset, int keyLength, RowImage result) {
-              RowImage row =
-                  appliedRows.getOrDefault(
-                      Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), new RowImage());
-              result.set(row.version, row.array, row.valueOffset, row.valueLength);
-              return random.nextInt(5) > 0;
-            }
+  private final RowSource rowSource =
+      new RowSource() {
+        @Override
+        public boolean find(byte[] key, int keyOffset, int keyLength, RowImage result) {
+          RowImage row =
+              appliedRows.getOrDefault(
+                  Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), new RowImage());
+          result.set(row.version, row.array, row.valueOffset, row.valueLength);
+          return random.nextInt(5) > 0;
+        }
 
-            @Override
-            public void invalidate(byte[] key, int keyOffset, int keyLength) {}
-          },
-          entry);
+        @Override
+        public void invalidate(byte[] key, int keyOffset, int keyLength) {}
+      };
+  private Evaluator evaluator = new Evaluator(SCHEMA, overlay, rowSource, entry);
   private Map<Integer, ModelRow> model = new HashMap<>();
   private long modelEndOffset;
   private long sequence;
@@ -98,6 +95,26 @@ class EvaluatorTest {
               new ModelRow(reader.getInt(2), (String) reader.getObject(3), row.version));
         });
     assertThat(rows).isEqualTo(model);
+  }
+
+  @Test
+  void nonFiniteIncrementsOfNullAreRejected() {
+    Schema schema = Schema.parse("id INT, score DOUBLE", "id");
+    evaluator = new Evaluator(schema, overlay, rowSource, entry);
+    double[] amounts = {Double.POSITIVE_INFINITY, Double.NaN, 1.5};
+    for (int id = 0; id < amounts.length; id++) {
+      ByteWriter write = new ByteWriter();
+      OperationWriter.writeUpdate(
+          write,
+          new RowBuilder(schema).set("id", id),
+          new RowBuilder(schema).set("score", amounts[id]),
+          List.of());
+      evaluate(write.toByteArray());
+    }
+    Session session = commitAll();
+
+    assertThat(List.of(session.getStatus(0), session.getStatus(1), session.getStatus(2)))
+        .containsExactly(WriteStatus.REJECTED, WriteStatus.REJECTED, WriteStatus.APPLIED);
   }
 
   @Test
