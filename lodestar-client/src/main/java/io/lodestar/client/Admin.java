@@ -4,9 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
-import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.schema.Column;
@@ -16,13 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Manages tables and nodes. The client retries each call, and it takes effect at most once. */
 public final class Admin {
-  private static final long RESTORE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final ClientContext context;
 
@@ -56,10 +52,11 @@ public final class Admin {
 
   /**
    * Creates {@code table} from a copy of a history in the cluster's blob store, and waits for the
-   * copy, however long it takes.
+   * copy, however long it takes. The copy of a table of this cluster has every write that was
+   * acknowledged before this call, up to {@code asOf}.
    *
    * @param source the name or the UUID of the table to copy, which need not exist in this cluster
-   * @param asOf the time of the last change to restore, or null for all that are tiered
+   * @param asOf the time of the last change to restore, or null for all
    * @param replicaCount 0 for that of the source
    */
   @CanIgnoreReturnValue
@@ -70,9 +67,24 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> restoreTableAsync(
       String table, String source, @Nullable Instant asOf, int replicaCount) {
-    long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
-    return pollRestore(
-        id -> new HistoryRpcs.RestoreTable(id, table, source, maxTimestamp, replicaCount));
+    return new RestoreCall(context)
+        .start(table, source, asOf, replicaCount, /* tieredOnly= */ false);
+  }
+
+  /**
+   * Like {@link #restoreTable}, but leaves out the changes that are not tiered. It therefore works
+   * while buckets of the source are unavailable.
+   */
+  @CanIgnoreReturnValue
+  public TableInfo restoreTieredChanges(
+      String table, String source, @Nullable Instant asOf, int replicaCount) {
+    return context.await(() -> restoreTieredChangesAsync(table, source, asOf, replicaCount));
+  }
+
+  public CompletableFuture<TableInfo> restoreTieredChangesAsync(
+      String table, String source, @Nullable Instant asOf, int replicaCount) {
+    return new RestoreCall(context)
+        .start(table, source, asOf, replicaCount, /* tieredOnly= */ true);
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */
@@ -129,29 +141,6 @@ public final class Admin {
   /** Declares that a node and its disk will never return. Writes that only it held are lost. */
   public void removeLostNode(int nodeId) {
     applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, true));
-  }
-
-  /** Repeats the first request, with its id, until it reports the table. */
-  private CompletableFuture<TableInfo> pollRestore(
-      Function<UUID, HistoryRpcs.RestoreTable> newRequest) {
-    var request = new CompletableFuture<HistoryRpcs.RestoreTable>();
-    return context
-        .callMutation(
-            HistoryRpcs.RESTORE_TABLE,
-            id -> {
-              request.complete(newRequest.apply(id));
-              return request.join();
-            })
-        .thenComposeAsync(
-            status -> {
-              if (status.table() != null) {
-                return CompletableFuture.completedFuture(status.table());
-              }
-              var delay = new CompletableFuture<Empty>();
-              context.getLoop().schedule(RESTORE_POLL_NANOS, () -> delay.complete(Empty.INSTANCE));
-              return delay.thenCompose(unused -> pollRestore(id -> request.join()));
-            },
-            context.getLoop());
   }
 
   private <Q> void applyChange(RpcMethod<Q, Empty> method, Function<UUID, Q> newRequest) {

@@ -1,8 +1,10 @@
 package io.lodestar.cli.data;
 
+import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,7 +21,7 @@ final class RestoreTableCommand extends NamedTableSubcommand {
   @Option(
       names = "--as-of",
       paramLabel = "TIME",
-      description = "Leaves out later changes. Default: restore all that are tiered.")
+      description = "Leaves out later changes. Default: restore all.")
   String asOf = "";
 
   @Option(
@@ -28,15 +30,20 @@ final class RestoreTableCommand extends NamedTableSubcommand {
       description = "The copies of each bucket. Default: those of the source.")
   int replicaCount;
 
+  @Option(
+      names = "--tiered-only",
+      description =
+          "Leaves out a live source's untiered changes, so that its buckets need no leader.")
+  boolean tieredOnly;
+
   @Override
   List<TableInfo> execute(Lodestar client) {
+    String sourceTable = source.isEmpty() ? name : source;
+    Instant time = asOf.isEmpty() ? null : Timestamps.parse(asOf);
+    Admin admin = client.getAdmin();
     return List.of(
-        client
-            .getAdmin()
-            .restoreTable(
-                name,
-                source.isEmpty() ? name : source,
-                asOf.isEmpty() ? null : Timestamps.parse(asOf),
-                replicaCount));
+        tieredOnly
+            ? admin.restoreTieredChanges(name, sourceTable, time, replicaCount)
+            : admin.restoreTable(name, sourceTable, time, replicaCount));
   }
 }

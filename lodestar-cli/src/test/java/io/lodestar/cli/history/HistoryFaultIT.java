@@ -156,9 +156,9 @@ class HistoryFaultIT {
                   copy.verifyViews();
                 }
               });
-      assertThatThrownBy(() -> admin.restoreTable("copy", "stock", null, 0))
-          .hasMessageContaining("several tables are named 'stock'")
-          .hasMessageContaining(restored.uuid().toString());
+      // The live table takes precedence over the lost one of the same name.
+      assertThat(admin.restoreTable("copy", "stock", null, 0).options())
+          .containsEntry("restored-from", restored.uuid().toString());
     }
   }
 

@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -185,6 +186,17 @@ class HistoryMaintenanceIT {
         assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
             .as(expected.getKey())
             .contains(expected.getValue());
+      }
+    }
+  }
+
+  @Test
+  void restoreOfLiveTableHasEveryAcknowledgedWrite() {
+    try (ModelTable model = ModelTable.create(cluster, "live", Map.of())) {
+      model.writeRandomRows(300);
+      model.getClient().getAdmin().restoreTable("live_copy", "live", Instant.now(), 0);
+      try (ModelTable copy = model.openCopy(cluster, "live_copy", model.getEndOffsets())) {
+        copy.verifyViews();
       }
     }
   }

@@ -63,12 +63,39 @@ public final class HistoryRpcs {
    * @param source the UUID or the name of a table in the cluster's blob store
    * @param maxTimestampMicros the greatest timestamp of the changes to restore
    * @param replicaCount 0 for that of the source
+   * @param tieredOnly whether to leave out the changes of a live source that are not tiered
+   * @param endOffsets for a live source, the offsets that the copy must reach, by bucket; null
+   *     until a {@link RestoreStatus} has asked for them
    */
   public record RestoreTable(
-      UUID requestId, String table, String source, long maxTimestampMicros, int replicaCount) {}
+      UUID requestId,
+      String table,
+      String source,
+      long maxTimestampMicros,
+      int replicaCount,
+      boolean tieredOnly,
+      long @Nullable [] endOffsets) {
+    /** Returns this request for the changes of {@code liveSource} below {@code newEndOffsets}. */
+    public RestoreTable withEndOffsets(TableInfo liveSource, long[] newEndOffsets) {
+      return new RestoreTable(
+          requestId,
+          table,
+          liveSource.uuid().toString(),
+          maxTimestampMicros,
+          replicaCount,
+          tieredOnly,
+          newEndOffsets);
+    }
+  }
 
-  /** The restored table, or null while its history is being copied. */
-  public record RestoreStatus(@Nullable TableInfo table) {}
+  /**
+   * The state of a restore.
+   *
+   * @param table the restored table, or null while its history is being copied
+   * @param liveSource if not null, nothing has started: the request must be repeated with the end
+   *     offsets of this table
+   */
+  public record RestoreStatus(@Nullable TableInfo table, @Nullable TableInfo liveSource) {}
 
   /** Starts a restore, or reports on it. Unlike the other calls, it needs the controller. */
   public static final RpcMethod<RestoreTable, RestoreStatus> RESTORE_TABLE =

@@ -1,6 +1,7 @@
 package io.lodestar.history.maintenance;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets at which a table's history, which need not belong to this cluster, passes a
@@ -29,8 +31,15 @@ import java.util.UUID;
  *
  * @param source a table's UUID, or a name that one table in the blob store has
  * @param maxTimestamp the greatest timestamp of the changes to restore
+ * @param minEndOffsets by bucket, the offsets that the result must reach, or null
  */
-public record FindRestorePointTask(String source, long maxTimestamp) implements MaintenanceTask {
+public record FindRestorePointTask(
+    String source, long maxTimestamp, long @Nullable [] minEndOffsets) implements MaintenanceTask {
+  /** Returns the UUID that {@code source} gives, or null if it is a name. */
+  public static @Nullable UUID parseUuid(String source) {
+    return source.contains("-") ? UUID.fromString(source) : null;
+  }
+
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
     Commit commit = findSource(reader);
@@ -39,14 +48,21 @@ public record FindRestorePointTask(String source, long maxTimestamp) implements 
     long[] endOffsets = new long[table.bucketCount()];
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
       endOffsets[bucket] = findEndOffset(index, bucket);
+      long minEndOffset = minEndOffsets == null ? 0 : minEndOffsets[bucket];
+      checkState(
+          endOffsets[bucket] >= minEndOffset,
+          "the copy of bucket %s would end at offset %s; its leader reported %s",
+          bucket,
+          endOffsets[bucket],
+          minEndOffset);
     }
     return new Result(List.of(), List.of(), new RestorePoint(table, commit.headName(), endOffsets));
   }
 
   private Commit findSource(HistoryReader reader) {
     HistoryStore store = reader.getStore();
-    List<UUID> uuids =
-        source.contains("-") ? List.of(UUID.fromString(source)) : store.findTables(source);
+    UUID sourceUuid = parseUuid(source);
+    List<UUID> uuids = sourceUuid != null ? List.of(sourceUuid) : store.findTables(source);
     List<Commit> candidates = new ArrayList<>();
     for (UUID uuid : uuids) {
       Marker marker = reader.findMarker(uuid);

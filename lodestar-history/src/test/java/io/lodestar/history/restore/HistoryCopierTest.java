@@ -59,6 +59,21 @@ class HistoryCopierTest {
         .hasMessageContaining("retention has removed");
   }
 
+  @Test
+  void ambiguousNameIsRefusedWithTheUuids() throws IOException {
+    var first = new TestTable(io.openStore(), 1, 1, Map.of());
+    var second = new TestTable(io.openStore(), 1, 2, Map.of());
+    for (TestTable table : List.of(first, second)) {
+      table.tierChanges();
+      table.reader.getStore().registerName("stock", table.info.uuid());
+    }
+    assertThatThrownBy(() -> first.runTask(new FindRestorePointTask("stock", Long.MAX_VALUE, null)))
+        .hasMessageContainingAll(
+            "several tables are named 'stock'",
+            first.info.uuid().toString(),
+            second.info.uuid().toString());
+  }
+
   private TestTable createSource(String retention) throws IOException {
     var source = new TestTable(io.openStore(), 4, 11, Map.of(Retention.OPTION, retention));
     for (int round = 0; round < 110; round++) {
@@ -75,7 +90,7 @@ class HistoryCopierTest {
             2, new UUID(source.random.nextLong(), 2), "copy", TestTable.SCHEMA, 4, 3, Map.of());
     RestorePoint point =
         source
-            .runTask(new FindRestorePointTask(source.info.uuid().toString(), maxTimestamp))
+            .runTask(new FindRestorePointTask(source.info.uuid().toString(), maxTimestamp, null))
             .restorePoint();
     var copier =
         new HistoryCopier(

@@ -29,7 +29,8 @@ final class HistoryLeader {
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
     purger = new TablePurger(context, dispatcher);
-    restorer = new TableRestorer(context, dispatcher);
+    restorer =
+        new TableRestorer(context, dispatcher, new TieringAwaiter(context, this::getPublisher));
     timer = context.getLoop().schedule(0, this::tick);
   }
 

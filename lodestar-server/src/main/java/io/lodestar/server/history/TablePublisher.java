@@ -91,6 +91,11 @@ final class TablePublisher {
         : null;
   }
 
+  /** Returns the newest head with a marker, also during a commit, or null before the recovery. */
+  @Nullable Head findLastMarkedHead() {
+    return marked == null ? null : marked.head();
+  }
+
   boolean isIdle() {
     return !busy;
   }

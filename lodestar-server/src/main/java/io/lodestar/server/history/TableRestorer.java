@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores tables, on the controller's leader: tasks copy the history, then the table is created
@@ -35,9 +37,11 @@ final class TableRestorer {
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
+  private final TieringAwaiter tiering;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
 
-  TableRestorer(LeaderContext context, TaskDispatcher dispatcher) {
+  TableRestorer(LeaderContext context, TaskDispatcher dispatcher, TieringAwaiter tiering) {
+    this.tiering = tiering;
     this.context = context;
     this.dispatcher = dispatcher;
   }
@@ -50,29 +54,65 @@ final class TableRestorer {
         throw new RpcException(
             RpcError.UNAVAILABLE, "the limit of " + MAX_RESTORE_COUNT + " restores is reached");
       }
-      restore = startRestore(request);
+      Column.checkName("table", request.table());
+      TableInfo restored = findRestoredTable(request);
+      TableInfo liveSource = findLiveTable(request.source());
+      if (restored != null
+          || (liveSource != null && !request.tieredOnly() && request.endOffsets() == null)) {
+        return CompletableFuture.completedFuture(
+            new RestoreStatus(restored, restored == null ? liveSource : null));
+      }
+      restore = startRestore(request, liveSource);
       restores.put(request.requestId(), restore);
     }
     return restore.isDone()
-        ? restore.thenApply(RestoreStatus::new)
-        : CompletableFuture.completedFuture(new RestoreStatus(null));
+        ? restore.thenApply(table -> new RestoreStatus(table, null))
+        : CompletableFuture.completedFuture(new RestoreStatus(null, null));
   }
 
-  private CompletableFuture<TableInfo> startRestore(RestoreTable request) {
-    Column.checkName("table", request.table());
-    long uuidPrefix = request.requestId().getMostSignificantBits();
+  /** Returns the table that an earlier leader created for {@code request}, or null. */
+  private @Nullable TableInfo findRestoredTable(RestoreTable request) {
     TableMetadata existing = context.getController().getMetadata().findTable(request.table());
-    if (existing != null) {
-      if (existing.info().uuid().getMostSignificantBits() != uuidPrefix) {
-        throw new RpcException(
-            RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
-      }
-      return CompletableFuture.completedFuture(existing.info());
+    if (existing == null) {
+      return null;
     }
+    if (existing.info().uuid().getMostSignificantBits()
+        != request.requestId().getMostSignificantBits()) {
+      throw new RpcException(
+          RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
+    }
+    return existing.info();
+  }
+
+  private @Nullable TableInfo findLiveTable(String source) {
+    ClusterMetadata metadata = context.getController().getMetadata();
+    UUID uuid = FindRestorePointTask.parseUuid(source);
+    return metadata.tables().values().stream()
+        .map(TableMetadata::info)
+        .filter(table -> table.name().equals(source) || table.uuid().equals(uuid))
+        .filter(table -> metadata.findTable(table.id()) != null)
+        .findAny()
+        .orElse(null);
+  }
+
+  private CompletableFuture<TableInfo> startRestore(
+      RestoreTable request, @Nullable TableInfo liveSource) {
     // Each attempt gets its own directory, because an earlier leader may still be writing.
-    var uuid = new UUID(uuidPrefix, context.getLoop().getRandom().nextLong());
-    return dispatcher
-        .submitTask(new FindRestorePointTask(request.source(), request.maxTimestampMicros()))
+    var uuid =
+        new UUID(
+            request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
+    long[] endOffsets = request.endOffsets();
+    var search =
+        new FindRestorePointTask(
+            liveSource == null ? request.source() : liveSource.uuid().toString(),
+            request.maxTimestampMicros(),
+            endOffsets);
+    CompletableFuture<Empty> tiered =
+        liveSource == null || endOffsets == null
+            ? CompletableFuture.completedFuture(Empty.INSTANCE)
+            : tiering.awaitTiered(liveSource, endOffsets);
+    return tiered
+        .thenCompose(_ -> dispatcher.submitTask(search))
         .thenApply(result -> requireNonNull(result.restorePoint()))
         .thenCompose(
             point ->

@@ -36,6 +36,13 @@ public final class TieringRpcs {
    */
   public record TieredOffsets(long[] offsets) {}
 
+  /** Asks a node to tier a table without waiting for the tiering interval. */
+  public record StartRound(int tableId) {}
+
+  /** The one call from the controller's leader to a node. */
+  public static final RpcMethod<StartRound, Empty> START_ROUND =
+      RpcMethod.of("history.startRound", StartRound.class, Empty.class, Permission.NODE);
+
   public static final RpcMethod<BeginFile, FileTerms> BEGIN_FILE =
       RpcMethod.of("history.beginFile", BeginFile.class, FileTerms.class, Permission.NODE);
 

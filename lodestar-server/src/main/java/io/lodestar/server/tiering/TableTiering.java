@@ -37,6 +37,7 @@ final class TableTiering {
 
   private boolean inRound;
   private boolean lastRoundFailed;
+  private boolean isRoundRequested;
 
   TableTiering(
       TieringContext context, HistoryService history, List<ShardTiering> shards, TableInfo table) {
@@ -61,12 +62,19 @@ final class TableTiering {
     long byteCount = backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
     boolean due =
         lastRoundFailed
+            || isRoundRequested
             || byteCount >= context.fileBytes()
             || now - roundStartNanos >= context.intervalNanos();
     if (due && !inRound && !backlogs.isEmpty() && !roundBackoff.isWaiting()) {
       roundStartNanos = now;
+      isRoundRequested = false;
       startRound(backlogs, byteCount);
     }
+  }
+
+  /** Makes the next {@link #poll} start a round. */
+  void requestRound() {
+    isRoundRequested = true;
   }
 
   /** Writes one file, or several in parallel if the node has fallen behind. */

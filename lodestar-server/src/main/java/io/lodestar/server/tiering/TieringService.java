@@ -7,11 +7,13 @@ import com.google.common.collect.ListMultimap;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.parquet.ChangeEncoder;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.node.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +70,9 @@ public final class TieringService {
                 config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
     encoderExecutor = node.environment().newBackgroundExecutor("tiering-encode", threadCount);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
+    node.rpcServer()
+        .registerImmediate(
+            TieringRpcs.START_ROUND, (request, _) -> requestRound(request.tableId()));
   }
 
   /** Returns the listener and the fence for the shard on {@code shardLoop}. Thread-safe. */
@@ -92,6 +97,14 @@ public final class TieringService {
   /** Starts no more rounds. A file in progress is left to the collector. */
   public void close() {
     closed = true;
+  }
+
+  private Empty requestRound(int tableId) {
+    TableTiering table = tables.get(tableId);
+    if (table != null) {
+      table.requestRound();
+    }
+    return Empty.INSTANCE;
   }
 
   private void collectBacklogs() {

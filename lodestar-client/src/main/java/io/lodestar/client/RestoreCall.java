@@ -1,0 +1,103 @@
+package io.lodestar.client;
+
+import com.google.common.primitives.Longs;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.HistoryRpcs.RestoreTable;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a restore, and repeats its request until the controller reports the table. */
+final class RestoreCall {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final ClientContext context;
+
+  RestoreCall(ClientContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<TableInfo> start(
+      String table, String source, @Nullable Instant asOf, int replicaCount, boolean tieredOnly) {
+    long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
+    return pollRestore(
+        id -> new RestoreTable(id, table, source, maxTimestamp, replicaCount, tieredOnly, null));
+  }
+
+  private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {
+    var request = new CompletableFuture<RestoreTable>();
+    return context
+        .callMutation(
+            HistoryRpcs.RESTORE_TABLE,
+            id -> {
+              request.complete(newRequest.apply(id));
+              return request.join();
+            })
+        .thenComposeAsync(
+            status -> {
+              if (status.table() != null) {
+                return CompletableFuture.completedFuture(status.table());
+              }
+              CompletableFuture<RestoreTable> nextRequest =
+                  status.liveSource() == null
+                      ? delayRequest(request.join())
+                      : addEndOffsets(request.join(), status.liveSource());
+              return nextRequest.thenCompose(next -> pollRestore(id -> next));
+            },
+            context.getLoop());
+  }
+
+  private CompletableFuture<RestoreTable> delayRequest(RestoreTable request) {
+    var delayed = new CompletableFuture<RestoreTable>();
+    context.getLoop().schedule(POLL_INTERVAL_NANOS, () -> delayed.complete(request));
+    return delayed;
+  }
+
+  private CompletableFuture<RestoreTable> addEndOffsets(RestoreTable request, TableInfo source) {
+    return context
+        .openTable(source.name())
+        .thenCompose(table -> findEndOffsets(table, source, request.maxTimestampMicros()))
+        .handle(
+            (offsets, failure) -> {
+              if (failure != null) {
+                throw explainFailure(ClientContext.convertFailure(failure));
+              }
+              return request.withEndOffsets(source, Longs.toArray(offsets.values()));
+            });
+  }
+
+  /** Resolves the position as a scan does, so the copy has the rows of that scan. */
+  private static CompletableFuture<Map<Integer, Long>> findEndOffsets(
+      TableContext table, TableInfo source, long maxTimestamp) {
+    if (!table.getInfo().uuid().equals(source.uuid())) {
+      throw new LodestarException(
+          ErrorCode.NOT_FOUND, "table " + source.uuid() + " was dropped during the restore");
+    }
+    List<Integer> buckets = IntStream.range(0, source.bucketCount()).boxed().toList();
+    var finder = new OffsetFinder(table);
+    return maxTimestamp == Long.MAX_VALUE
+        ? finder.findEndOffsets(buckets)
+        : finder.findOffsetsAsOf(buckets, maxTimestamp);
+  }
+
+  private static LodestarException explainFailure(LodestarException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE
+        ? new LodestarException(
+            ErrorCode.UNAVAILABLE,
+            failure.getMessage()
+                + "; to restore without the untiered changes, use --tiered-only or Admin.restoreTieredChanges",
+            failure)
+        : failure;
+  }
+}
