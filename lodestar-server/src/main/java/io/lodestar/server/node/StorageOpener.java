@@ -116,7 +116,10 @@ final class StorageOpener {
                 SharedWal.open(
                     walConfig,
                     resources.disk(),
-                    resources.witnesses().apply(walConfig.directory()),
+                    resources
+                        .witnesses()
+                        .apply(walConfig.directory())
+                        .withOwner(identity.clusterId(), node.self().id()),
                     environment,
                     loop,
                     startId))

@@ -61,9 +61,13 @@ final class WalRecovery {
           damages.size(),
           damagedGroupIds);
     }
+    witness.migrateLegacyFile(this::hasStartId);
     Witness.State state = witness.read();
     long provenStartId = isIntact && state != null && isConfirmedBy(state) ? state.startId() : 0;
-    if (provenStartId == 0) {
+    boolean hasLostData = !isIntact || (state != null && provenStartId == 0);
+    if (hasLostData) {
+      witness.recordDataLoss();
+    } else if (provenStartId == 0) {
       witness.delete();
     }
 
@@ -71,8 +75,13 @@ final class WalRecovery {
     if (!isIntact) {
       recordDamage(log, damagedGroupIds);
     }
-    boolean hasLostData = !isIntact || (state != null && provenStartId == 0);
     return new Result(log, replayer.getGroups(), provenStartId != 0, hasLostData);
+  }
+
+  private boolean hasStartId(long startId) {
+    return segments.stream()
+        .map(segment -> segment.header)
+        .anyMatch(header -> header.startId() == startId || header.provenStartId() == startId);
   }
 
   /** The second case is a start that was proven, but crashed before it replaced the witness. */

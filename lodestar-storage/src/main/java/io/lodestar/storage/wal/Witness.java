@@ -1,5 +1,7 @@
 package io.lodestar.storage.wal;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.hash.Hashing;
 import com.sun.security.auth.module.UnixSystem;
 import io.lodestar.core.bytes.ByteReader;
@@ -14,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,16 +33,36 @@ public final class Witness {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final int VERSION = 1;
   private static final int SIZE = 28;
+  private static final State DATA_LOSS = new State(Long.MIN_VALUE, Long.MAX_VALUE);
 
   private final Disk disk;
   private final Path path;
+
+  /** Where release 0.2.0 kept this witness. Other nodes may have used that file too. */
+  private final @Nullable Witness legacy;
+
+  private @Nullable State lastState;
   private @Nullable DiskFile file;
   private boolean revoked;
 
   /** Keeps the witness in {@code path}, which must not be backed up or restored. */
   public Witness(Disk disk, Path path) {
+    this(disk, path, null);
+  }
+
+  private Witness(Disk disk, Path path, @Nullable Witness legacy) {
     this.disk = disk;
     this.path = path;
+    this.legacy = legacy;
+  }
+
+  /**
+   * Returns the witness whose name also has these ids. Containers can share {@code /dev/shm} while
+   * the same path names a different WAL in each.
+   */
+  public Witness withOwner(UUID clusterId, int nodeId) {
+    return new Witness(
+        disk, path.resolveSibling(path.getFileName() + "-" + clusterId + "-" + nodeId), this);
   }
 
   /**
@@ -54,8 +78,18 @@ public final class Witness {
     }
   }
 
+  /** Deletes the witnesses of {@code walDirectory} of every owner, as a reboot does. */
+  public static void deleteDefault(Path walDirectory) throws IOException {
+    Path path = getDefaultPath(walDirectory);
+    try (var files = Files.newDirectoryStream(path.resolveSibling(""), path.getFileName() + "*")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
   /** Returns the file that {@link #openDefault} uses, after creating its private directory. */
-  public static Path getDefaultPath(Path walDirectory) throws IOException {
+  private static Path getDefaultPath(Path walDirectory) throws IOException {
     if (!Files.isDirectory(SHARED_MEMORY)) {
       throw new IOException(SHARED_MEMORY + " does not exist");
     }
@@ -70,6 +104,19 @@ public final class Witness {
     }
     String name = walDirectory.toAbsolutePath().normalize().toString();
     return directory.resolve(Hashing.sha256().hashString(name, StandardCharsets.UTF_8).toString());
+  }
+
+  /** Takes over the file of release 0.2.0, if it names a start of this WAL. */
+  synchronized void migrateLegacyFile(LongPredicate isOwnStartId) throws IOException {
+    State state = legacy == null ? null : legacy.read();
+    if (legacy == null || state == null) {
+      return;
+    }
+    if (disk.exists(path)) {
+      legacy.delete();
+    } else if (isOwnStartId.test(state.startId())) {
+      disk.renameFile(legacy.path, path);
+    }
   }
 
   /** Returns null if the witness is absent or damaged. */
@@ -88,6 +135,15 @@ public final class Witness {
     if (revoked) {
       return;
     }
+    checkState(
+        lastState == null
+            || state.startId() != lastState.startId()
+            || state.position() >= lastState.position(),
+        "witness %s would move back from %s to %s",
+        path,
+        lastState,
+        state);
+    lastState = state;
     var output = new ByteWriter(SIZE);
     output.writeInt(VERSION);
     output.writeLong(state.startId());
@@ -105,6 +161,11 @@ public final class Witness {
     }
   }
 
+  /** Contradicts every WAL until it is written again, so that a crash does not hide a loss. */
+  synchronized void recordDataLoss() throws IOException {
+    write(DATA_LOSS);
+  }
+
   /** Deletes the witness, so that it proves nothing until it is written again. */
   synchronized void delete() throws IOException {
     close();
@@ -114,6 +175,9 @@ public final class Witness {
   /** Deletes the witness for the rest of this process's life. */
   synchronized void revoke() throws IOException {
     delete();
+    if (legacy != null) {
+      legacy.delete();
+    }
     revoked = true;
   }
 

@@ -30,8 +30,15 @@ final class WalFixture {
 
   /** Opens the WAL, abandoning the previous instance and its tasks as a process crash does. */
   void open() throws IOException {
+    open(newWitness());
+  }
+
+  Witness newWitness() {
+    return new Witness(witnessDisk, Path.of("/shm/witness"));
+  }
+
+  void open(Witness witness) throws IOException {
     environment = new SteppedEnvironment(random);
-    var witness = new Witness(witnessDisk, Path.of("/shm/witness"));
     wal = SharedWal.open(config, disk, witness, environment, environment, random.nextLong());
   }
 

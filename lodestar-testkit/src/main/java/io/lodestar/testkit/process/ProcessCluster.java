@@ -176,7 +176,7 @@ public final class ProcessCluster implements AutoCloseable {
     // Each WAL is at most two levels down, and no other directory has a witness.
     try (Stream<Path> paths = Files.walk(dataDirectory, 2)) {
       for (Path path : paths.filter(Files::isDirectory).toList()) {
-        Files.deleteIfExists(Witness.getDefaultPath(path));
+        Witness.deleteDefault(path);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -183,6 +183,11 @@ public final class SimulatedNode {
     blobs.setVolume(volume);
   }
 
+  /** Uses the tmpfs of {@code other} from the next start on, like a container on its machine. */
+  public void shareWitnessDisk(SimulatedNode other) {
+    witnessDisk = other.witnessDisk;
+  }
+
   /** Kills the process for good. */
   public void destroy() {
     cutPower(false);

@@ -21,6 +21,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that lose power, come back old or empty, are damaged, fill up, fail or are slow. */
 class DiskScenarioTest {
+  @Test
+  void nodesThatShareTmpfsAndDataPathServeAfterGracefulRestart() {
+    var scenario = new Scenario(1);
+    for (int restart = 0; restart < 2; restart++) {
+      scenario.cluster.getNodes().forEach(SimulatedNode::stopGracefully);
+      scenario.cluster.pollUntil(
+          "all nodes have stopped",
+          () -> scenario.cluster.getNodes().stream().noneMatch(SimulatedNode::isRunning));
+      for (SimulatedNode node : scenario.cluster.getNodes()) {
+        node.shareWitnessDisk(scenario.cluster.getNode(1));
+        node.start();
+      }
+      scenario.cluster.awaitHealthy();
+    }
+    scenario.verify();
+  }
+
   /** With no retained WAL, indexes are flushed within seconds. */
   private static final Map<String, String> FLUSHING = Map.of("wal.retained-size", "0");
 
