@@ -78,6 +78,7 @@ public final class StartupTraining {
     EventLoop loop = environment.newEventLoop("stub");
     var rpc = new RpcServer(loop);
     rpc.registerImmediate(AdminRpcs.GET_ROUTING, (_, _) -> routing);
+    rpc.registerImmediate(AdminRpcs.GET_GENERATION, (_, _) -> new AdminRpcs.Generation(1, null));
     rpc.registerImmediate(AdminRpcs.CREATE_TABLE, (_, _) -> table);
     environment.getNetwork().listen(address, Network.Acceptor.ofListener(loop, rpc));
     return address;

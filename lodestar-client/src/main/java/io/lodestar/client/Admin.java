@@ -1,5 +1,7 @@
 package io.lodestar.client;
 
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
@@ -9,6 +11,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Grant;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +20,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Manages tables and nodes. The client retries each call, and it takes effect at most once. */
+/**
+ * Manages tables and nodes. The client retries each call, and it takes effect at most once. A call
+ * first resolves its table's name, so a delayed attempt never acts on a later table.
+ */
 public final class Admin {
+
+  private interface TableRequestFactory<Q> {
+    Q createRequest(UUID requestId, UUID tableUuid, long baseVersion);
+  }
 
   private final ClientContext context;
 
@@ -33,11 +43,20 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> createTableAsync(TableSpec spec) {
     Schema schema = spec.toSchema();
-    return context.callMutation(
-        AdminRpcs.CREATE_TABLE,
-        id ->
-            new AdminRpcs.CreateTable(
-                id, spec.name(), schema, spec.bucketCount(), spec.replicaCount(), spec.options()));
+    return withGeneration(
+        spec.name(),
+        generation ->
+            context.callMutation(
+                AdminRpcs.CREATE_TABLE,
+                id ->
+                    new AdminRpcs.CreateTable(
+                        id,
+                        spec.name(),
+                        schema,
+                        spec.bucketCount(),
+                        spec.replicaCount(),
+                        spec.options(),
+                        generation.version())));
   }
 
   /** Deletes a table and its history, and returns its last definition. */
@@ -47,7 +66,10 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> dropTableAsync(String table) {
-    return context.callMutation(AdminRpcs.DROP_TABLE, id -> new AdminRpcs.DropTable(id, table));
+    return changeTable(
+        AdminRpcs.DROP_TABLE,
+        table,
+        (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, false));
   }
 
   /**
@@ -67,8 +89,11 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> restoreTableAsync(
       String table, String source, @Nullable Instant asOf, int replicaCount) {
-    return new RestoreCall(context)
-        .start(table, source, asOf, replicaCount, /* tieredOnly= */ false);
+    return withGeneration(
+        table,
+        generation ->
+            new RestoreCall(context, generation.version())
+                .start(table, source, asOf, replicaCount, /* tieredOnly= */ false));
   }
 
   /**
@@ -83,8 +108,11 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> restoreTieredChangesAsync(
       String table, String source, @Nullable Instant asOf, int replicaCount) {
-    return new RestoreCall(context)
-        .start(table, source, asOf, replicaCount, /* tieredOnly= */ true);
+    return withGeneration(
+        table,
+        generation ->
+            new RestoreCall(context, generation.version())
+                .start(table, source, asOf, replicaCount, /* tieredOnly= */ true));
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */
@@ -94,19 +122,25 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> addColumnAsync(String table, Column column) {
-    return context
-        .callMutation(AdminRpcs.ADD_COLUMN, id -> new AdminRpcs.AddColumn(id, table, column))
+    return changeTable(
+            AdminRpcs.ADD_COLUMN,
+            table,
+            (id, uuid, version) -> new AdminRpcs.AddColumn(id, table, uuid, column))
         .thenApplyAsync(context::updateTableInfo, context.getLoop());
   }
 
   /** Sets the named options and keeps the others. An empty value removes its option. */
   @CanIgnoreReturnValue
   public TableInfo setTableOptions(String table, Map<String, String> options) {
-    return context.await(
-        () ->
-            context.callMutation(
-                AdminRpcs.SET_TABLE_OPTIONS,
-                id -> new AdminRpcs.SetTableOptions(id, table, options)));
+    return context.await(() -> setTableOptionsAsync(table, options));
+  }
+
+  public CompletableFuture<TableInfo> setTableOptionsAsync(
+      String table, Map<String, String> options) {
+    return changeTable(
+        AdminRpcs.SET_TABLE_OPTIONS,
+        table,
+        (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
   }
 
   /** Returns the tables that the caller may read or write, by name. */
@@ -126,11 +160,11 @@ public final class Admin {
 
   /** Starts to move all replicas off a node. {@link #getClusterStatus} shows the progress. */
   public void drainNode(int nodeId) {
-    applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, false));
+    changeDrain(nodeId, /* cancel= */ false);
   }
 
   public void cancelDrain(int nodeId) {
-    applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, true));
+    changeDrain(nodeId, /* cancel= */ true);
   }
 
   /** Removes a node that holds no replica. */
@@ -141,6 +175,47 @@ public final class Admin {
   /** Declares that a node and its disk will never return. Writes that only it held are lost. */
   public void removeLostNode(int nodeId) {
     applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, true));
+  }
+
+  private CompletableFuture<AdminRpcs.Generation> fetchGeneration(String table) {
+    return context.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration(table));
+  }
+
+  /** Like a single call, the result fails with a {@link LodestarException} that is not wrapped. */
+  private <R> CompletableFuture<R> withGeneration(
+      String table, Function<AdminRpcs.Generation, CompletableFuture<R>> change) {
+    var result = new CompletableFuture<R>();
+    fetchGeneration(table)
+        .thenCompose(change)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                result.complete(response);
+              } else {
+                result.completeExceptionally(unwrapFailure(failure));
+              }
+            });
+    return result;
+  }
+
+  private <Q> CompletableFuture<TableInfo> changeTable(
+      RpcMethod<Q, TableInfo> method, String table, TableRequestFactory<Q> factory) {
+    return withGeneration(
+        table,
+        generation -> {
+          UUID uuid = generation.tableUuid();
+          if (uuid == null) {
+            throw new LodestarException(
+                ErrorCode.NOT_FOUND, "table '" + table + "' does not exist");
+          }
+          return context.callMutation(
+              method, id -> factory.createRequest(id, uuid, generation.version()));
+        });
+  }
+
+  private void changeDrain(int nodeId, boolean cancel) {
+    long version = context.await(() -> fetchGeneration(Grant.ALL_TABLES)).version();
+    applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, cancel, version));
   }
 
   private <Q> void applyChange(RpcMethod<Q, Empty> method, Function<UUID, Q> newRequest) {

@@ -74,7 +74,20 @@ public final class Lodestar implements AutoCloseable {
   }
 
   public CompletableFuture<Table> createTableAsync(TableSpec spec) {
-    return admin.createTableAsync(spec).thenCompose(info -> openTableAsync(info.name()));
+    return admin
+        .createTableAsync(spec)
+        .thenCompose(
+            info ->
+                openTableAsync(info.name())
+                    .thenApply(
+                        table -> {
+                          if (!table.getInfo().uuid().equals(info.uuid())) {
+                            throw new LodestarException(
+                                ErrorCode.NOT_FOUND,
+                                "table '" + info.name() + "' was created, and dropped again");
+                          }
+                          return table;
+                        }));
   }
 
   public Admin getAdmin() {

@@ -23,8 +23,10 @@ final class RestoreCall {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final ClientContext context;
+  private final long baseVersion;
 
-  RestoreCall(ClientContext context) {
+  RestoreCall(ClientContext context, long baseVersion) {
+    this.baseVersion = baseVersion;
     this.context = context;
   }
 
@@ -32,7 +34,9 @@ final class RestoreCall {
       String table, String source, @Nullable Instant asOf, int replicaCount, boolean tieredOnly) {
     long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
     return pollRestore(
-        id -> new RestoreTable(id, table, source, maxTimestamp, replicaCount, tieredOnly, null));
+        id ->
+            new RestoreTable(
+                id, table, source, maxTimestamp, replicaCount, baseVersion, tieredOnly, null));
   }
 
   private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {

@@ -92,6 +92,9 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
 
   FakeCluster(long seed) {
     super(new Random(seed));
+    rpc.registerImmediate(
+        AdminRpcs.GET_GENERATION,
+        (request, context) -> new AdminRpcs.Generation(metadataVersion, table.uuid()));
     rpc.register(AdminRpcs.DROP_TABLE, (request, context) -> dropResults.remove());
     rpc.registerImmediate(
         AdminRpcs.GET_ROUTING,

@@ -38,7 +38,8 @@ final class BucketsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Lodestar client = clientOptions.connect()) {
-      TableContext table = client.openTable(tableName).getContext();
+      TableContext table =
+          client.getContext().await(() -> client.getContext().openUnconfirmedTable(tableName));
       List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
       var history =
           client

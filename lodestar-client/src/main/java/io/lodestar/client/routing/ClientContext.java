@@ -11,6 +11,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcException;
@@ -128,16 +129,12 @@ public final class ClientContext {
 
   /** Fetches a table's current routing. Opening a table again returns the same context. */
   public CompletableFuture<TableContext> openTable(String name) {
-    return call(AdminRpcs.GET_ROUTING, new AdminRpcs.GetRouting(name, 0, true))
-        .thenApplyAsync(
-            routing -> {
-              TableContext table =
-                  tables.computeIfAbsent(
-                      routing.table().uuid(), unused -> new TableContext(this, routing));
-              table.updateRouting(routing);
-              return table;
-            },
-            loop);
+    return new TableOpener(this, name).openTable();
+  }
+
+  /** Like {@link #openTable}, for diagnostics: during an outage, it may return a dropped table. */
+  public CompletableFuture<TableContext> openUnconfirmedTable(String name) {
+    return fetchRouting(name).thenApplyAsync(this::adoptRouting, loop);
   }
 
   /**
@@ -184,6 +181,17 @@ public final class ClientContext {
     closed = true;
     loop.execute(() -> List.copyOf(closeListeners).forEach(Runnable::run));
     rpc.close();
+  }
+
+  CompletableFuture<TableRouting> fetchRouting(String name) {
+    return call(AdminRpcs.GET_ROUTING, new AdminRpcs.GetRouting(name, 0, true));
+  }
+
+  TableContext adoptRouting(TableRouting routing) {
+    TableContext table =
+        tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
+    table.updateRouting(routing);
+    return table;
   }
 
   NodeSelector getNodes() {

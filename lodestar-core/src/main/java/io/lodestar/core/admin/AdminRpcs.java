@@ -9,11 +9,17 @@ import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routing and administration calls, which the control endpoint of every node serves. All can be
  * retried: a call that changes a table carries a random {@code requestId}, and its repetition gets
  * the original result.
+ *
+ * <p>An attempt can arrive long after its caller has moved on. A change therefore also carries what
+ * {@link #GET_GENERATION} returned before its first attempt, and is refused if its {@code
+ * tableUuid} was dropped, or if another call has changed the same subject after {@code
+ * baseVersion}.
  */
 public final class AdminRpcs {
   /**
@@ -25,6 +31,18 @@ public final class AdminRpcs {
    */
   public record GetRouting(String table, long knownVersion, boolean fresh) {}
 
+  public record ProbeBucket(UUID tableUuid, long groupId) {}
+
+  /** {@code table} is a table's name, or {@code *} for a change to a node. */
+  public record GetGeneration(String table) {}
+
+  /**
+   * What a name referred to at one {@code version} of the metadata.
+   *
+   * @param tableUuid null if the name was free
+   */
+  public record Generation(long version, @Nullable UUID tableUuid) {}
+
   /** {@code requestId} becomes the table's UUID. */
   public record CreateTable(
       UUID requestId,
@@ -32,20 +50,27 @@ public final class AdminRpcs {
       Schema schema,
       int bucketCount,
       int replicaCount,
-      Map<String, String> options) {}
+      Map<String, String> options,
+      long baseVersion) {}
 
-  public record DropTable(UUID requestId, String table) {}
+  /** {@code purge} deletes the history too, instead of keeping it for a restore. */
+  public record DropTable(UUID requestId, String table, UUID tableUuid, boolean purge) {}
 
-  public record AddColumn(UUID requestId, String table, Column column) {}
+  public record AddColumn(UUID requestId, String table, UUID tableUuid, Column column) {}
 
   /** Sets the named options and keeps the others. An empty value removes its option. */
-  public record SetTableOptions(UUID requestId, String table, Map<String, String> options) {}
+  public record SetTableOptions(
+      UUID requestId,
+      String table,
+      UUID tableUuid,
+      long baseVersion,
+      Map<String, String> options) {}
 
   /** The tables that the caller may describe, by name. */
   public record TableList(List<TableInfo> tables) {}
 
   /** {@code cancel} returns a draining node to service. */
-  public record DrainNode(UUID requestId, int nodeId, boolean cancel) {}
+  public record DrainNode(UUID requestId, int nodeId, boolean cancel, long baseVersion) {}
 
   /**
    * {@code lost} declares that the node and its disk will never return, which needs no controller
@@ -61,9 +86,24 @@ public final class AdminRpcs {
       RpcMethod.of(
           "admin.getRouting", GetRouting.class, TableRouting.class, Permission.AUTHENTICATED);
 
+  /**
+   * Served by a bucket's shard. Succeeds only if a majority proves that the bucket has no fence.
+   */
+  public static final RpcMethod<ProbeBucket, Empty> PROBE_BUCKET =
+      RpcMethod.of("admin.probeBucket", ProbeBucket.class, Empty.class, Permission.AUTHENTICATED);
+
   /** Needs no controller. */
   public static final RpcMethod<Empty, TableList> LIST_TABLES =
       RpcMethod.of("admin.listTables", Empty.class, TableList.class, Permission.AUTHENTICATED);
+
+  /** Reflects every change that was acknowledged before the call. */
+  public static final RpcMethod<GetGeneration, Generation> GET_GENERATION =
+      RpcMethod.ofTable(
+          "admin.getGeneration",
+          GetGeneration.class,
+          Generation.class,
+          Permission.ADMIN,
+          GetGeneration::table);
 
   public static final RpcMethod<CreateTable, TableInfo> CREATE_TABLE =
       RpcMethod.ofTable(
@@ -73,7 +113,7 @@ public final class AdminRpcs {
           Permission.ADMIN,
           CreateTable::table);
 
-  /** Returns the table as it was. */
+  /** Returns the table as it was, once no bucket can serve and the name is free. */
   public static final RpcMethod<DropTable, TableInfo> DROP_TABLE =
       RpcMethod.ofTable(
           "admin.dropTable", DropTable.class, TableInfo.class, Permission.ADMIN, DropTable::table);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastTableId the highest table id ever assigned
  * @param controller the placement of {@link GroupIds#CONTROLLER}
  * @param nodes by id, removed ones included
- * @param tables by id
+ * @param tables by id, with the dropped ones that still have replicas
  */
 public record ClusterMetadata(
     UUID clusterId,
@@ -111,13 +111,15 @@ public record ClusterMetadata(
     return node != null && node.state() == state;
   }
 
+  /** Returns null if the table is unknown or was dropped. */
   public @Nullable TableMetadata findTable(int tableId) {
-    return tables.get(tableId);
+    TableMetadata table = tables.get(tableId);
+    return table == null || table.isDropped() ? null : table;
   }
 
   public @Nullable TableMetadata findTable(String name) {
     for (TableMetadata table : tables.values()) {
-      if (table.info().name().equals(name)) {
+      if (table.info().name().equals(name) && !table.isDropped()) {
         return table;
       }
     }
@@ -135,6 +137,11 @@ public record ClusterMetadata(
 
   /** Returns true for a dropped table, and false for one that was created after this version. */
   public boolean isTableDropped(int tableId) {
+    return tableId >= 1 && tableId <= lastTableId && findTable(tableId) == null;
+  }
+
+  /** Returns true for a dropped table whose replicas are no longer needed. */
+  public boolean isTableRemoved(int tableId) {
     return tableId >= 1 && tableId <= lastTableId && !tables.containsKey(tableId);
   }
 
@@ -170,7 +177,8 @@ public record ClusterMetadata(
             changedBuckets.put(bucket, table.buckets().get(bucket));
           }
         }
-        changedTables.add(new TableDelta(table.info(), changedBuckets, table.version()));
+        changedTables.add(
+            new TableDelta(table.info(), changedBuckets, table.drop(), table.version()));
       }
     }
     return new MetadataDelta(
@@ -222,10 +230,10 @@ public record ClusterMetadata(
           delta.buckets().size(),
           delta.info().bucketCount());
       return new TableMetadata(
-          delta.info(), List.copyOf(delta.buckets().values()), delta.version());
+          delta.info(), List.copyOf(delta.buckets().values()), delta.drop(), delta.version());
     }
     List<BucketPlacement> buckets = new ArrayList<>(previous.buckets());
     delta.buckets().forEach(buckets::set);
-    return new TableMetadata(delta.info(), buckets, delta.version());
+    return new TableMetadata(delta.info(), buckets, delta.drop(), delta.version());
   }
 }

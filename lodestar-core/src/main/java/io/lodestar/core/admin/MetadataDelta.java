@@ -4,12 +4,13 @@ import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What changed in the {@link ClusterMetadata} after {@code baseVersion}, up to {@code version}. A
  * delta with a {@code baseVersion} of 0 is the complete metadata.
  *
- * @param tableIds the ids of all existing tables, changed or not
+ * @param tableIds the ids of all tables in the metadata, changed or not
  */
 public record MetadataDelta(
     UUID clusterId,
@@ -23,5 +24,8 @@ public record MetadataDelta(
 
   /** A changed table, with its changed buckets by number. */
   public record TableDelta(
-      TableInfo info, SortedMap<Integer, BucketPlacement> buckets, long version) {}
+      TableInfo info,
+      SortedMap<Integer, BucketPlacement> buckets,
+      @Nullable TableDrop drop,
+      long version) {}
 }

@@ -16,12 +16,15 @@ import java.util.TreeMap;
  * @param version the metadata version
  * @param replicas node ids by bucket number; a delta holds only the changed buckets
  * @param nodes the nodes that {@code replicas} names, by id
+ * @param unconfirmed whether the request asked for fresh routing, and the node could not reach the
+ *     controller; the table may then have been dropped
  */
 public record TableRouting(
     TableInfo table,
     long version,
     SortedMap<Integer, List<Integer>> replicas,
-    SortedMap<Integer, NodeInfo> nodes) {
+    SortedMap<Integer, NodeInfo> nodes,
+    boolean unconfirmed) {
 
   public TableRouting {
     checkArgument(table != null && replicas != null && nodes != null, "a routing lacks a field");
@@ -34,6 +37,18 @@ public record TableRouting(
                 "bucket %s has the replicas %s, which are not among the routing's nodes",
                 bucket,
                 nodeIds));
+  }
+
+  public TableRouting(
+      TableInfo table,
+      long version,
+      SortedMap<Integer, List<Integer>> replicas,
+      SortedMap<Integer, NodeInfo> nodes) {
+    this(table, version, replicas, nodes, false);
+  }
+
+  public TableRouting withUnconfirmed(boolean newUnconfirmed) {
+    return new TableRouting(table, version, replicas, nodes, newUnconfirmed);
   }
 
   /** Returns the routing of {@code table} that changed after {@code knownVersion}. */

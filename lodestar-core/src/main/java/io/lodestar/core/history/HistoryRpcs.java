@@ -63,6 +63,7 @@ public final class HistoryRpcs {
    * @param source the UUID or the name of a table in the cluster's blob store
    * @param maxTimestampMicros the greatest timestamp of the changes to restore
    * @param replicaCount 0 for that of the source
+   * @param baseVersion as in {@code AdminRpcs.CreateTable}
    * @param tieredOnly whether to leave out the changes of a live source that are not tiered
    * @param endOffsets for a live source, the offsets that the copy must reach, by bucket; null
    *     until a {@link RestoreStatus} has asked for them
@@ -73,6 +74,7 @@ public final class HistoryRpcs {
       String source,
       long maxTimestampMicros,
       int replicaCount,
+      long baseVersion,
       boolean tieredOnly,
       long @Nullable [] endOffsets) {
     /** Returns this request for the changes of {@code liveSource} below {@code newEndOffsets}. */
@@ -83,6 +85,7 @@ public final class HistoryRpcs {
           liveSource.uuid().toString(),
           maxTimestampMicros,
           replicaCount,
+          baseVersion,
           tieredOnly,
           newEndOffsets);
     }

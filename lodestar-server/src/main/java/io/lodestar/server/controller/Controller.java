@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-  private record Leader(Leadership leadership, TableAdmin tables, NodeAdmin nodes) {}
+  private record Leader(
+      Leadership leadership, TableAdmin tables, TableDropper dropper, NodeAdmin nodes) {}
 
   private final NodeContext node;
   private final LeaderClient client;
@@ -70,8 +71,17 @@ public final class Controller {
         ControllerRpcs.REMOVE_NODE, (current, request) -> current.nodes().removeNode(request));
     registerRpc(AdminRpcs.DRAIN_NODE, (current, request) -> current.nodes().drainNode(request));
     registerRpc(
+        AdminRpcs.GET_GENERATION,
+        (current, request) ->
+            replica
+                .confirmLeadership()
+                .thenApply(_ -> current.tables().getGeneration(request.table())));
+    registerRpc(
         AdminRpcs.CREATE_TABLE, (current, request) -> current.tables().createTable(request));
-    registerRpc(AdminRpcs.DROP_TABLE, (current, request) -> current.tables().dropTable(request));
+    registerRpc(
+        AdminRpcs.DROP_TABLE,
+        (current, request) ->
+            current.tables().dropTable(request).thenCompose(current.dropper()::awaitFences));
     registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
@@ -155,13 +165,16 @@ public final class Controller {
       Replica raftReplica = findReplica().orElseThrow();
       LOG.info("Leading the controller in term {}", raftReplica.getTerm());
       var leadership = new Leadership(node, state, replica, planningExecutor);
+      var dropper = new TableDropper(node.controlLoop(), leadership, state.getModules());
       leader =
           new Leader(
               leadership,
               new TableAdmin(leadership, state.getModules()),
+              dropper,
               new NodeAdmin(leadership, node.controlLoop()));
       state.getModules().forEach(ControllerModule::onLeadershipGained);
       new PlacementDriver(node, leadership, raftReplica).runRound();
+      dropper.runRound();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.lodestar.server.controller;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -42,6 +43,11 @@ public interface ControllerModule {
 
   /** Called after the proposals in progress have failed. */
   default void onLeadershipLost() {}
+
+  /** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
+  default boolean isTableRemovable(TableInfo table) {
+    return true;
+  }
 
   /**
    * Returns the table options that the module understands, each with a validator that throws {@link

@@ -20,6 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that nodes make to the controller's leader. */
 public final class ControllerRpcs {
+  /** How far a bucket has come in the drop of its table. Each phase implies those before it. */
+  public enum DropPhase {
+    NONE,
+    /** The leader knows of the drop. */
+    MARKED,
+    /** The fence is committed. */
+    FENCED,
+    /** Every change is tiered. */
+    TIERED
+  }
+
   /**
    * A bucket that a node leads.
    *
@@ -28,14 +39,20 @@ public final class ControllerRpcs {
    *     it has learners
    */
   public record LeaderReport(
-      long groupId, long term, List<Integer> voters, long placementVersion, BucketLoad load) {
-    public static LeaderReport create(Replica replica, BucketLoad load) {
+      long groupId,
+      long term,
+      List<Integer> voters,
+      long placementVersion,
+      DropPhase dropPhase,
+      BucketLoad load) {
+    public static LeaderReport create(Replica replica, DropPhase dropPhase, BucketLoad load) {
       Configuration configuration = replica.getCommittedConfiguration();
       return new LeaderReport(
           replica.getGroupId(),
           replica.getTerm(),
           configuration.voters(),
           configuration.learners().isEmpty() ? configuration.placementVersion() : -1,
+          dropPhase,
           load);
     }
 
@@ -44,7 +61,12 @@ public final class ControllerRpcs {
       return other != null
           && equals(
               new LeaderReport(
-                  other.groupId, other.term, other.voters, other.placementVersion, load));
+                  other.groupId,
+                  other.term,
+                  other.voters,
+                  other.placementVersion,
+                  other.dropPhase,
+                  load));
     }
   }
 

@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class ControllerState {
   static final String METADATA_OWNER = "metadata";
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_REQUEST_COUNT = 128;
 
   /** A request that must not apply again, with its result if it is about a table. */
-  record CompletedRequest(UUID requestId, @Nullable TableInfo table) {}
+  record CompletedRequest(UUID requestId, @Nullable String subject, @Nullable TableInfo table) {}
 
   /** A delta whose base version is 0 replaces the metadata. */
   record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {
@@ -44,7 +44,10 @@ final class ControllerState {
   }
 
   private record MetadataSnapshot(
-      byte @Nullable [] metadata, int epoch, List<CompletedRequest> requests) {}
+      byte @Nullable [] metadata,
+      int epoch,
+      List<CompletedRequest> requests,
+      ChangeVersions.@Nullable Snapshot changes) {}
 
   private final SortedMap<String, ControllerModule> modules = new TreeMap<>();
   private final Map<String, byte[]> initialSnapshots = new HashMap<>();
@@ -53,6 +56,7 @@ final class ControllerState {
   /** History entries cause most snapshots, and encoding 50,000 placements stalls the loop. */
   private DeltaCache snapshotDeltas = new DeltaCache();
 
+  private ChangeVersions changeVersions = new ChangeVersions(0);
   private @Nullable ClusterMetadata metadata;
   private int epoch;
 
@@ -85,6 +89,10 @@ final class ControllerState {
     return epoch;
   }
 
+  ChangeVersions getChangeVersions() {
+    return changeVersions;
+  }
+
   Optional<CompletedRequest> findRequest(UUID requestId) {
     return requests.stream().filter(request -> request.requestId().equals(requestId)).findAny();
   }
@@ -106,7 +114,9 @@ final class ControllerState {
     output.writeByte(FORMAT_VERSION);
     byte[] encodedMetadata = metadata == null ? null : snapshotDeltas.getDelta(metadata, 0);
     output.writeSizedBytes(
-        Json.encode(new MetadataSnapshot(encodedMetadata, epoch, List.copyOf(requests))));
+        Json.encode(
+            new MetadataSnapshot(
+                encodedMetadata, epoch, List.copyOf(requests), changeVersions.createSnapshot())));
     modules.forEach(
         (name, module) -> {
           output.writeString(name);
@@ -118,7 +128,7 @@ final class ControllerState {
   /** Replaces the state. An empty {@code payload} stands for the initial state. */
   void installSnapshot(byte[] payload) {
     SortedMap<String, byte[]> moduleSnapshots = new TreeMap<>(initialSnapshots);
-    var snapshot = new MetadataSnapshot(null, 0, List.of());
+    var snapshot = new MetadataSnapshot(null, 0, List.of(), null);
     if (payload.length > 0) {
       ByteReader input = openReader(payload);
       snapshot = Json.decode(input.readSizedBytes(), MetadataSnapshot.class);
@@ -133,6 +143,8 @@ final class ControllerState {
             : ClusterMetadata.fromDelta(MetadataCodec.decode(encodedMetadata));
     snapshotDeltas = new DeltaCache();
     epoch = snapshot.epoch();
+    ChangeVersions.Snapshot changes = snapshot.changes();
+    changeVersions = changes == null ? new ChangeVersions(0) : new ChangeVersions(changes);
     requests.clear();
     requests.addAll(snapshot.requests());
     moduleSnapshots.forEach(
@@ -145,6 +157,8 @@ final class ControllerState {
     ClusterMetadata current;
     if (delta.baseVersion() == 0) {
       current = ClusterMetadata.fromDelta(delta);
+      // After a forced recovery, the log may lack any of the earlier changes.
+      changeVersions = new ChangeVersions(current.version());
       snapshotDeltas = new DeltaCache();
     } else if (previous != null && previous.version() == delta.baseVersion()) {
       current = previous.applyDelta(delta);
@@ -155,6 +169,10 @@ final class ControllerState {
     metadata = current;
     epoch = command.epoch();
     if (command.request() != null) {
+      String subject = command.request().subject();
+      if (subject != null) {
+        changeVersions.recordChange(subject, current.version());
+      }
       requests.addLast(command.request());
       if (requests.size() > MAX_REQUEST_COUNT) {
         requests.removeFirst();
@@ -178,8 +196,8 @@ final class ControllerState {
     var input = new ByteReader(payload);
     int formatVersion = input.readByte();
     checkState(
-        formatVersion == FORMAT_VERSION,
-        "the controller's log has format version %s; expected %s",
+        formatVersion >= 1 && formatVersion <= FORMAT_VERSION,
+        "the controller's log has format version %s; expected 1 to %s",
         formatVersion,
         FORMAT_VERSION);
     return input;

@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.ClusterMetadata;
@@ -13,10 +14,10 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.node.NodeContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -174,40 +175,59 @@ final class Leadership {
                 _ -> null));
   }
 
-  /** Like {@link #editMetadata}, but a repeated {@code requestId} gets its original result. */
-  CompletableFuture<TableInfo> editTable(UUID requestId, Function<MetadataEditor, TableInfo> edit) {
-    return enqueueEdit(
-        () ->
-            state
-                .findRequest(requestId)
-                .map(ControllerState.CompletedRequest::table)
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(
-                    () ->
-                        commitEdit(
-                            edit,
-                            table -> new ControllerState.CompletedRequest(requestId, table))));
+  /** Like {@link #editOnce}, and a repeated request gets its original result. */
+  CompletableFuture<TableInfo> editTable(
+      AdminRequest request, Function<MetadataEditor, TableInfo> edit) {
+    return enqueueRequest(
+        request, edit, table -> table, completed -> requireNonNull(completed.table()));
   }
 
   /** Like {@link #editMetadata}, but a late copy of a request cannot undo the requests after it. */
-  CompletableFuture<Empty> editOnce(UUID requestId, Consumer<MetadataEditor> edit) {
+  CompletableFuture<Empty> editOnce(AdminRequest request, Consumer<MetadataEditor> edit) {
+    return enqueueRequest(
+        request,
+        editor -> {
+          edit.accept(editor);
+          return Empty.INSTANCE;
+        },
+        _ -> null,
+        _ -> Empty.INSTANCE);
+  }
+
+  private <T> CompletableFuture<T> enqueueRequest(
+      AdminRequest request,
+      Function<MetadataEditor, T> edit,
+      Function<T, @Nullable TableInfo> toTable,
+      Function<ControllerState.CompletedRequest, T> toResult) {
     return enqueueEdit(
-        () ->
-            state.findRequest(requestId).isPresent()
-                ? completedFuture(Empty.INSTANCE)
-                : commitEdit(
-                    editor -> {
-                      edit.accept(editor);
-                      return Empty.INSTANCE;
-                    },
-                    _ -> new ControllerState.CompletedRequest(requestId, null)));
+        () -> {
+          var completed = state.findRequest(request.id());
+          if (completed.isPresent()) {
+            return completedFuture(toResult.apply(completed.get()));
+          }
+          Optional<RpcException> conflict = state.getChangeVersions().findConflict(request);
+          return commitEdit(
+              editor -> {
+                // The edit's own refusal comes first: the loser of two creations gets
+                // ALREADY_EXISTS.
+                T result = edit.apply(editor);
+                if (conflict.isPresent()) {
+                  throw conflict.get();
+                }
+                return result;
+              },
+              result ->
+                  new ControllerState.CompletedRequest(
+                      request.id(), request.subject(), toTable.apply(result)));
+        });
   }
 
   private <T> CompletableFuture<T> enqueueEdit(Supplier<CompletableFuture<T>> edit) {
     if (queuedEditCount >= MAX_QUEUED_EDIT_COUNT) {
-      throw new RpcException(
-          RpcError.UNAVAILABLE,
-          "the controller is at its limit of " + MAX_QUEUED_EDIT_COUNT + " queued changes");
+      return CompletableFuture.failedFuture(
+          new RpcException(
+              RpcError.UNAVAILABLE,
+              "the controller is at its limit of " + MAX_QUEUED_EDIT_COUNT + " queued changes"));
     }
     queuedEditCount++;
     // The confirmation keeps a deposed leader from refusing a request because of outdated state.
@@ -258,7 +278,8 @@ final class Leadership {
             });
   }
 
-  private CompletableFuture<Boolean> pollNodes(BooleanSupplier condition) {
+  /** Completes once {@code condition} holds or the term ends, or after the liveness timeout. */
+  CompletableFuture<Boolean> pollNodes(BooleanSupplier condition) {
     return Futures.pollUntil(
         node.controlLoop(),
         tracker.getLivenessTimeoutNanos(),

@@ -9,6 +9,7 @@ import io.lodestar.core.admin.BucketPlacement.Phase;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -76,16 +77,35 @@ public final class MetadataEditor {
         replicasByBucket.stream()
             .map(replicas -> BucketPlacement.createInitial(replicas, version))
             .toList();
-    tables.put(table.id(), new TableMetadata(table, buckets, version));
+    tables.put(table.id(), new TableMetadata(table, buckets, null, version));
     changed = true;
   }
 
   public void updateTable(TableInfo table) {
-    tables.put(table.id(), new TableMetadata(table, getTable(table.id()).buckets(), version));
+    TableMetadata old = getTable(table.id());
+    tables.put(table.id(), new TableMetadata(table, old.buckets(), old.drop(), version));
     changed = true;
   }
 
-  public void dropTable(int tableId) {
+  /** Starts a drop, or adds {@code purge} to the one in progress. */
+  public void markDropped(int tableId, boolean purge) {
+    TableDrop old = getTable(tableId).drop();
+    setDrop(
+        tableId,
+        old == null
+            ? new TableDrop(version, purge, false)
+            : new TableDrop(old.version(), old.purge() || purge, old.fenced()));
+  }
+
+  /** Frees the name of a dropped table. */
+  public void markFenced(int tableId) {
+    TableDrop old = requireNonNull(getTable(tableId).drop());
+    setDrop(tableId, new TableDrop(old.version(), old.purge(), true));
+  }
+
+  /** Lets the nodes delete the replicas of a fenced table. */
+  public void removeTable(int tableId) {
+    checkState(!getTable(tableId).holdsName(), "tableId=%s is not fenced", tableId);
     tables.remove(tableId);
     editedBuckets.remove(tableId);
     changed = true;
@@ -118,9 +138,17 @@ public final class MetadataEditor {
       return base;
     }
     editedBuckets.forEach(
-        (tableId, buckets) ->
-            tables.put(tableId, new TableMetadata(getTable(tableId).info(), buckets, version)));
+        (tableId, buckets) -> {
+          TableMetadata old = getTable(tableId);
+          tables.put(tableId, new TableMetadata(old.info(), buckets, old.drop(), version));
+        });
     return new ClusterMetadata(base.clusterId(), version, lastTableId, controller, nodes, tables);
+  }
+
+  private void setDrop(int tableId, TableDrop drop) {
+    TableMetadata old = getTable(tableId);
+    tables.put(tableId, new TableMetadata(old.info(), old.buckets(), drop, version));
+    changed = true;
   }
 
   private void setPhase(long groupId, Phase phase) {

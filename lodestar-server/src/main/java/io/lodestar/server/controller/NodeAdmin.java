@@ -93,7 +93,11 @@ final class NodeAdmin {
         .thenCompose(
             runningNodes ->
                 leadership.editOnce(
-                    request.requestId(), editor -> applyDrain(editor, request, runningNodes)));
+                    new AdminRequest(
+                        request.requestId(),
+                        ChangeVersions.getNodeSubject(request.nodeId()),
+                        request.baseVersion()),
+                    editor -> applyDrain(editor, request, runningNodes)));
   }
 
   /** It edits the node even if its state stays, so that the request's id is recorded. */
@@ -196,7 +200,7 @@ final class NodeAdmin {
   }
 
   private static String describeGroup(ClusterMetadata metadata, long groupId) {
-    TableMetadata table = metadata.findTable(GroupIds.getTableId(groupId));
+    TableMetadata table = metadata.tables().get(GroupIds.getTableId(groupId));
     return table == null
         ? "the controller"
         : "bucket " + GroupIds.getBucket(groupId) + " of table '" + table.info().name() + "'";

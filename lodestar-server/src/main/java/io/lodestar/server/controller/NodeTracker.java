@@ -11,9 +11,11 @@ import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.placement.BucketLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class NodeTracker {
   private final SortedMap<Integer, Session> sessions = new TreeMap<>();
   private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
   private final LoadTracker loads = new LoadTracker();
+  private final Set<Integer> fencingTableIds = new HashSet<>();
   private long livenessTimeoutNanos;
 
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
@@ -52,8 +55,9 @@ public final class NodeTracker {
         .values()
         .removeIf(
             leader ->
-                metadata.isTableDropped(GroupIds.getTableId(leader.report().groupId()))
+                metadata.isTableRemoved(GroupIds.getTableId(leader.report().groupId()))
                     || metadata.hasNodeLeft(leader.nodeId()));
+    fencingTableIds.removeIf(metadata::isTableRemoved);
     loads.retainGroups(leaders.keySet());
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
@@ -134,6 +138,11 @@ public final class NodeTracker {
     return leader == null ? null : leader.report();
   }
 
+  /** Returns whether a bucket of the table has reported that it was dropped. */
+  boolean isReportedDropped(int tableId) {
+    return fencingTableIds.contains(tableId);
+  }
+
   /** Returns the buckets' settled loads by group id. */
   Map<Long, BucketLoad> getLoads() {
     long nowNanos = loop.getNanoTime();
@@ -159,6 +168,9 @@ public final class NodeTracker {
     }
     for (LeaderReport leader : changed) {
       session.ledGroups.add(leader.groupId());
+      if (leader.dropPhase() != ControllerRpcs.DropPhase.NONE) {
+        fencingTableIds.add(GroupIds.getTableId(leader.groupId()));
+      }
       ReportedLeader known = leaders.get(leader.groupId());
       // A survivor may lead in a lower term than a lost node did.
       if (known == null

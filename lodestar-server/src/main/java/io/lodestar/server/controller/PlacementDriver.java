@@ -85,7 +85,9 @@ final class PlacementDriver {
     // Only this class changes placements, and one round at a time, so these stay valid.
     List<Long> settledGroups = new ArrayList<>();
     if (hasSettled(
-        metadata.controller(), LeaderReport.create(controllerReplica, BucketLoad.UNKNOWN))) {
+        metadata.controller(),
+        LeaderReport.create(
+            controllerReplica, ControllerRpcs.DropPhase.NONE, BucketLoad.UNKNOWN))) {
       settledGroups.add(GroupIds.CONTROLLER);
     }
     metadata.forEachBucket(

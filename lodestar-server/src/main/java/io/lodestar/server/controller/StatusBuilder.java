@@ -93,7 +93,8 @@ public final class StatusBuilder {
     }
     return new TableStatus(
         table.info().id(),
-        table.info().name(),
+        // The name may be in use again, and labels the metrics.
+        table.info().name() + (table.isDropped() ? "@dropped-" + table.info().id() : ""),
         table.info().replicaCount(),
         leaders,
         health.toString());

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,8 +50,24 @@ final class TableAdmin {
     modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
   }
 
+  AdminRpcs.Generation getGeneration(String name) {
+    ClusterMetadata metadata = leadership.getMetadata();
+    return new AdminRpcs.Generation(
+        metadata.version(),
+        metadata.tables().values().stream()
+            .filter(table -> table.holdsName() && table.info().name().equals(name))
+            .map(table -> table.info().uuid())
+            .findAny()
+            .orElse(null));
+  }
+
   CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request) {
     checkArgument(request.schema() != null, "the request has no schema");
+    var creation =
+        new AdminRequest(
+            request.requestId(),
+            ChangeVersions.getNameSubject(request.table()),
+            request.baseVersion());
     Map<String, String> options = mergeOptions(Map.of(), checkOptions(request.options()));
     // A replica on a node that is down would start without redundancy.
     return leadership
@@ -59,17 +76,22 @@ final class TableAdmin {
             runningNodes ->
                 editTable(
                     "Created",
-                    request.requestId(),
+                    creation,
                     editor -> addTable(editor, request, options, runningNodes)));
   }
 
+  /** Marks the table as dropped. {@link TableDropper} does the rest. */
   CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request) {
     return editTable(
-        "Dropped",
-        request.requestId(),
+        "Dropping",
+        new AdminRequest(
+            request.requestId(),
+            ChangeVersions.getNameSubject(request.table()),
+            AdminRequest.ANY_VERSION),
         editor -> {
-          TableInfo table = getTable(editor, request.table());
-          editor.dropTable(table.id());
+          TableInfo table =
+              getTable(editor, request.table(), request.tableUuid(), TableMetadata::holdsName);
+          editor.markDropped(table.id(), request.purge());
           return table;
         });
   }
@@ -77,18 +99,19 @@ final class TableAdmin {
   CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {
     checkArgument(request.column() != null, "the request has no column");
     return updateTable(
-        request.requestId(),
-        request.table(),
+        new AdminRequest(request.requestId()),
+        editor -> getLiveTable(editor, request.table(), request.tableUuid()),
         table -> table.withSchema(table.schema().withColumn(request.column())));
   }
 
   /** Adds the columns that history or a bucket's log holds, and that a forced recovery forgot. */
   CompletableFuture<TableInfo> restoreColumns(UUID requestId, TableInfo stored) {
-    TableInfo current = leadership.getMetadata().getTable(stored.name()).info();
+    TableMetadata known = leadership.getMetadata().tables().get(stored.id());
+    TableInfo current = known == null ? stored : known.info();
     return lacksColumns(current, stored)
         ? updateTable(
-            requestId,
-            stored.name(),
+            new AdminRequest(requestId),
+            editor -> getTable(editor, stored.name(), stored.uuid(), _ -> true),
             table -> lacksColumns(table, stored) ? table.withSchema(stored.schema()) : table)
         : CompletableFuture.completedFuture(current);
   }
@@ -105,28 +128,33 @@ final class TableAdmin {
         "table option '%s' cannot be changed",
         HistoryFence.RESTORED_OPTION);
     return updateTable(
-        request.requestId(),
-        request.table(),
+        new AdminRequest(
+            request.requestId(),
+            ChangeVersions.getOptionsSubject(request.tableUuid()),
+            request.baseVersion()),
+        editor -> getLiveTable(editor, request.table(), request.tableUuid()),
         table -> table.withOptions(mergeOptions(table.options(), changes)));
   }
 
   private CompletableFuture<TableInfo> updateTable(
-      UUID requestId, String name, UnaryOperator<TableInfo> update) {
+      AdminRequest request,
+      Function<MetadataEditor, TableInfo> selector,
+      UnaryOperator<TableInfo> update) {
     return editTable(
         "Changed",
-        requestId,
+        request,
         editor -> {
-          TableInfo table = update.apply(getTable(editor, name));
+          TableInfo table = update.apply(selector.apply(editor));
           editor.updateTable(table);
           return table;
         });
   }
 
   private CompletableFuture<TableInfo> editTable(
-      String action, UUID requestId, Function<MetadataEditor, TableInfo> edit) {
-    checkArgument(requestId != null, "the request has no requestId");
+      String action, AdminRequest request, Function<MetadataEditor, TableInfo> edit) {
+
     return leadership
-        .editTable(requestId, edit)
+        .editTable(request, edit)
         .thenCompose(
             table -> {
               LOG.info(
@@ -199,8 +227,14 @@ final class TableAdmin {
     }
     for (TableMetadata existing : metadata.tables().values()) {
       // SQL engines ignore letter case.
-      if (existing.info().name().equalsIgnoreCase(table.name())
-          || existing.info().uuid().equals(table.uuid())) {
+      boolean isTaken =
+          existing.holdsName() && existing.info().name().equalsIgnoreCase(table.name());
+      if (isTaken && existing.isDropped()) {
+        throw new RpcException(
+            RpcError.FAILED_PRECONDITION,
+            "table '" + existing.info().name() + "' is still being dropped");
+      }
+      if (isTaken || existing.info().uuid().equals(table.uuid())) {
         throw new RpcException(
             RpcError.ALREADY_EXISTS, "table '" + existing.info().name() + "' already exists");
       }
@@ -254,7 +288,22 @@ final class TableAdmin {
     return merged;
   }
 
-  private static TableInfo getTable(MetadataEditor editor, String name) {
-    return editor.getBase().getTable(name).info();
+  private static TableInfo getLiveTable(MetadataEditor editor, String name, UUID uuid) {
+    return getTable(editor, name, uuid, table -> !table.isDropped());
+  }
+
+  /** The name must match too, because the caller's permission was checked against it. */
+  private static TableInfo getTable(
+      MetadataEditor editor, String name, UUID uuid, Predicate<TableMetadata> filter) {
+    return editor.getBase().tables().values().stream()
+        .filter(filter)
+        .map(TableMetadata::info)
+        .filter(table -> table.uuid().equals(uuid) && table.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RpcException(
+                    RpcError.NOT_FOUND,
+                    "table '%s' with UUID %s was dropped".formatted(name, uuid)));
   }
 }

@@ -35,7 +35,7 @@ final class HistoryLeader {
   }
 
   TablePublisher getPublisher(int tableId) {
-    TableMetadata table = context.getController().getMetadata().findTable(tableId);
+    TableMetadata table = context.getController().getMetadata().tables().get(tableId);
     if (table == null) {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.Retention;
+import io.lodestar.history.commit.Commit;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
@@ -43,7 +45,10 @@ final class HistoryModule implements ControllerModule {
         TieringRpcs.OFFER_FILE, (request, _) -> getPublisher(request.tableId()).offerFile(request));
     context.registerLeaderRpc(
         TieringRpcs.FENCE_BUCKET,
-        (request, _) -> getPublisher(request.tableId()).fenceBucket(request));
+        (request, _) -> {
+          checkDropKnown(request);
+          return getPublisher(request.tableId()).fenceBucket(request);
+        });
     context.registerLeaderRpc(
         TieringRpcs.GET_TIERED_OFFSETS,
         (request, _) -> getPublisher(request.tableId()).getTieredOffsets(request));
@@ -92,6 +97,23 @@ final class HistoryModule implements ControllerModule {
   public Map<String, Consumer<String>> getTableOptions() {
     return Map.of(
         Retention.OPTION, Retention::parse, HistoryFence.RESTORED_OPTION, HistoryModule::checkUuid);
+  }
+
+  /** A restore takes the table's definition from its newest commit, so there must be one. */
+  @Override
+  public boolean isTableRemovable(TableInfo table) {
+    Commit commit = leader == null ? null : leader.getPublisher(table.id()).findMarkedCommit();
+    return commit != null && commit.head().sequence() > 0 && commit.head().table().equals(table);
+  }
+
+  /** The lost replicas may have been the only ones with the fence of a dropped table. */
+  private void checkDropKnown(TieringRpcs.FenceBucket request) {
+    if (!request.dropped()
+        && requireNonNull(controller).getMetadata().isTableDropped(request.tableId())) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE,
+          "the caller has yet to learn that tableId=" + request.tableId() + " was dropped");
+    }
   }
 
   private static void checkUuid(String text) {

@@ -73,7 +73,7 @@ final class HistoryState {
         .tables()
         .forEach(
             (id, table) -> {
-              if (current.findTable(id) == null) {
+              if (!current.tables().containsKey(id)) {
                 tables.remove(id);
                 droppedTables.put(table.info().uuid(), table.info().name());
               }

@@ -164,7 +164,8 @@ final class TableRestorer {
             source.schema(),
             source.bucketCount(),
             request.replicaCount() == 0 ? source.replicaCount() : request.replicaCount(),
-            options);
+            options,
+            request.baseVersion());
     return context
         .getService()
         .getNode()

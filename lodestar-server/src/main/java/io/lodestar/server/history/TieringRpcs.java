@@ -25,8 +25,12 @@ public final class TieringRpcs {
   /** Offers a durable file. {@code epochs} has the bucket epoch of each of its ranges. */
   public record OfferFile(int tableId, ChangelogFile file, int[] epochs) {}
 
-  /** Asks to refuse ranges of a bucket from epochs below {@code epoch}. */
-  public record FenceBucket(int tableId, int bucket, int epoch) {}
+  /**
+   * Asks to refuse ranges of a bucket from epochs below {@code epoch}.
+   *
+   * @param dropped whether the caller knows that the table was dropped
+   */
+  public record FenceBucket(int tableId, int bucket, int epoch, boolean dropped) {}
 
   /** Asks how far {@code buckets} are tiered. */
   public record GetTieredOffsets(int tableId, UUID tableUuid, int[] buckets) {}

@@ -79,7 +79,8 @@ final class AdminService {
                     .formatted(node.self().id(), request.table()));
           }
           return TableRouting.create(
-              metadata, metadata.getTable(request.table()), request.knownVersion());
+                  metadata, metadata.getTable(request.table()), request.knownVersion())
+              .withUnconfirmed(request.fresh() && !isCurrent);
         });
   }
 

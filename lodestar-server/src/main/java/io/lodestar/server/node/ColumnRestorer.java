@@ -36,7 +36,7 @@ final class ColumnRestorer {
     ClusterMetadata metadata = node.metadata().get();
     for (Bucket bucket : shard.getBuckets()) {
       TableInfo logged = bucket.getTable();
-      TableMetadata known = metadata.findTable(logged.id());
+      TableMetadata known = metadata.tables().get(logged.id());
       if (known != null
           && known.info().schema().getColumnCount() < logged.schema().getColumnCount()) {
         node.controller()

@@ -29,7 +29,7 @@ final class NodeStore {
   static final String IDENTITY_FILE = "identity";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
 
   /** Which member of which cluster the data directory belongs to. */
@@ -146,9 +146,9 @@ final class NodeStore {
             != input.readInt()) {
           throw new MalformedDataException("checksum mismatch");
         }
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
           throw new IOException(
-              file + " has format version " + formatVersion + "; expected " + FORMAT_VERSION);
+              file + " has format version " + formatVersion + "; expected 1 to " + FORMAT_VERSION);
         }
         payloads.add(payload);
       }

@@ -5,6 +5,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs.DropPhase;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
@@ -77,11 +78,18 @@ final class ShardAgent {
         BucketLoad load =
             meter.measureLoad(
                 nowNanos, bucket.countRequests(), index == null ? 0 : index.estimateRowCount());
-        leaders.add(LeaderReport.create(replica, load));
+        leaders.add(LeaderReport.create(replica, getDropPhase(bucket), load));
       }
     }
     meters = currentMeters;
     return new Report(leaders, recoveringCount, leaderlessCount);
+  }
+
+  private static DropPhase getDropPhase(Bucket bucket) {
+    if (!bucket.isFenced()) {
+      return bucket.isDropped() ? DropPhase.MARKED : DropPhase.NONE;
+    }
+    return bucket.getTieredOffset() < bucket.getEndOffset() ? DropPhase.FENCED : DropPhase.TIERED;
   }
 
   /**

@@ -3,11 +3,15 @@ package io.lodestar.server.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -15,6 +19,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.raft.Placement;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.BucketContext;
+import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
@@ -33,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +88,7 @@ public final class Shard {
     this.index = index;
     this.host = host;
     rpcServer = new RpcServer(loop);
+    rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     context =
         new BucketContext(
             loop,
@@ -234,6 +241,25 @@ public final class Shard {
     return bucket == null || bucket.isDropped() ? null : bucket;
   }
 
+  private CompletableFuture<Empty> probeBucket(AdminRpcs.ProbeBucket request) {
+    Bucket bucket = findUndroppedBucket(request.groupId());
+    var endOffset = new CompletableFuture<Long>();
+    if (bucket == null || !bucket.getTable().uuid().equals(request.tableUuid())) {
+      endOffset.complete(Changelog.NOT_LEADER);
+    } else {
+      bucket.confirmEndOffset(endOffset::complete);
+    }
+    return endOffset.thenApply(
+        offset -> {
+          if (offset == Changelog.NOT_LEADER) {
+            throw new RpcException(
+                RpcError.NOT_LEADER,
+                "this shard does not serve bucket " + GroupIds.format(request.groupId()));
+          }
+          return Empty.INSTANCE;
+        });
+  }
+
   private void updateTable(ClusterMetadata metadata, TableMetadata table) {
     for (int number = 0; number < table.info().bucketCount(); number++) {
       long groupId = table.info().getGroupId(number);
@@ -258,6 +284,9 @@ public final class Shard {
       } else {
         bucket.updateTable(table.info());
         bucket.getReplica().setPlacement(placement);
+      }
+      if (table.isDropped()) {
+        bucket.markDropped();
       }
     }
   }
@@ -291,7 +320,7 @@ public final class Shard {
       // A table that the metadata does not know yet is kept: the metadata may be the older one.
       boolean isKnown =
           metadata.findPlacement(groupId) != null
-              || metadata.isTableDropped(GroupIds.getTableId(groupId));
+              || metadata.isTableRemoved(GroupIds.getTableId(groupId));
       if (groupId != GroupIds.CONTROLLER && isKnown && !isHosted(metadata, groupId)) {
         removeStorage(metadata, groupId);
       }
@@ -299,7 +328,7 @@ public final class Shard {
   }
 
   private void removeStorage(ClusterMetadata metadata, long groupId) {
-    if (metadata.isTableDropped(GroupIds.getTableId(groupId))) {
+    if (metadata.isTableRemoved(GroupIds.getTableId(groupId))) {
       host.deleteGroup(groupId);
     } else {
       host.removeReplica(groupId);

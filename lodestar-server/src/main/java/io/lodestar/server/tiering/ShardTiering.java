@@ -95,7 +95,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   @Override
   public void fenceHistory(Changelog changelog, int epoch, Consumer<HistoryEnd> callback) {
     var request =
-        new TieringRpcs.FenceBucket(changelog.getTable().id(), changelog.getBucket(), epoch);
+        new TieringRpcs.FenceBucket(
+            changelog.getTable().id(), changelog.getBucket(), epoch, changelog.isDropped());
     controller
         .callLeader(TieringRpcs.FENCE_BUCKET, request, FENCE_TIMEOUT_NANOS)
         .whenComplete(

@@ -143,7 +143,7 @@ public final class TieringService {
     tables.keySet().retainAll(metadata.tables().keySet());
     backlogsByTable.forEach(
         (tableId, backlogs) -> {
-          TableMetadata table = metadata.findTable(tableId);
+          TableMetadata table = metadata.tables().get(tableId);
           if (table != null) {
             tables
                 .computeIfAbsent(

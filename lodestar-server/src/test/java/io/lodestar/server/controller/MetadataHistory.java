@@ -49,7 +49,11 @@ public final class MetadataHistory {
     TableInfo table = base.getTable("orders").info();
     long groupId = table.getGroupId(random.nextInt(table.bucketCount()));
     switch (random.nextInt(20)) {
-      case 0 -> editor.dropTable(table.id());
+      case 0 -> {
+        editor.markDropped(table.id(), random.nextBoolean());
+        editor.markFenced(table.id());
+        base.tables().headMap(table.id()).keySet().forEach(editor::removeTable);
+      }
       case 1, 2 -> editor.putNode(createNode(base.nodes().lastKey() + 1), NodeState.ACTIVE);
       case 3, 4 ->
           editor.updateTable(

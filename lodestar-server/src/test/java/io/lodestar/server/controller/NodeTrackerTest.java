@@ -57,6 +57,13 @@ class NodeTrackerTest {
     tracker.recordReport(
         new FullReport(
             new NodeReport(node, metadata.version(), 0, 0, 0, 0, lostNodeIds),
-            List.of(new LeaderReport(GROUP_ID, term, List.of(nodeId), 1, BucketLoad.UNKNOWN))));
+            List.of(
+                new LeaderReport(
+                    GROUP_ID,
+                    term,
+                    List.of(nodeId),
+                    1,
+                    ControllerRpcs.DropPhase.NONE,
+                    BucketLoad.UNKNOWN))));
   }
 }

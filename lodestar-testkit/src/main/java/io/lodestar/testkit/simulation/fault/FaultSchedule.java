@@ -222,7 +222,8 @@ public final class FaultSchedule {
   private void drain(SimulatedNode node, boolean cancel) {
     callAdmin(
         AdminRpcs.DRAIN_NODE,
-        new AdminRpcs.DrainNode(new UUID(0, ++drainRequestCount), node.getId(), cancel));
+        new AdminRpcs.DrainNode(
+            new UUID(0, ++drainRequestCount), node.getId(), cancel, Long.MAX_VALUE));
   }
 
   private void addNode() {

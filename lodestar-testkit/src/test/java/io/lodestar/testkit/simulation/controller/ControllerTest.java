@@ -48,21 +48,28 @@ class ControllerTest {
       assertThat(dropped.schema().getColumnCount()).isEqualTo(3);
     }
     assertThat(admin.listTableNames()).isEmpty();
-    assertThat(cluster.getNodes()).allMatch(node -> node.listBuckets().isEmpty());
+    cluster.pollUntil(
+        "the replicas are deleted",
+        () -> cluster.getNodes().stream().allMatch(node -> node.listBuckets().isEmpty()));
   }
 
   @Test
   void rebuildsWipedReplicasFromSnapshot() {
     startCluster(1, 3);
-    admin.createTable("stock", 2);
-    var request = new AdminRpcs.AddColumn(new UUID(1, 1), "stock", Column.parse("note STRING"));
+    UUID uuid = admin.createTable("stock", 2).getInfo().uuid();
+    var request =
+        new AdminRpcs.AddColumn(new UUID(1, 1), "stock", uuid, Column.parse("note STRING"));
     for (int change = 1;
         getLeader().findReplica(GroupIds.CONTROLLER).orElseThrow().getLogStartIndex() == 0;
         change++) {
       admin.call(
           AdminRpcs.SET_TABLE_OPTIONS,
           new AdminRpcs.SetTableOptions(
-              new UUID(0, change), "stock", Map.of("retention", change + "d")));
+              new UUID(0, change),
+              "stock",
+              uuid,
+              Long.MAX_VALUE,
+              Map.of("retention", change + "d")));
       if (change == 950) {
         admin.call(AdminRpcs.ADD_COLUMN, request);
       }
@@ -108,7 +115,8 @@ class ControllerTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       int drainedId = nodeId;
       admin.call(
-          AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, drainedId), drainedId, false));
+          AdminRpcs.DRAIN_NODE,
+          new AdminRpcs.DrainNode(new UUID(0, drainedId), drainedId, false, Long.MAX_VALUE));
       admin.waitForStatus(
           "the controller has moved", status -> !status.nodes().get(drainedId - 1).controller());
     }
@@ -156,14 +164,15 @@ class ControllerTest {
   @Test
   void ignoresLateCopiesOfDrainRequests() {
     startCluster(1, 4);
-    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), 4, false);
-    var cancel = new AdminRpcs.DrainNode(new UUID(0, 2), 4, true);
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), 4, false, Long.MAX_VALUE);
+    var cancel = new AdminRpcs.DrainNode(new UUID(0, 2), 4, true, Long.MAX_VALUE);
     admin.call(AdminRpcs.DRAIN_NODE, cancel);
     admin.call(AdminRpcs.DRAIN_NODE, drain);
     admin.call(AdminRpcs.DRAIN_NODE, cancel);
     assertThat(admin.getStatus().nodes().getLast().state()).isEqualTo(NodeState.DRAINING);
 
-    admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 3), 4, true));
+    admin.call(
+        AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 3), 4, true, Long.MAX_VALUE));
     getLeader().kill();
     admin.call(AdminRpcs.DRAIN_NODE, drain);
     assertThat(admin.getStatus().nodes().getLast().state()).isEqualTo(NodeState.ACTIVE);
@@ -193,7 +202,9 @@ class ControllerTest {
         .hasMessageContaining("drain it first");
     assertThatThrownBy(
             () ->
-                admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 9), 9, false)))
+                admin.call(
+                    AdminRpcs.DRAIN_NODE,
+                    new AdminRpcs.DrainNode(new UUID(0, 9), 9, false, Long.MAX_VALUE)))
         .hasMessageContaining("node 9 is not a member");
     assertThat(admin.listTableNames()).containsExactly("stock");
   }

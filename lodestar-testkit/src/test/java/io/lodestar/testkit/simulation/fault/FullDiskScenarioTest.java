@@ -257,7 +257,13 @@ class FullDiskScenarioTest {
             .getContext()
             .callMutation(
                 AdminRpcs.SET_TABLE_OPTIONS,
-                id -> new AdminRpcs.SetTableOptions(id, table.name(), Map.of("retention", "2s"))));
+                id ->
+                    new AdminRpcs.SetTableOptions(
+                        id,
+                        table.name(),
+                        table.uuid(),
+                        Long.MAX_VALUE,
+                        Map.of("retention", "2s"))));
     scenario.cluster.pollUntil(
         "the changes before offset " + endOffset + " expire",
         () -> {

@@ -230,7 +230,13 @@ class HistoryScenarioTest {
             .getContext()
             .callMutation(
                 AdminRpcs.SET_TABLE_OPTIONS,
-                id -> new AdminRpcs.SetTableOptions(id, table.name(), Map.of("retention", "2s"))));
+                id ->
+                    new AdminRpcs.SetTableOptions(
+                        id,
+                        table.name(),
+                        table.uuid(),
+                        Long.MAX_VALUE,
+                        Map.of("retention", "2s"))));
     writePeriodically(simulation, workload.addClient(SimulatedCluster.TIMEOUT));
     LongSupplier earliestOffset =
         () ->

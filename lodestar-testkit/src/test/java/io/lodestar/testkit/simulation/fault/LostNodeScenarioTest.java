@@ -231,7 +231,9 @@ class LostNodeScenarioTest {
     }
     scenario.runMillis(10_000);
     for (SimulatedNode victim : victims) {
-      var drain = new AdminRpcs.DrainNode(new UUID(0, victim.getId()), victim.getId(), false);
+      var drain =
+          new AdminRpcs.DrainNode(
+              new UUID(0, victim.getId()), victim.getId(), false, Long.MAX_VALUE);
       scenario.await(
           scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
       scenario.cluster.pollUntil(
@@ -291,7 +293,7 @@ class LostNodeScenarioTest {
             .toList();
     SimulatedNode drained = followers.getFirst();
     SimulatedNode survivor = followers.getLast();
-    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false);
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false, Long.MAX_VALUE);
     scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain);
     Replica leaderReplica = leader.findReplica(groupId).orElseThrow();
     scenario.simulation.runUntil(
@@ -329,7 +331,7 @@ class LostNodeScenarioTest {
     scenario.runMillis(5000);
     SimulatedNode follower = scenario.listFollowers().getFirst();
     SimulatedNode leader = scenario.awaitLeader();
-    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), follower.getId(), false);
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), follower.getId(), false, Long.MAX_VALUE);
     scenario.await(
         scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
     Supplier<Optional<Replica>> newReplica =
