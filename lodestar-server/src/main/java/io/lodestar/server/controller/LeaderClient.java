@@ -2,6 +2,7 @@ package io.lodestar.server.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -12,6 +13,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
@@ -23,14 +25,16 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the controller's leader and calls it. */
+/** Calls the controller's leader, and relays the calls of nodes that cannot reach it. */
 public final class LeaderClient implements ControllerClient {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(200);
-  private static final int SEARCHES_PER_HEARTBEAT = 5;
 
   /** A request as JSON, and the caller on whose behalf it is made; null for the node itself. */
   record LeaderCall(@Nullable Caller caller, byte[] request) {}
+
+  /** A call that its sender cannot deliver to node {@code leaderId} itself. */
+  record RelayedCall(int leaderId, String method, LeaderCall call) {}
 
   private record Attempt(int nodeId, CompletableFuture<?> result) {}
 
@@ -40,9 +44,8 @@ public final class LeaderClient implements ControllerClient {
   private final RpcClient rpcClient;
   private final Supplier<ClusterMetadata> metadata;
   private final Set<Attempt> attempts = new LinkedHashSet<>();
-  private IntSupplier localLeaderId = () -> NodeInfo.NO_NODE;
-  private int presumedLeaderId = NodeInfo.NO_NODE;
-  private boolean searching;
+  private final LeaderLocator locator;
+  private int confirmedLeaderId = NodeInfo.NO_NODE;
 
   public LeaderClient(
       int selfId,
@@ -55,6 +58,8 @@ public final class LeaderClient implements ControllerClient {
     this.rpcServer = rpcServer;
     this.rpcClient = rpcClient;
     this.metadata = metadata;
+    locator = new LeaderLocator(selfId, loop, metadata, this::sendPing);
+    rpcServer.register(getRelayMethod(JsonNode.class), this::relayCall);
   }
 
   /** Returns the form of {@code method} that a node does not forward again. */
@@ -65,7 +70,7 @@ public final class LeaderClient implements ControllerClient {
 
   /** Sets the source of the leader that this node's own controller replica follows. */
   void setLocalLeaderId(IntSupplier source) {
-    localLeaderId = source;
+    locator.setLocalLeaderId(source);
   }
 
   @Override
@@ -85,52 +90,64 @@ public final class LeaderClient implements ControllerClient {
     return call.result;
   }
 
-  /** Returns null, and starts a search, if no leader is known. */
-  private @Nullable NodeInfo findLeader() {
-    ClusterMetadata current = metadata.get();
-    int followedId = localLeaderId.getAsInt();
-    NodeInfo leader =
-        current.findNode(followedId != NodeInfo.NO_NODE ? followedId : presumedLeaderId);
-    if (leader == null && !searching) {
-      searchLeader(current);
+  private <R> CompletableFuture<R> sendCall(
+      LeaderRoute route, RpcMethod<LeaderCall, R> method, LeaderCall call, long timeoutNanos) {
+    if (route.leaderId() == selfId) {
+      return Futures.withTimeout(
+          loop,
+          timeoutNanos,
+          rpcServer.invoke(method, call, new RpcContext(Caller.UNRESTRICTED, timeoutNanos)));
     }
-    return leader;
+    Address firstHop = metadata.get().getNode(route.getFirstHopId()).address();
+    return route.isRelayed()
+        ? rpcClient.call(
+            firstHop,
+            getRelayMethod(method.responseType()),
+            new RelayedCall(route.leaderId(), method.name(), call),
+            timeoutNanos)
+        : rpcClient.call(firstHop, method, call, timeoutNanos);
   }
 
-  /** Asks all replicas at once, so that a silent one delays nothing. */
-  private void searchLeader(ClusterMetadata current) {
-    searching = true;
-    long intervalNanos = ControllerRpcs.getHeartbeatInterval(current).toNanos();
-    loop.schedule(intervalNanos / SEARCHES_PER_HEARTBEAT, () -> searching = false);
-    var request = new LeaderCall(null, Json.encode(Empty.INSTANCE));
-    for (int nodeId : current.controller().getHosts()) {
-      rpcClient
-          .call(
-              current.getNode(nodeId).address(),
-              toLeaderMethod(ControllerRpcs.PING),
-              request,
-              2 * intervalNanos)
-          .whenComplete(
-              (_, failure) -> {
-                if (failure == null) {
-                  confirmLeader(nodeId);
-                }
-              });
+  private static <R> RpcMethod<RelayedCall, R> getRelayMethod(Class<R> responseType) {
+    return RpcMethod.of("controller.relay", RelayedCall.class, responseType, Permission.NODE);
+  }
+
+  private CompletableFuture<JsonNode> relayCall(RelayedCall request, RpcContext context) {
+    NodeInfo leader = metadata.get().findNode(request.leaderId());
+    if (leader == null) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, "node " + selfId + " does not know node " + request.leaderId());
     }
+    return rpcClient.call(
+        leader.address(),
+        RpcMethod.of(request.method(), LeaderCall.class, JsonNode.class, Permission.NODE),
+        request.call(),
+        context.timeoutNanos());
+  }
+
+  private void sendPing(LeaderRoute route) {
+    sendCall(
+            route,
+            toLeaderMethod(ControllerRpcs.PING),
+            new LeaderCall(null, Json.encode(Empty.INSTANCE)),
+            2 * ControllerRpcs.getHeartbeatInterval(metadata.get()).toNanos())
+        .thenRun(() -> confirmRoute(route));
   }
 
   /** Ends the calls to a former leader, which may be silent, without waiting for their timeouts. */
-  private void confirmLeader(int nodeId) {
-    if (presumedLeaderId == nodeId) {
+  private void confirmRoute(LeaderRoute route) {
+    locator.confirmRoute(route);
+    int leaderId = route.leaderId();
+    if (confirmedLeaderId == leaderId) {
       return;
     }
-    presumedLeaderId = nodeId;
-    for (Attempt attempt : attempts.stream().filter(other -> other.nodeId() != nodeId).toList()) {
+    confirmedLeaderId = leaderId;
+    for (Attempt attempt : attempts.stream().filter(other -> other.nodeId() != leaderId).toList()) {
       attempt
           .result()
           .completeExceptionally(
               new RpcException(
-                  RpcError.OUTCOME_UNKNOWN, "the controller's leader changed to node " + nodeId));
+                  RpcError.OUTCOME_UNKNOWN, "the controller's leader changed to node " + leaderId));
     }
   }
 
@@ -148,8 +165,8 @@ public final class LeaderClient implements ControllerClient {
     }
 
     void startAttempt() {
-      NodeInfo target = findLeader();
-      if (target == null) {
+      LeaderRoute route = locator.findRoute();
+      if (route == null) {
         scheduleRetry(
             "none of its nodes "
                 + metadata.get().controller().getHosts()
@@ -157,34 +174,26 @@ public final class LeaderClient implements ControllerClient {
         return;
       }
       long timeoutNanos = Math.max(MIN_BACKOFF_NANOS, deadlineNanos - loop.getNanoTime());
-      CompletableFuture<R> response =
-          target.id() == selfId
-              ? Futures.withTimeout(
-                  loop,
-                  timeoutNanos,
-                  rpcServer.invoke(
-                      method, request, new RpcContext(Caller.UNRESTRICTED, timeoutNanos)))
-              : rpcClient.call(target.address(), method, request, timeoutNanos);
-      var attempt = new Attempt(target.id(), response);
+      CompletableFuture<R> response = sendCall(route, method, request, timeoutNanos);
+      var attempt = new Attempt(route.leaderId(), response);
       attempts.add(attempt);
       response.whenCompleteAsync(
           (value, failure) -> {
             attempts.remove(attempt);
             if (failure == null) {
-              confirmLeader(target.id());
+              confirmRoute(route);
               result.complete(value);
             } else {
-              handleFailure(target.id(), RpcException.from(failure));
+              handleFailure(route, RpcException.from(failure));
             }
           },
           loop);
     }
 
-    private void handleFailure(int nodeId, RpcException failure) {
+    private void handleFailure(LeaderRoute route, RpcException failure) {
       RpcError error = failure.getError();
-      if ((error.isRetriable() || error == RpcError.UNAUTHENTICATED)
-          && presumedLeaderId == nodeId) {
-        presumedLeaderId = NodeInfo.NO_NODE;
+      if (error.isRetriable() || error == RpcError.UNAUTHENTICATED) {
+        locator.invalidateRoute(route);
       }
       if (error == RpcError.NOT_LEADER || error == RpcError.UNAVAILABLE) {
         scheduleRetry(failure.getMessage());
