@@ -89,6 +89,20 @@ public final class ClientHistory {
     return scans.size();
   }
 
+  /**
+   * Returns the changes of {@code bucket} that streams have delivered, from offset 0 to the first
+   * gap.
+   */
+  public List<ItemChange> listLeadingChanges(int bucket) {
+    List<ItemChange> changes = new ArrayList<>();
+    for (StreamRecord record : streamedChanges.getOrDefault(bucket, new TreeMap<>()).values()) {
+      if (record.change().offset() == changes.size()) {
+        changes.add(record.change());
+      }
+    }
+    return changes;
+  }
+
   /** Returns the newest change that streams have delivered for each key. */
   public Map<ItemKey, ItemChange> findLastChanges() {
     Map<ItemKey, ItemChange> lastChanges = new TreeMap<>();

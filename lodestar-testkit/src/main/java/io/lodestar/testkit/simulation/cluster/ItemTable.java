@@ -12,11 +12,14 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.stream.Change;
 import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.simulation.check.Item;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.VersionedItem;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The table of the simulated workload, and the conversions between its rows and the checkers'. */
 final class ItemTable {
@@ -28,39 +31,48 @@ final class ItemTable {
   private static final NumericField<Long> STOCK = Field.ofLong("stock");
   private static final Field<String> NOTE = Field.ofString("note");
 
+  static final Schema PLAIN_SCHEMA =
+      TableSpec.of(NAME, SHOP, ITEM, WRITE_ID, STOCK, NOTE)
+          .withPrimaryKey(SHOP, ITEM)
+          .withBucketKey(SHOP)
+          .toSchema();
+
+  static final List<String> ASSIGNED_COLUMNS = List.of(WRITE_ID.getName(), NOTE.getName());
+
   private ItemTable() {}
 
-  static TableSpec createSpec(int bucketCount, int replicaCount) {
-    return TableSpec.of(NAME, SHOP, ITEM, WRITE_ID, STOCK, NOTE)
-        .withPrimaryKey(SHOP, ITEM)
-        .withBucketKey(SHOP)
-        .withBucketCount(bucketCount)
-        .withReplicaCount(replicaCount);
+  static Row toRow(Schema schema, ItemKey key) {
+    return DerivedColumns.extendRow(schema, Row.of(SHOP, key.shop()).withValue(ITEM, key.item()));
   }
 
-  static Row toRow(ItemKey key) {
-    return Row.of(SHOP, key.shop()).withValue(ITEM, key.item());
+  static Row toRow(Schema schema, ItemKey key, Item item) {
+    return DerivedColumns.extendRow(
+        schema,
+        toRow(schema, key)
+            .withValue(WRITE_ID, item.writeId())
+            .withValue(STOCK, item.stock())
+            .withValue(NOTE, item.note()));
   }
 
-  static Row toBucketKey(long shop) {
-    return Row.of(SHOP, shop);
+  static Row toBucketKey(Schema schema, long shop) {
+    return DerivedColumns.extendRow(schema, Row.of(SHOP, shop));
   }
 
-  static Write toWrite(long writeId, Operation operation) {
-    Row key = toRow(operation.key());
+  static Write toWrite(Schema schema, long writeId, Operation operation) {
+    Row key = toRow(schema, operation.key());
     long argument = operation.argument();
-    Assignment mark = WRITE_ID.setValue(writeId);
+    Row mark = Row.of(WRITE_ID, writeId);
+    Row markAndNote = mark.withValue(NOTE, operation.note());
     return switch (operation.kind()) {
-      case UPSERT -> toUpsert(writeId, operation);
-      case INSERT -> toUpsert(writeId, operation).withGuard(Guard.rowIsAbsent());
-      case SET_NOTE -> Write.update(key, mark, NOTE.setValue(operation.note()));
-      case ADD_STOCK -> Write.update(key, mark, STOCK.addValue(argument));
+      case UPSERT -> toUpsert(schema, writeId, operation);
+      case INSERT -> toUpsert(schema, writeId, operation).withGuard(Guard.rowIsAbsent());
+      case SET_NOTE -> toUpdate(schema, key, markAndNote);
+      case ADD_STOCK -> toUpdate(schema, key, mark, STOCK.addValue(argument));
       case RESERVE_STOCK ->
-          Write.update(key, mark, STOCK.subtractValue(argument))
+          toUpdate(schema, key, mark, STOCK.subtractValue(argument))
               .withGuard(STOCK.isAtLeast(argument));
       case SET_NOTE_IF_VERSION ->
-          Write.update(key, mark, NOTE.setValue(operation.note()))
-              .withGuard(Guard.versionEquals(argument));
+          toUpdate(schema, key, markAndNote).withGuard(Guard.versionEquals(argument));
       case DELETE -> Write.delete(key);
     };
   }
@@ -70,6 +82,7 @@ final class ItemTable {
   }
 
   static Item toItem(Row row) {
+    DerivedColumns.checkRow(row);
     // The untyped getter does not validate the long strings again.
     return new Item(
         requireNonNull(row.getValue(WRITE_ID)),
@@ -93,11 +106,16 @@ final class ItemTable {
         after == null ? null : toItem(after));
   }
 
-  private static Write toUpsert(long writeId, Operation operation) {
+  private static Write toUpsert(Schema schema, long writeId, Operation operation) {
     return Write.upsert(
-        toRow(operation.key())
-            .withValue(WRITE_ID, writeId)
-            .withValue(STOCK, operation.argument())
-            .withValue(NOTE, operation.note()));
+        toRow(schema, operation.key(), new Item(writeId, operation.argument(), operation.note())));
+  }
+
+  private static Write toUpdate(Schema schema, Row key, Row values, Assignment... increments) {
+    Stream<Assignment> assignments =
+        DerivedColumns.extendRow(schema, values).toMap().entrySet().stream()
+            .map(entry -> Assignment.setValue(entry.getKey(), entry.getValue()));
+    return Write.update(
+        key, Stream.concat(assignments, Stream.of(increments)).toArray(Assignment[]::new));
   }
 }

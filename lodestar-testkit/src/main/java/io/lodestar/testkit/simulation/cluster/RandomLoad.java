@@ -107,7 +107,7 @@ public final class RandomLoad {
     }
   }
 
-  /** Starts, stalls, resumes or closes one reader, or scans history. */
+  /** Starts, stalls, resumes or closes one reader, or scans history and a projection. */
   private void changeReaders() {
     if (stopped) {
       return;
@@ -115,6 +115,7 @@ public final class RandomLoad {
     int position = random.nextInt(MAX_READER_COUNT);
     if (random.nextInt(3) == 0) {
       workload.scanRandomHistory();
+      workload.readRandomProjection(pickClient());
     } else if (position < readers.size()) {
       if (random.nextInt(3) == 0) {
         workload.closeReader(readers.remove(position));

@@ -71,7 +71,9 @@ public final class RecordingClient {
             -1);
     history.recordWrite(pending);
     List<Write> writes =
-        Stream.of(operations).map(operation -> ItemTable.toWrite(id, operation)).toList();
+        Stream.of(operations)
+            .map(operation -> ItemTable.toWrite(table.getSchema(), id, operation))
+            .toList();
     pendingCount++;
     return table
         .writeAsync(writes.size() == 1 ? writes.getFirst() : Write.batch(writes))
@@ -90,7 +92,7 @@ public final class RecordingClient {
     long startTime = history.takeTime();
     pendingCount++;
     return table
-        .lookupRowAsync(ItemTable.toRow(key))
+        .lookupRowAsync(ItemTable.toRow(table.getSchema(), key))
         .handle(
             (found, failure) -> {
               pendingCount--;
@@ -110,7 +112,7 @@ public final class RecordingClient {
     long startTime = history.takeTime();
     pendingCount++;
     table
-        .scanBucketKeyAsync(ItemTable.toBucketKey(shop), null)
+        .scanBucketKeyAsync(ItemTable.toBucketKey(table.getSchema(), shop), null)
         .whenComplete(
             (page, failure) -> {
               pendingCount--;

@@ -7,9 +7,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -19,6 +21,7 @@ import io.lodestar.testkit.simulation.check.WriteRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +35,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One table of a cluster, the clients and readers that use it, and their recorded history. */
 public final class Workload {
+  private static final int MAX_PROJECTED_CHANGE_COUNT = 200;
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final ClientHistory history = new ClientHistory();
   private final List<RecordingClient> clients = new ArrayList<>();
   private final List<RecordingReader> readers = new ArrayList<>();
   private final List<Integer> buckets;
+  private final Set<ErrorCode> projectionErrors = EnumSet.of(ErrorCode.UNAVAILABLE);
   private RecordingClient auditor;
   private HistoryScanner scanner;
   private boolean epochChangeAllowed;
@@ -52,6 +58,11 @@ public final class Workload {
 
   /** Creates the table. Some of its replicas may be down. */
   public Workload(SimulatedCluster cluster, int bucketCount, int replicaCount) {
+    this(cluster, ItemTable.PLAIN_SCHEMA, bucketCount, replicaCount);
+  }
+
+  /** Creates the table with a schema from {@link RandomItemSchema}. */
+  public Workload(SimulatedCluster cluster, Schema schema, int bucketCount, int replicaCount) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
     buckets = IntStream.range(0, bucketCount).boxed().toList();
@@ -59,7 +70,12 @@ public final class Workload {
     Table table =
         await(
             "the table is created",
-            client.client().createTableAsync(ItemTable.createSpec(bucketCount, replicaCount)));
+            client
+                .client()
+                .createTableAsync(
+                    TableSpec.of(ItemTable.NAME, schema)
+                        .withBucketCount(bucketCount)
+                        .withReplicaCount(replicaCount)));
     auditor = new RecordingClient(simulation, client, table, history);
     scanner = new HistoryScanner(simulation, table, history);
   }
@@ -143,7 +159,21 @@ public final class Workload {
   /** Lets streams report a new epoch, as they may once a node has been declared lost. */
   public void allowEpochChange() {
     epochChangeAllowed = true;
+    projectionErrors.add(ErrorCode.FAILED_PRECONDITION);
     readers.forEach(RecordingReader::allowEpochChange);
+  }
+
+  /** Starts to read some of the changes that streams have delivered again, with random columns. */
+  void readRandomProjection(RecordingClient client) {
+    RandomGenerator random = simulation.getRandom();
+    List<ItemChange> changes = history.listLeadingChanges(random.nextInt(buckets.size()));
+    if (!changes.isEmpty()) {
+      int startIndex = random.nextInt(changes.size());
+      int endIndex = Math.min(changes.size(), startIndex + MAX_PROJECTED_CHANGE_COUNT);
+      new ProjectionReader(
+              simulation, client, changes.subList(startIndex, endIndex), projectionErrors)
+          .start();
+    }
   }
 
   /** Starts to scan a random bucket's history as of a random tiered offset. */
@@ -210,17 +240,22 @@ public final class Workload {
     return null;
   }
 
-  /** Fails unless each bucket applies a write. */
-  public void writeToEveryBucket() {
+  /** Fails unless each bucket applies a write. Returns the time that the slowest write took. */
+  @CanIgnoreReturnValue
+  public Duration writeToEveryBucket() {
+    long maxNanos = 0;
     Set<Integer> writtenBuckets = new HashSet<>();
     for (long shop = -1; writtenBuckets.size() < buckets.size(); shop--) {
       var operation = new Operation(Operation.Kind.ADD_STOCK, new ItemKey(shop, 0), 1, "");
+      long startNanos = simulation.getNanoTime();
       WriteRecord write = await("a write completes", auditor.write(operation));
+      maxNanos = Math.max(maxNanos, simulation.getNanoTime() - startNanos);
       if (write.outcome() != WriteRecord.Outcome.APPLIED) {
         throw new AssertionError("liveness: a healthy cluster did not apply " + write);
       }
       writtenBuckets.add(write.bucket());
     }
+    return Duration.ofNanos(maxNanos);
   }
 
   private Map<Integer, Long> awaitReaders() {

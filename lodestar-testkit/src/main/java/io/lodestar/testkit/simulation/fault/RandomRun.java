@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.fault;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.RandomItemSchema;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -98,10 +99,15 @@ public final class RandomRun {
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
     var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
-    Workload workload =
-        missesCreation
-            ? loss.createTableWithoutLaggingNode()
-            : Workload.createOnHealthyCluster(cluster, random.nextInt(1, 5), replicaCount);
+    Workload workload;
+    if (missesCreation) {
+      workload = loss.createTableWithoutLaggingNode();
+    } else {
+      workload =
+          new Workload(
+              cluster, RandomItemSchema.drawSchema(random), random.nextInt(1, 5), replicaCount);
+      cluster.awaitHealthy();
+    }
     FaultSchedule faults;
     try {
       if (losesMajority) {
