@@ -52,21 +52,22 @@ class Table:
     def read_changes(self, start: str = "earliest", follow: bool = False) -> Iterator[JsonObject]:
         """Yields each change once, in each bucket's offset order, across node failures.
 
-        start is earliest, latest, an ISO 8601 time or BUCKET:OFFSET,...
+        start is earliest, latest, an ISO 8601 time, a position or BUCKET:OFFSET,...
         """
-        next_offsets: dict[int, int] = {}
+        # Besides the offsets by bucket, a position has elements for the table and the epochs.
+        elements: dict[str, str] = {}
         while True:
-            position = ",".join(f"{bucket}:{offset}" for bucket, offset in next_offsets.items())
+            position = ",".join(f"{key}:{value}" for key, value in elements.items())
             query = {"from": position or start, "follow": str(follow).lower()}
             try:
                 with self._send_request("changes?" + urllib.parse.urlencode(query)) as response:
                     for record in read_json_lines(response):
                         self.failure_count = 0
                         if "position" in record:
-                            pairs = (pair.split(":") for pair in record["position"].split(","))
-                            next_offsets = {int(bucket): int(offset) for bucket, offset in pairs}
+                            pairs = record["position"].split(",")
+                            elements = dict(pair.split(":") for pair in pairs)
                         else:
-                            next_offsets[record["bucket"]] = record["offset"] + 1
+                            elements[str(record["bucket"])] = str(record["offset"] + 1)
                             yield record
                     return
             except (OSError, http.client.HTTPException) as error:

@@ -4,13 +4,13 @@ import com.google.common.primitives.Longs;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -82,7 +82,7 @@ final class RestoreCall {
   }
 
   /** Resolves the position as a scan does, so the copy has the rows of that scan. */
-  private static CompletableFuture<Map<Integer, Long>> findEndOffsets(
+  private static CompletableFuture<TablePosition> findEndOffsets(
       TableContext table, TableInfo source, long maxTimestamp) {
     if (!table.getInfo().uuid().equals(source.uuid())) {
       throw new LodestarException(

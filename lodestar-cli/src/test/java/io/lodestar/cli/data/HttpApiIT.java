@@ -149,7 +149,7 @@ class HttpApiIT {
                 HttpResponse.BodyHandlers.ofLines())
             .body()) {
       Iterator<JsonNode> lines = body.map(HttpApiIT::parse).iterator();
-      assertThat(lines.next()).isEqualTo(parse("{`position`:`0:1`}"));
+      assertThat(lines.next().get("position").asText()).matches("0:1,table:[-0-9a-f]{36},epoch:0");
       getJson(post(1, "stream/write", INCREMENT));
       JsonNode line = lines.next();
       while (line.has("position")) {
@@ -167,7 +167,16 @@ class HttpApiIT {
         .filteredOn(line -> line.has("op"))
         .extracting(line -> line.get("offset").asInt())
         .containsExactly(1);
-    assertThat(resumed.getLast()).isEqualTo(parse("{`position`:`0:2`}"));
+    String position = resumed.getLast().get("position").asText();
+    assertThat(position).matches("0:2,table:[-0-9a-f]{36},epoch:0");
+    assertThat(send(newRequest(1, "stream/changes?from=" + position)).body()).contains(position);
+    createTable("other_stream");
+    assertError(
+        newRequest(1, "other_stream/changes?from=" + position),
+        409,
+        "the position belongs to table");
+    assertError(
+        newRequest(1, "other_stream/scan?as_of=" + position), 409, "the position belongs to table");
   }
 
   @Test

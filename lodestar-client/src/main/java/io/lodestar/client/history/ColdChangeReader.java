@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.stream.DecodedBlock;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +36,21 @@ public final class ColdChangeReader {
    * @param columns the indexes of the columns to read, or null for all
    * @param ranges at most one for each bucket. A range ends at an offset that is known to be
    *     tiered, or at {@link Long#MAX_VALUE} to read as far as the history reaches.
+   * @param planVerifier gets each plan before its files are read, and throws to fail the reader
    */
-  public ColdChangeReader(TableContext table, @Nullable BitSet columns, List<OffsetRange> ranges) {
+  public ColdChangeReader(
+      TableContext table,
+      @Nullable BitSet columns,
+      List<OffsetRange> ranges,
+      Consumer<HistoryPlan> planVerifier) {
     // Neighboring buckets are neighbors in the files, so they go to the same worker.
     List<OffsetRange> sorted =
         ranges.stream().sorted(Comparator.comparingInt(OffsetRange::bucket)).toList();
     for (List<OffsetRange> part :
         Lists.partition(
             sorted, Math.max(1, (sorted.size() + MAX_WORKER_COUNT - 1) / MAX_WORKER_COUNT))) {
-      workers.add(new ColdReadWorker(table, columns, part, pool, this::completePendingRead));
+      workers.add(
+          new ColdReadWorker(table, columns, part, pool, planVerifier, this::completePendingRead));
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class ColdReadWorker {
   private final ClientContext client;
   private final @Nullable BitSet columns;
   private final BlockPool pool;
+  private final Consumer<HistoryPlan> planVerifier;
   private final Runnable onChange;
   private final RetryBackoff backoff;
 
@@ -58,10 +60,12 @@ final class ColdReadWorker {
       @Nullable BitSet columns,
       List<OffsetRange> ranges,
       BlockPool pool,
+      Consumer<HistoryPlan> planVerifier,
       Runnable onChange) {
     this.pool = pool;
     this.table = table;
     this.columns = columns;
+    this.planVerifier = planVerifier;
     this.onChange = onChange;
     client = table.getClient();
     backoff = new RetryBackoff(client);
@@ -152,6 +156,7 @@ final class ColdReadWorker {
   }
 
   private void acceptPlan(HistoryPlan plan) {
+    planVerifier.accept(plan);
     List<FileSlice> slices = new ArrayList<>();
     for (HistoryPlan.BucketPlan bucket : plan.buckets()) {
       long[] range = requireNonNull(remaining.get(bucket.bucket()));

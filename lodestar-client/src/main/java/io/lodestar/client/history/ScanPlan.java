@@ -11,15 +11,12 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -36,19 +33,19 @@ public final class ScanPlan {
   private final Schema schema;
   private final List<Integer> columns;
   private final List<Comparison> filter;
-  private final SortedMap<Integer, Long> endOffsets;
+  private final TablePosition endOffsets;
 
   ScanPlan(
       Table table,
       Schema schema,
       List<Integer> columns,
       List<Comparison> filter,
-      Map<Integer, Long> endOffsets) {
+      TablePosition endOffsets) {
     this.table = table;
     this.schema = schema;
     this.columns = columns;
     this.filter = filter;
-    this.endOffsets = Collections.unmodifiableSortedMap(new TreeMap<>(endOffsets));
+    this.endOffsets = endOffsets;
   }
 
   /** Returns the selected columns, in the order of the selection. */
@@ -60,7 +57,7 @@ public final class ScanPlan {
    * Returns each bucket's first offset that the rows do not reflect. A stream from there continues
    * the scan exactly.
    */
-  public SortedMap<Integer, Long> getEndOffsets() {
+  public TablePosition getEndOffsets() {
     return endOffsets;
   }
 
@@ -79,7 +76,10 @@ public final class ScanPlan {
     int bucketsPerSplit =
         Math.min(MAX_SPLIT_BUCKET_COUNT, 1 + Math.max(0, ranges.size() - 1) / splitCount);
     return Lists.partition(ranges, bucketsPerSplit).stream()
-        .map(part -> new ScanSplit(table.getInfo().uuid(), columns, filter, part))
+        .map(
+            part ->
+                new ScanSplit(
+                    table.getInfo().uuid(), columns, filter, part, endOffsets.getEpochs()))
         .toList();
   }
 

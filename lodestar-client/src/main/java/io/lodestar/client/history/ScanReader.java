@@ -3,12 +3,15 @@ package io.lodestar.client.history;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.stream.PositionVerifier;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
@@ -149,7 +152,8 @@ public final class ScanReader implements AutoCloseable {
 
   /** Returns a split of exactly the rows after the current one, for a checkpoint. */
   public ScanSplit getRemainingSplit() {
-    return new ScanSplit(split.tableUuid(), split.columns(), split.filter(), getRemainingRanges());
+    return new ScanSplit(
+        split.tableUuid(), split.columns(), split.filter(), getRemainingRanges(), split.epochs());
   }
 
   @Override
@@ -178,6 +182,9 @@ public final class ScanReader implements AutoCloseable {
         new HistoryRpcs.PlanRequest(
             HistoryRpcs.TableReference.of(table.getInfo()), ranges, HistoryRpcs.MAX_SLICE_COUNT);
     HistoryPlan plan = client.await(() -> client.call(HistoryRpcs.PLAN_SCAN, request));
+    TablePosition end =
+        PositionVerifier.verifyInHistory(
+            table.getInfo(), getRemainingSplit().getEndOffsets(), plan.epochs());
     List<BucketHistory> histories = new ArrayList<>();
     plannedBuckets.clear();
     for (HistoryPlan.BucketPlan bucketPlan : plan.buckets()) {
@@ -195,7 +202,12 @@ public final class ScanReader implements AutoCloseable {
             client.getFileOpener(),
             selection,
             histories,
-            (hotRanges, hotColumns) -> new StreamChangeSource(table, hotRanges, hotColumns));
+            (hotRanges, hotColumns) ->
+                new StreamChangeSource(
+                    table,
+                    hotRanges,
+                    Maps.filterKeys(end.getEpochs(), split.epochs()::containsKey),
+                    hotColumns));
     return true;
   }
 

@@ -6,6 +6,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
@@ -15,6 +16,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +32,23 @@ final class StreamChangeSource implements ChangeSource {
   private Iterator<ChangeBatch> batches = Collections.emptyIterator();
   private long remainingCount;
 
-  StreamChangeSource(TableContext table, List<OffsetRange> ranges, @Nullable BitSet columns) {
+  /** {@code epochs} are those of the end offsets, and so also valid for the start offsets. */
+  StreamChangeSource(
+      TableContext table,
+      List<OffsetRange> ranges,
+      Map<Integer, Integer> epochs,
+      @Nullable BitSet columns) {
     Schema schema = table.getInfo().schema();
+    Function<Function<OffsetRange, Long>, TablePosition> toPosition =
+        getOffset ->
+            TablePosition.of(
+                table.getInfo().uuid(),
+                ranges.stream().collect(Collectors.toMap(OffsetRange::bucket, getOffset)),
+                epochs);
     StreamOptions options =
         StreamOptions.DEFAULT
-            .withStart(
-                new StreamStart.AtOffsets(
-                    ranges.stream()
-                        .collect(Collectors.toMap(OffsetRange::bucket, OffsetRange::startOffset))))
-            .withEnd(
-                new StreamEnd.AtOffsets(
-                    ranges.stream()
-                        .collect(Collectors.toMap(OffsetRange::bucket, OffsetRange::endOffset))))
+            .withStart(new StreamStart.AtOffsets(toPosition.apply(OffsetRange::startOffset)))
+            .withEnd(new StreamEnd.AtOffsets(toPosition.apply(OffsetRange::endOffset)))
             .withColumns(
                 columns == null
                     ? null

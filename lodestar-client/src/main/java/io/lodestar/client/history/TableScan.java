@@ -9,6 +9,8 @@ import io.lodestar.client.Table;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.stream.PositionVerifier;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Comparison;
@@ -37,7 +39,7 @@ public final class TableScan {
   private final Table table;
   private final @Nullable List<String> columnNames;
   private final List<Function<Schema, List<Comparison>>> filters;
-  private final Function<TableContext, Map<Integer, Long>> position;
+  private final Function<TableContext, TablePosition> position;
 
   /** Use {@link Table#newScan}. */
   public TableScan(Table table) {
@@ -48,7 +50,7 @@ public final class TableScan {
       Table table,
       @Nullable List<String> columnNames,
       List<Function<Schema, List<Comparison>>> filters,
-      Function<TableContext, Map<Integer, Long>> position) {
+      Function<TableContext, TablePosition> position) {
     this.table = table;
     this.columnNames = columnNames;
     this.filters = filters;
@@ -93,7 +95,7 @@ public final class TableScan {
               bucket);
           endOffsets.put(bucket, offset + 1);
         });
-    return asOfEndOffsets(endOffsets);
+    return asOfEndOffsets(TablePosition.copyOf(offsets).withOffsets(endOffsets));
   }
 
   /**
@@ -101,8 +103,12 @@ public final class TableScan {
    * ScanPlan#getEndOffsets}.
    */
   public TableScan asOfEndOffsets(Map<Integer, Long> endOffsets) {
-    Map<Integer, Long> copy = new TreeMap<>(endOffsets);
-    return new TableScan(table, columnNames, filters, context -> checkEndOffsets(context, copy));
+    TablePosition copy = TablePosition.copyOf(endOffsets);
+    return new TableScan(
+        table,
+        columnNames,
+        filters,
+        context -> checkEndOffsets(context, copy.bindToTable(context.getInfo())));
   }
 
   /**
@@ -163,9 +169,9 @@ public final class TableScan {
         position);
   }
 
-  private static Map<Integer, Long> fetchEndOffsets(TableContext table, List<Integer> buckets) {
+  private static TablePosition fetchEndOffsets(TableContext table, List<Integer> buckets) {
     return buckets.isEmpty()
-        ? Map.of()
+        ? TablePosition.copyOf(Map.of())
         : table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
   }
 
@@ -177,8 +183,7 @@ public final class TableScan {
    * Asks the leaders only about offsets beyond cold history, so a scan of old data needs none of
    * them.
    */
-  private static Map<Integer, Long> checkEndOffsets(
-      TableContext table, Map<Integer, Long> endOffsets) {
+  private static TablePosition checkEndOffsets(TableContext table, TablePosition endOffsets) {
     TableInfo info = table.getInfo();
     endOffsets.forEach(
         (bucket, endOffset) -> {
@@ -191,25 +196,27 @@ public final class TableScan {
               endOffset >= 0, "end offset %s of bucket %s is negative", endOffset, bucket);
         });
     ClientContext client = table.getClient();
-    long[] tieredOffsets =
-        client
-            .await(() -> client.call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(info)))
-            .tieredOffsets();
+    HistoryRpcs.HistoryOffsets history =
+        client.await(
+            () -> client.call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(info)));
+    long[] tieredOffsets = history.tieredOffsets();
     List<Integer> hotBuckets =
         endOffsets.keySet().stream()
             .filter(bucket -> requireNonNull(endOffsets.get(bucket)) > tieredOffsets[bucket])
             .toList();
-    fetchEndOffsets(table, hotBuckets)
-        .forEach(
-            (bucket, changeCount) -> {
-              long endOffset = requireNonNull(endOffsets.get(bucket));
-              checkArgument(
-                  endOffset <= changeCount,
-                  "bucket %s has no change at offset %s; its end offset is %s",
-                  bucket,
-                  endOffset - 1,
-                  changeCount);
-            });
-    return endOffsets;
+    TablePosition hotEnd = fetchEndOffsets(table, hotBuckets);
+    TablePosition verified =
+        client.await(() -> PositionVerifier.verifyWithLeaders(table, endOffsets, hotBuckets));
+    hotEnd.forEach(
+        (bucket, changeCount) -> {
+          long endOffset = requireNonNull(endOffsets.get(bucket));
+          checkArgument(
+              endOffset <= changeCount,
+              "bucket %s has no change at offset %s; its end offset is %s",
+              bucket,
+              endOffset - 1,
+              changeCount);
+        });
+    return PositionVerifier.verifyInHistory(info, verified, history.epochs());
   }
 }

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.PositionVerifier;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.json.JsonValues.Projection;
 import io.lodestar.core.row.Timestamps;
@@ -53,7 +55,7 @@ public record ChangeQuery(
         from.equalsIgnoreCase("snapshot")
             && (readerName == null || table.getReaders().findOffsets(readerName).isEmpty());
     var formatter = new ChangeFormatter(sink);
-    StreamStart start = fromSnapshot ? emitSnapshot(table, sink, formatter) : parseStart();
+    StreamStart start = fromSnapshot ? emitSnapshot(table, sink, formatter) : parseStart(table);
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
@@ -67,7 +69,7 @@ public record ChangeQuery(
     }
   }
 
-  private StreamStart parseStart() {
+  private StreamStart parseStart(Table table) {
     // A reader that has resumed takes no second snapshot.
     if (from.equalsIgnoreCase("earliest") || from.equalsIgnoreCase("snapshot")) {
       return StreamStart.EARLIEST;
@@ -75,10 +77,18 @@ public record ChangeQuery(
     if (from.equalsIgnoreCase("latest")) {
       return StreamStart.LATEST;
     }
-    return Positions.isTime(from)
-        ? new StreamStart.AtTime(Positions.parseTime(from))
-        : new StreamStart.AtOffsets(
-            Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time"));
+    if (Positions.isTime(from)) {
+      return new StreamStart.AtTime(Positions.parseTime(from));
+    }
+    TablePosition position =
+        Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time");
+
+    // The sink gets its first position before any leader has served the stream.
+    return new StreamStart.AtOffsets(
+        table
+            .getContext()
+            .getClient()
+            .await(() -> PositionVerifier.fillEpochs(table.getContext(), position)));
   }
 
   private StreamStart emitSnapshot(Table table, ResultSink sink, ChangeFormatter formatter) {
@@ -107,7 +117,7 @@ public record ChangeQuery(
       Table table, ChangeStream stream, ResultSink sink, ChangeFormatter formatter) {
     EventLoop clock = table.getContext().getClient().getLoop();
     var committer = new OffsetCommitter(table, readerName, stream);
-    Supplier<String> position = () -> Positions.formatOffsets(stream.getPositions());
+    Supplier<String> position = () -> stream.getPositions().toString();
     sink.checkpoint(position);
     committer.commitIfDue();
     long checkpointNanos = clock.getNanoTime();

@@ -2,15 +2,16 @@ package io.lodestar.client.query;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Column;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +57,10 @@ public record ScanQuery(
     if (Positions.isTime(asOf)) {
       return scan.asOfTime(Positions.parseTime(asOf)).plan();
     }
-    Map<Integer, Long> endOffsets = Positions.parseOffsets(asOf, "an ISO 8601 time");
-    endOffsets.replaceAll((bucket, offset) -> offset + 1);
-    return scan.asOfEndOffsets(endOffsets).plan();
+    TablePosition lastOffsets = Positions.parseOffsets(asOf, "an ISO 8601 time");
+    return scan.asOfEndOffsets(
+            lastOffsets.withOffsets(Maps.transformValues(lastOffsets, offset -> offset + 1)))
+        .plan();
   }
 
   static void forEachRow(Table table, ScanPlan plan, Consumer<ScanReader> action) {

@@ -1,13 +1,10 @@
 package io.lodestar.client.stream;
 
-import io.lodestar.client.ErrorCode;
-import io.lodestar.client.LodestarException;
 import io.lodestar.core.history.OffsetRange;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's progress in one bucket, which at any time has one source: a flow, history or none. */
 final class BucketState {
-  static final long NO_EPOCH = -1;
 
   final int bucket;
   final long endOffset;
@@ -20,7 +17,8 @@ final class BucketState {
   /** The offsets below this are read from cold history. */
   long historyEndOffset;
 
-  long epoch = NO_EPOCH;
+  /** Set while the bucket waits for {@link StreamEpochs#verifyWithLeaders}. */
+  boolean verifying;
 
   /** The attempts to find a leader since one last served the bucket, and when they began. */
   int failureCount;
@@ -36,25 +34,5 @@ final class BucketState {
 
   boolean isInHistory() {
     return nextOffset < historyEndOffset;
-  }
-
-  /**
-   * Adopts the leader's epoch. A new epoch may have reassigned the offsets from {@code
-   * epochStartOffset} on, so a reader that has seen any of them cannot continue.
-   */
-  void adoptEpoch(long newEpoch, long epochStartOffset) {
-    boolean isSafe =
-        epoch == NO_EPOCH
-            || newEpoch == epoch
-            || (newEpoch == epoch + 1 && nextOffset <= epochStartOffset);
-    if (!isSafe) {
-      throw new LodestarException(
-          ErrorCode.FAILED_PRECONDITION,
-          String.format(
-              "bucket %d was recovered after the loss of replicas, and its changes from offset %d on"
-                  + " may differ from those already read; the stream was at offset %d",
-              bucket, epochStartOffset, nextOffset));
-    }
-    epoch = newEpoch;
   }
 }

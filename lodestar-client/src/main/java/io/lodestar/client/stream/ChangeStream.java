@@ -18,7 +18,6 @@ import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.core.stream.SelectionCursor;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,7 +42,7 @@ public final class ChangeStream implements AutoCloseable {
   private final StreamSession session;
   private final DeliveryQueue queue;
   private final int @Nullable [] projection;
-  private final SortedMap<Integer, Long> startOffsets;
+  private final TablePosition startOffsets;
   private final long[] positions;
   private final ChangeCursor emptyCursor;
   private BlockCursor blockCursor;
@@ -63,12 +62,9 @@ public final class ChangeStream implements AutoCloseable {
     projection = plan.projection();
     session = new StreamSession(table, plan);
     queue = session.getQueue();
-    startOffsets = new TreeMap<>();
+    startOffsets = plan.start();
     positions = new long[table.getInfo().bucketCount()];
-    for (OffsetRange range : plan.ranges()) {
-      startOffsets.put(range.bucket(), range.startOffset());
-      positions[range.bucket()] = range.startOffset();
-    }
+    startOffsets.forEach((bucket, offset) -> positions[bucket] = offset);
     Schema schema = table.getInfo().schema();
     emptyCursor = new BatchCursor(schema, List.of());
     openCursor = emptyCursor;
@@ -158,18 +154,26 @@ public final class ChangeStream implements AutoCloseable {
   }
 
   /** Returns the first offset of each bucket that is read. */
-  public SortedMap<Integer, Long> getStartOffsets() {
-    return Collections.unmodifiableSortedMap(startOffsets);
+  public TablePosition getStartOffsets() {
+    return session.getEpochs().toPosition(startOffsets);
   }
 
   /**
    * Returns each bucket's next offset, from which {@link StreamStart.AtOffsets} resumes. All
    * changes of a cursor count as read once {@link #poll} has returned it.
    */
-  public SortedMap<Integer, Long> getPositions() {
+  public TablePosition getPositions() {
     SortedMap<Integer, Long> result = new TreeMap<>(startOffsets);
     result.replaceAll((bucket, unused) -> positions[bucket]);
-    return result;
+    return session.getEpochs().toPosition(result);
+  }
+
+  /**
+   * Returns one epoch of {@link #getPositions}, in constant time. It is null only if the start
+   * offset had none, until the bucket is first served.
+   */
+  public @Nullable Integer getEpoch(int bucket) {
+    return session.getEpochs().getEpoch(bucket);
   }
 
   /**

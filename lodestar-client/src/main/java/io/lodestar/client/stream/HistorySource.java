@@ -64,7 +64,8 @@ final class HistorySource {
 
   private void startRound() {
     if (!closed) {
-      reader = new ColdChangeReader(table, columns, session.listHistoryRanges());
+      reader =
+          new ColdChangeReader(table, columns, session.listHistoryRanges(), session::verifyPlan);
       resume();
     }
   }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -67,21 +66,28 @@ public final class NamedReaders {
 
   /** Concurrent commits of one bucket apply in any order. */
   public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
-    var copy = new TreeMap<>(offsets);
-    return editReader(
-        ReaderRpcs.COMMIT, version -> new ReaderRpcs.Commit(reference, name, copy, version), 0);
+    return CompletableFuture.completedFuture(TablePosition.copyOf(offsets))
+        .thenCompose(copy -> PositionVerifier.fillEpochs(table, copy))
+        .thenCompose(
+            position ->
+                editReader(
+                    ReaderRpcs.COMMIT,
+                    version ->
+                        new ReaderRpcs.Commit(
+                            reference, name, position, position.getEpochs(), version),
+                    0));
   }
 
   /** Returns a reader's committed offsets by bucket; none if the name is unknown. */
-  public Map<Integer, Long> findOffsets(String name) {
+  public TablePosition findOffsets(String name) {
     return client.await(() -> findOffsetsAsync(name));
   }
 
-  public CompletableFuture<Map<Integer, Long>> findOffsetsAsync(String name) {
+  public CompletableFuture<TablePosition> findOffsetsAsync(String name) {
     ReaderRpcs.checkReaderName(name);
     return client
         .call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, name))
-        .thenApply(list -> list.readers().isEmpty() ? Map.of() : list.readers().get(0).offsets());
+        .thenApply(this::toPosition);
   }
 
   /** Returns every reader with its lag, sorted by name. */
@@ -131,6 +137,14 @@ public final class NamedReaders {
                 result.applied()
                     ? CompletableFuture.completedFuture(null)
                     : editReader(method, newRequest, conflictCount + 1));
+  }
+
+  private TablePosition toPosition(ReaderRpcs.ReaderList list) {
+    return list.readers().stream()
+        .findFirst()
+        .map(reader -> TablePosition.of(reference.uuid(), reader.offsets(), reader.epochs()))
+        .orElse(TablePosition.copyOf(Map.of()))
+        .bindToTable(table.getInfo());
   }
 
   private static ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {

@@ -37,26 +37,26 @@ public final class OffsetFinder {
   }
 
   /** Returns exclusive end offsets that cover every write acknowledged before this call. */
-  public CompletableFuture<Map<Integer, Long>> findEndOffsets(List<Integer> buckets) {
+  public CompletableFuture<TablePosition> findEndOffsets(List<Integer> buckets) {
     return queryAll(buckets, OffsetKind.END, 0)
-        .thenApply(answers -> mapAnswers(answers, BucketOffsets::offset));
+        .thenApply(answers -> toPosition(answers, BucketOffsets::offset));
   }
 
   /** Returns the first offsets that have not expired. */
-  public CompletableFuture<Map<Integer, Long>> findEarliestOffsets(List<Integer> buckets) {
+  public CompletableFuture<TablePosition> findEarliestOffsets(List<Integer> buckets) {
     return queryAll(buckets, OffsetKind.END, 0)
         .thenCompose(
             answers -> {
               // A complete hot log needs no blob store.
               if (answers.values().stream().allMatch(answer -> answer.hotStartOffset() == 0)) {
-                return CompletableFuture.completedFuture(mapAnswers(answers, answer -> 0L));
+                return CompletableFuture.completedFuture(toPosition(answers, answer -> 0L));
               }
               return findEarliestOffsetsInHistory(buckets);
             });
   }
 
   /** Returns the first offsets that history keeps. The hot log may still have earlier ones. */
-  public CompletableFuture<Map<Integer, Long>> findEarliestOffsetsInHistory(List<Integer> buckets) {
+  public CompletableFuture<TablePosition> findEarliestOffsetsInHistory(List<Integer> buckets) {
     return table
         .getClient()
         .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()))
@@ -64,12 +64,13 @@ public final class OffsetFinder {
             history -> {
               Map<Integer, Long> offsets = new TreeMap<>();
               buckets.forEach(bucket -> offsets.put(bucket, history.earliestOffsets()[bucket]));
-              return offsets;
+              return PositionVerifier.verifyInHistory(
+                  table.getInfo(), TablePosition.copyOf(offsets), history.epochs());
             });
   }
 
   /** Returns the offsets of the first changes at or after a time, or else the end offsets. */
-  public CompletableFuture<Map<Integer, Long>> findOffsetsAt(
+  public CompletableFuture<TablePosition> findOffsetsAt(
       List<Integer> buckets, long timestampMicros) {
     return queryAll(buckets, OffsetKind.AT_TIME, timestampMicros)
         .thenCompose(answers -> searchHistory(answers, timestampMicros));
@@ -79,7 +80,7 @@ public final class OffsetFinder {
    * Returns the exclusive end offsets of the changes up to and including a time. The result is
    * repeatable, so a time that is still in the future on a leader is refused.
    */
-  public CompletableFuture<Map<Integer, Long>> findOffsetsAsOf(
+  public CompletableFuture<TablePosition> findOffsetsAsOf(
       List<Integer> buckets, long timestampMicros) {
     return queryAll(buckets, OffsetKind.AS_OF_TIME, timestampMicros)
         .thenCompose(
@@ -116,7 +117,7 @@ public final class OffsetFinder {
             bucket, table.getInfo().name(), millis));
   }
 
-  private CompletableFuture<Map<Integer, Long>> searchHistory(
+  private CompletableFuture<TablePosition> searchHistory(
       Map<Integer, BucketOffsets> answers, long timestampMicros) {
     Map<Integer, Long> hotStartOffsets =
         mapAnswers(
@@ -125,7 +126,15 @@ public final class OffsetFinder {
     return ColdTimeResolver.findOffsets(table, hotStartOffsets, timestampMicros)
         .thenApply(
             cold ->
-                mapAnswers(answers, answer -> cold.getOrDefault(answer.bucket(), answer.offset())));
+                toPosition(answers, answer -> cold.getOrDefault(answer.bucket(), answer.offset())));
+  }
+
+  private TablePosition toPosition(
+      Map<Integer, BucketOffsets> answers, Function<BucketOffsets, Long> getOffset) {
+    return TablePosition.of(
+        table.getInfo().uuid(),
+        mapAnswers(answers, getOffset),
+        mapAnswers(answers, BucketOffsets::epoch));
   }
 
   private static BucketStatus toStatus(BucketOffsets answer) {

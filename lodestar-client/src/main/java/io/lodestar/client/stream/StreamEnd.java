@@ -1,8 +1,6 @@
 package io.lodestar.client.stream;
 
-import java.util.Collections;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Where a stream ends in each bucket. */
 public sealed interface StreamEnd {
@@ -21,7 +19,7 @@ public sealed interface StreamEnd {
   /** The exclusive end offset of each bucket that is read. The stream waits for it if necessary. */
   record AtOffsets(Map<Integer, Long> offsets) implements StreamEnd {
     public AtOffsets {
-      offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+      offsets = TablePosition.copyOf(offsets);
     }
   }
 }

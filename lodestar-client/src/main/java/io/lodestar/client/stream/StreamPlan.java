@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +22,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stream options, resolved against a table.
  *
+ * @param end empty if the stream never ends
  * @param ranges one per bucket; a range that never ends has the end offset {@link Long#MAX_VALUE}
  * @param projection column indexes, or null for all
  */
-record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable [] projection) {
+record StreamPlan(
+    StreamOptions options,
+    TablePosition start,
+    TablePosition end,
+    List<OffsetRange> ranges,
+    int @Nullable [] projection) {
   static CompletableFuture<StreamPlan> resolve(TableContext table, StreamOptions options) {
     try {
       List<Integer> buckets = selectBuckets(table.getInfo(), options);
@@ -35,14 +40,24 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
           names == null
               ? null
               : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
-      var finder = new OffsetFinder(table);
       // The end is found second, so that it is not below a start at the latest change.
       return findStartOffsets(table, buckets, options.start(), options.prefersHistory())
           .thenCompose(
               starts ->
-                  findEndOffsets(finder, buckets, options.end())
-                      .thenApply(ends -> toRanges(buckets, starts, ends, options.end())))
-          .thenApply(ranges -> new StreamPlan(options, ranges, projection));
+                  findEndOffsets(table, buckets, options.end())
+                      .thenCompose(
+                          ends ->
+                              verifyEmptyRanges(table, starts, ends)
+                                  .thenApply(
+                                      verified ->
+                                          new StreamPlan(
+                                              options,
+                                              verified,
+                                              ends,
+                                              toRanges(buckets, verified, ends, options.end()),
+                                              projection))));
+    } catch (LodestarException e) {
+      return CompletableFuture.failedFuture(e);
     } catch (IllegalArgumentException e) {
       return CompletableFuture.failedFuture(
           new LodestarException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e));
@@ -79,7 +94,8 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
             ? committed.fallback()
             : options.start();
     if (initialStart instanceof StreamStart.AtOffsets start) {
-      buckets = buckets != null ? buckets : List.copyOf(start.offsets().keySet());
+      buckets =
+          buckets != null ? buckets : List.copyOf(bindOffsets(table, start.offsets()).keySet());
       checkCovered(start.offsets(), buckets, "start");
     } else if (buckets == null) {
       buckets = IntStream.range(0, table.bucketCount()).boxed().toList();
@@ -97,7 +113,7 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
     }
   }
 
-  private static CompletableFuture<Map<Integer, Long>> findStartOffsets(
+  private static CompletableFuture<TablePosition> findStartOffsets(
       TableContext table, List<Integer> buckets, StreamStart start, boolean prefersHistory) {
     var finder = new OffsetFinder(table);
     if (start instanceof StreamStart.Committed committed) {
@@ -108,16 +124,12 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
                 List<Integer> others =
                     buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
                 return findStartOffsets(table, others, committed.fallback(), prefersHistory)
-                    .thenApply(
-                        fallbacks -> {
-                          Map<Integer, Long> merged = new TreeMap<>(fallbacks);
-                          merged.putAll(offsets);
-                          return merged;
-                        });
+                    .thenApply(fallbacks -> fallbacks.merge(offsets.selectBuckets(buckets)));
               });
     }
     if (start instanceof StreamStart.AtOffsets atOffsets) {
-      return CompletableFuture.completedFuture(atOffsets.offsets());
+      return CompletableFuture.completedFuture(
+          bindOffsets(table.getInfo(), atOffsets.offsets()).selectBuckets(buckets));
     }
     if (start instanceof StreamStart.AtTime atTime) {
       return finder.findOffsetsAt(buckets, Timestamps.toMicros(atTime.time()));
@@ -130,12 +142,34 @@ record StreamPlan(StreamOptions options, List<OffsetRange> ranges, int @Nullable
         : finder.findEarliestOffsets(buckets);
   }
 
-  private static CompletableFuture<Map<Integer, Long>> findEndOffsets(
-      OffsetFinder finder, List<Integer> buckets, StreamEnd end) {
-    return end instanceof StreamEnd.Current
-        ? finder.findEndOffsets(buckets)
-        : CompletableFuture.completedFuture(
-            end instanceof StreamEnd.AtOffsets atOffsets ? atOffsets.offsets() : Map.of());
+  private static CompletableFuture<TablePosition> findEndOffsets(
+      TableContext table, List<Integer> buckets, StreamEnd end) {
+    if (end instanceof StreamEnd.Current) {
+      return new OffsetFinder(table).findEndOffsets(buckets);
+    }
+    Map<Integer, Long> offsets =
+        end instanceof StreamEnd.AtOffsets atOffsets ? atOffsets.offsets() : Map.of();
+    return CompletableFuture.completedFuture(bindOffsets(table.getInfo(), offsets));
+  }
+
+  private static TablePosition bindOffsets(TableInfo table, Map<Integer, Long> offsets) {
+    return TablePosition.copyOf(offsets).bindToTable(table);
+  }
+
+  /** The session verifies only the buckets that it reads. */
+  private static CompletableFuture<TablePosition> verifyEmptyRanges(
+      TableContext table, TablePosition starts, TablePosition ends) {
+    List<Integer> buckets = new ArrayList<>();
+    starts
+        .getEpochs()
+        .forEach(
+            (bucket, epoch) -> {
+              if (!epoch.equals(ends.getEpochs().getOrDefault(bucket, epoch))
+                  && requireNonNull(starts.get(bucket)) >= requireNonNull(ends.get(bucket))) {
+                buckets.add(bucket);
+              }
+            });
+    return PositionVerifier.verifyWithLeaders(table, starts, buckets);
   }
 
   private static List<OffsetRange> toRanges(

@@ -6,6 +6,7 @@ import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.ShardAddress;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -44,6 +45,7 @@ final class StreamSession {
   private final long outageTimeoutNanos;
   private final DeliveryQueue queue;
   private final HistorySource history;
+  private final StreamEpochs epochs;
   private final Runnable closeListener = this::handleClientClose;
 
   /** The buckets that have not reached their end. */
@@ -78,6 +80,7 @@ final class StreamSession {
                 Objects.requireNonNullElse(outageTimeout, client.getConfig().requestTimeout()));
     queue = new DeliveryQueue(this::resumeLater);
     history = new HistorySource(table, plan, queue, this);
+    epochs = new StreamEpochs(table, plan);
     for (OffsetRange range : plan.ranges()) {
       if (range.countChanges() > 0) {
         buckets.put(range.bucket(), new BucketState(range));
@@ -87,6 +90,10 @@ final class StreamSession {
 
   DeliveryQueue getQueue() {
     return queue;
+  }
+
+  StreamEpochs getEpochs() {
+    return epochs;
   }
 
   void start() {
@@ -195,6 +202,13 @@ final class StreamSession {
         .toList();
   }
 
+  /** Throws if the changes of {@code plan} do not continue those that the stream has read. */
+  void verifyPlan(HistoryPlan plan) {
+    epochs.verifyInHistory(
+        plan.buckets().stream().map(planned -> buckets.get(planned.bucket())).toList(),
+        plan.epochs());
+  }
+
   private void handleClientClose() {
     stop(ClientContext.newClosedException());
   }
@@ -202,8 +216,11 @@ final class StreamSession {
   private void applyEvent(BucketState state, Flow flow, BucketEvent event) {
     switch (event.type()) {
       case SERVING -> {
-        state.adoptEpoch(event.value(), event.secondValue());
-        state.failureCount = 0;
+        if (epochs.acceptEpoch(state.bucket, (int) event.value())) {
+          state.failureCount = 0;
+        } else {
+          verifyEpochs(flow);
+        }
       }
       case NOT_LEADER -> retryElsewhere(state, flow, (int) event.value());
       case UNKNOWN_BUCKET -> {
@@ -222,6 +239,26 @@ final class StreamSession {
               ErrorCode.PERMISSION_DENIED,
               "the caller lacks the read permission on table '" + table.getInfo().name() + "'");
     }
+  }
+
+  /** Closes {@code flow}, whose next frames may hold changes of an unverified epoch. */
+  private void verifyEpochs(Flow flow) {
+    List<BucketState> states =
+        buckets.values().stream().filter(state -> state.flow == flow).toList();
+    states.forEach(state -> state.verifying = true);
+    handleDisconnect(flow, null);
+    epochs
+        .verifyWithLeaders(states)
+        .whenCompleteAsync(
+            (unused, failure) -> {
+              if (failure != null) {
+                stop(ClientContext.convertFailure(failure));
+              } else {
+                states.forEach(state -> state.verifying = false);
+                requestAssignment();
+              }
+            },
+            loop);
   }
 
   private void retryElsewhere(BucketState state, Flow flow, int leaderHint) {
@@ -245,7 +282,7 @@ final class StreamSession {
     boolean hasDelayedBucket = false;
 
     for (BucketState state : buckets.values()) {
-      if (stopped || state.flow != null) {
+      if (stopped || state.flow != null || state.verifying) {
         continue;
       }
       if (state.isInHistory()) {

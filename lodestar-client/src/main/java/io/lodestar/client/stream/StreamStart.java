@@ -5,9 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.stream.ReaderRpcs;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Where a stream starts in each bucket. */
 public sealed interface StreamStart {
@@ -43,10 +41,13 @@ public sealed interface StreamStart {
     }
   }
 
-  /** The first offset to read, by bucket. Only these buckets are read. */
+  /**
+   * The first offset to read, by bucket. Only these buckets are read. A {@link TablePosition} is
+   * verified against the table and its epochs; any other map is trusted.
+   */
   record AtOffsets(Map<Integer, Long> offsets) implements StreamStart {
     public AtOffsets {
-      offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+      offsets = TablePosition.copyOf(offsets);
       offsets.forEach(
           (bucket, offset) ->
               checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket));

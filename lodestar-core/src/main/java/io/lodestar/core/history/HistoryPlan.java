@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param buckets one element for each of the first n requested buckets, in request order, where n
  *     is at least 1. The caller repeats the request for the remaining ones.
+ * @param epochs includes every epoch that has a change in the files
  */
-public record HistoryPlan(List<PlannedFile> files, List<BucketPlan> buckets, long lifetimeMillis) {
+public record HistoryPlan(
+    List<PlannedFile> files, List<BucketPlan> buckets, long lifetimeMillis, EpochHistory epochs) {
   /** A file of {@code length} bytes. {@code location} is an absolute path or a presigned URL. */
   public record PlannedFile(String location, long length) {}
 

@@ -30,8 +30,8 @@ public final class HistoryRpcs {
   /** Asks where the first change with a timestamp of at least {@code timestampMicros} is. */
   public record TimeRequest(TableReference table, List<Integer> buckets, long timestampMicros) {}
 
-  /** The bounds of cold history, indexed by bucket. */
-  public record HistoryOffsets(long[] earliestOffsets, long[] tieredOffsets) {}
+  /** The bounds of cold history, indexed by bucket, and its epochs. */
+  public record HistoryOffsets(long[] earliestOffsets, long[] tieredOffsets, EpochHistory epochs) {}
 
   public static final RpcMethod<TableReference, HistoryOffsets> GET_OFFSETS =
       declare("history.getOffsets", TableReference.class, HistoryOffsets.class);

@@ -24,6 +24,9 @@ public record TableInfo(
     int bucketCount,
     int replicaCount,
     Map<String, String> options) {
+  /** Marks a restored table. Its value is the UUID of the source table. */
+  public static final String RESTORED_OPTION = "restored-from";
+
   public TableInfo {
     Column.checkName("table", name);
     checkArgument(

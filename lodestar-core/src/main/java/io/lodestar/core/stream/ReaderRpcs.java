@@ -24,7 +24,11 @@ public final class ReaderRpcs {
 
   /** Sets the next offset of some buckets, and leaves the reader's other buckets as they are. */
   public record Commit(
-      TableReference table, String name, Map<Integer, Long> offsets, long baseVersion) {}
+      TableReference table,
+      String name,
+      Map<Integer, Long> offsets,
+      Map<Integer, Integer> epochs,
+      long baseVersion) {}
 
   /** Forgets a reader. */
   public record Deletion(TableReference table, String name, long baseVersion) {}
@@ -38,8 +42,12 @@ public final class ReaderRpcs {
   /** Selects one reader of a table or, without a name, all of them. */
   public record Selection(TableReference table, @Nullable String name) {}
 
-  /** The next offsets of a reader, by bucket. */
-  public record ReaderOffsets(String name, Map<Integer, Long> offsets, long commitTimeMicros) {}
+  /** The next offsets of a reader and their epochs, by bucket. */
+  public record ReaderOffsets(
+      String name,
+      Map<Integer, Long> offsets,
+      Map<Integer, Integer> epochs,
+      long commitTimeMicros) {}
 
   /** Readers, sorted by name. */
   public record ReaderList(List<ReaderOffsets> readers) {}

@@ -37,7 +37,9 @@ public final class StreamRpcs {
       int leaderId,
       long hotStartOffset,
       long tieredOffset,
-      long offset) {}
+      long offset,
+      int epoch,
+      long epochStartOffset) {}
 
   public record OffsetResponse(List<BucketOffsets> buckets) {}
 

@@ -1,5 +1,6 @@
 package io.lodestar.history.commit;
 
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.iceberg.IcebergWriter;
@@ -41,6 +42,7 @@ public record Commit(String headName, Head head) {
     var iceberg = new IcebergWriter(context.store(), table.schema(), sequence, names);
     var segments = new SegmentEditor(parent, context, names, iceberg);
     var bases = new BaseEditor(parent, context, names, iceberg);
+    EpochHistory epochs = parent.epochs();
     String operation =
         switch (update) {
           case HistoryUpdate.AppendFiles append -> {
@@ -59,6 +61,10 @@ public record Commit(String headName, Head head) {
             bases.expireBases(expire.cutoff());
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.DELETE;
+          }
+          case HistoryUpdate.StartEpochs start -> {
+            epochs = parent.listEpochs().withStarts(start.starts());
+            yield DataOperations.APPEND;
           }
         };
 
@@ -87,7 +93,8 @@ public record Commit(String headName, Head head) {
             bases.getPages(),
             bases.getSummaries(),
             changelogTable,
-            snapshotTable);
+            snapshotTable,
+            epochs);
     Head head =
         draft.withIcebergTables(
             iceberg.writeMetadataIfAbsent(draft, TableKind.CHANGELOG),

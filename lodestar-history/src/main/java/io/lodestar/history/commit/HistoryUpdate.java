@@ -1,11 +1,13 @@
 package io.lodestar.history.commit;
 
 import com.google.common.collect.Lists;
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import java.util.List;
+import java.util.SortedMap;
 
 /** What one commit changes. */
 public sealed interface HistoryUpdate {
@@ -19,7 +21,7 @@ public sealed interface HistoryUpdate {
               add.bases().stream()
                   .flatMap(base -> base.files().stream().map(Base.BaseFile::name))
                   .toList();
-          case ExpireHistory _ -> List.of();
+          case ExpireHistory _, StartEpochs _ -> List.of();
         };
     return fileNames.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
   }
@@ -37,6 +39,9 @@ public sealed interface HistoryUpdate {
   /** Replaces adjacent {@code segments} by compacted {@code files} with the same changes. */
   record ReplaceSegments(List<Segment> segments, List<ChangelogFile> files)
       implements HistoryUpdate {}
+
+  /** Records where new epochs start, by bucket. */
+  record StartEpochs(SortedMap<Integer, EpochHistory.Start> starts) implements HistoryUpdate {}
 
   /** Adds {@code bases} and thins the older ones of their buckets. */
   record AddBases(List<Base> bases) implements HistoryUpdate {}

@@ -1,10 +1,12 @@
 package io.lodestar.history.metadata;
 
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of a table's history after one commit. Everything that it references is immutable.
@@ -15,6 +17,7 @@ import java.util.TreeMap;
  * @param segments oldest first; in every bucket each continues the one before
  * @param basePages by page number, for the pages that have bases
  * @param baseSummaries by bucket
+ * @param epochs null until the first commit of epochs, if release 0.2.0 started this history
  */
 public record Head(
     long sequence,
@@ -25,7 +28,8 @@ public record Head(
     SortedMap<Integer, BasePage.Reference> basePages,
     List<BaseSummary> baseSummaries,
     IcebergState changelogTable,
-    IcebergState snapshotTable) {
+    IcebergState snapshotTable,
+    @Nullable EpochHistory epochs) {
   /** Returns the history of a table before its first commit. */
   public static Head createEmpty(TableInfo table, long nowMicros) {
     return createEmpty(
@@ -44,7 +48,13 @@ public record Head(
         new TreeMap<>(),
         Collections.nCopies(table.bucketCount(), BaseSummary.createEmpty(nowMicros)),
         IcebergState.EMPTY,
-        IcebergState.EMPTY);
+        IcebergState.EMPTY,
+        EpochHistory.EMPTY);
+  }
+
+  /** Returns {@link #epochs}, or none. */
+  public EpochHistory listEpochs() {
+    return epochs == null ? EpochHistory.EMPTY : epochs;
   }
 
   public Head withIcebergTables(IcebergState newChangelogTable, IcebergState newSnapshotTable) {
@@ -57,6 +67,7 @@ public record Head(
         basePages,
         baseSummaries,
         newChangelogTable,
-        newSnapshotTable);
+        newSnapshotTable,
+        epochs);
   }
 }

@@ -31,7 +31,7 @@ public final class TableStore {
   /** A decoded object and its approximate size in memory. */
   record CachedObject(Object value, int memoryBytes) {}
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
@@ -241,9 +241,9 @@ public final class TableStore {
   private <T> T readDocument(String name, Class<T> type) {
     var bytes = new ByteArrayInputStream(blobs.read(getBlobName(name)));
     int version = bytes.read();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          getLocation(name) + " has format version " + version + "; expected " + FORMAT_VERSION);
+          getLocation(name) + " has format version " + version + "; expected 1.." + FORMAT_VERSION);
     }
     try (var gzip = new GZIPInputStream(bytes)) {
       return Json.decode(gzip.readAllBytes(), type);

@@ -73,7 +73,7 @@ public final class Planner {
       }
       buckets.add(planner.apply(request));
     }
-    return new HistoryPlan(files, buckets, lifetime.toMillis());
+    return new HistoryPlan(files, buckets, lifetime.toMillis(), head.listEpochs());
   }
 
   private BucketPlan planRows(int bucket, long endOffset, int maxSliceCount) {

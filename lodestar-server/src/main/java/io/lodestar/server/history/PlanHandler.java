@@ -35,7 +35,9 @@ final class PlanHandler {
                 context,
                 index ->
                     new HistoryOffsets(
-                        index.getHead().earliestOffsets(), index.getHead().tiered().offsets())));
+                        index.getHead().earliestOffsets(),
+                        index.getHead().tiered().offsets(),
+                        index.getHead().listEpochs())));
     server.register(
         HistoryRpcs.PLAN_CHANGES,
         (request, context) ->

@@ -49,6 +49,7 @@ final class TablePublisher {
   private final Backoff backoff;
   private final ArrayDeque<QueuedUpdate> queue = new ArrayDeque<>();
   private final Set<String> pinnedIndexes = new HashSet<>();
+  private final EpochRecorder epochs = new EpochRecorder();
   private TableInfo table;
 
   /** The newest commit that has a marker, or null until the first recovery. */
@@ -119,8 +120,11 @@ final class TablePublisher {
       return;
     }
     Commit parent = findMarkedCommit();
+    HistoryUpdate epochUpdate = parent == null ? null : epochs.findUpdate(parent.head(), state);
     if (parent == null) {
       runStep(recover());
+    } else if (epochUpdate != null) {
+      runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
     } else if (!state.getAcceptedFiles().isEmpty()
         || parent.head().sequence() == 0
         || !parent.head().table().equals(table)) {
@@ -162,6 +166,7 @@ final class TablePublisher {
   CompletableFuture<HistoryFence.HistoryEnd> fenceBucket(TieringRpcs.FenceBucket request) {
     int bucket = request.bucket();
     return checkRecovered()
+        .thenRun(() -> EpochRecorder.checkMigrated(requireNonNull(marked).head()))
         .thenCompose(
             _ ->
                 context.propose(new HistoryCommand.RaiseEpoch(table.id(), bucket, request.epoch())))
@@ -171,6 +176,10 @@ final class TablePublisher {
               if (tiered == null || tiered.offsets()[bucket] != state.getAcceptedOffset(bucket)) {
                 throw new RpcException(
                     RpcError.UNAVAILABLE, "bucket " + bucket + " has unpublished ranges");
+              }
+              if (!epochs.requestEpoch(requireNonNull(marked).head(), bucket, request.epoch())) {
+                poll();
+                throw new RpcException(RpcError.UNAVAILABLE, request + " awaits its commit marker");
               }
               return new HistoryFence.HistoryEnd(
                   tiered.offsets()[bucket], tiered.timestamps()[bucket]);

@@ -44,7 +44,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
       Changelog changelog = changelogs.apply(GroupIds.of(request.table().id(), bucket));
       if (changelog == null || !changelog.getTable().uuid().equals(request.table().uuid())) {
         answer.complete(
-            new BucketOffsets(bucket, Outcome.UNKNOWN_BUCKET, NodeInfo.NO_NODE, 0, 0, 0));
+            new BucketOffsets(bucket, Outcome.UNKNOWN_BUCKET, NodeInfo.NO_NODE, 0, 0, 0, 0, 0));
       } else {
         context.checkPermission(Permission.READ, changelog.getTable().name());
         findOffset(changelog, request, answer);
@@ -98,6 +98,8 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         changelog.getLeaderId(),
         changelog.getHotStartOffset(),
         changelog.getTieredOffset(),
-        offset);
+        offset,
+        changelog.getEpoch().number(),
+        changelog.getEpoch().historyEndOffset());
   }
 }

@@ -77,9 +77,17 @@ public final class ReaderRegistry implements ControllerModule {
             (bucket, offset) -> {
               table.checkBucket(bucket);
               checkArgument(offset >= 0, "offset %s of bucket %s is negative", offset, bucket);
+              checkArgument(
+                  offset < Long.MAX_VALUE, "offset %s of bucket %s is too large", offset, bucket);
+              int epoch = request.epochs().getOrDefault(bucket, 0);
+              checkArgument(
+                  epoch >= 0 && epoch < Integer.MAX_VALUE,
+                  "epoch %s of bucket %s is out of range",
+                  epoch,
+                  bucket);
             });
     long nowMicros = getContext().getEventLoop().getCurrentTimeMicros();
-    var reader = new ReaderOffsets(request.name(), request.offsets(), nowMicros);
+    var reader = new ReaderOffsets(request.name(), request.offsets(), request.epochs(), nowMicros);
     return getContext()
         .propose(
             ReaderState.encodeCommit(

@@ -28,13 +28,18 @@ final class ReaderState {
 
   static final int MAX_READER_COUNT = 10_000;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** The version of release 0.2.0. Its offsets count as those of epoch 0. */
+  private static final int LEGACY_FORMAT_VERSION = 2;
+
   private static final int COMMIT = 1;
   private static final int DELETE = 2;
   private static final long NO_OFFSET = -1;
+  private static final int NO_EPOCH = -1;
 
-  /** By bucket: the offset, and the registry's version at its last change. */
-  private record Reader(long[] offsets, long[] versions, long commitTimeMicros) {
+  /** By bucket: the offset, its epoch, and the registry's version at its last change. */
+  private record Reader(long[] offsets, int[] epochs, long[] versions, long commitTimeMicros) {
     long countLag(Map<Integer, Long> endOffsets) {
       return endOffsets.entrySet().stream()
           .filter(end -> offsets[end.getKey()] != NO_OFFSET)
@@ -94,6 +99,7 @@ final class ReaderState {
                   for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
                     output.writeVarLong(reader.offsets()[bucket] - NO_OFFSET);
                     output.writeVarLong(reader.versions()[bucket]);
+                    output.writeVarInt(reader.epochs()[bucket] - NO_EPOCH);
                   }
                 }));
     return output.toByteArray();
@@ -107,17 +113,20 @@ final class ReaderState {
       return;
     }
     var input = new ByteReader(snapshot);
-    checkFormatVersion(input);
+    int formatVersion = readFormatVersion(input);
     version = input.readVarLong();
     lastDeletionVersion = input.readVarLong();
     while (input.hasRemaining()) {
       var readers = readersByTable.computeIfAbsent(input.readVarInt(), _ -> new TreeMap<>());
       String name = input.readString();
       int bucketCount = input.readCount();
-      var reader = new Reader(new long[bucketCount], new long[bucketCount], input.readLong());
+      var reader =
+          new Reader(
+              new long[bucketCount], new int[bucketCount], new long[bucketCount], input.readLong());
       for (int bucket = 0; bucket < bucketCount; bucket++) {
         reader.offsets()[bucket] = input.readVarLong() + NO_OFFSET;
         reader.versions()[bucket] = input.readVarLong();
+        reader.epochs()[bucket] = readEpoch(input, formatVersion);
       }
       readers.put(name, reader);
     }
@@ -126,7 +135,7 @@ final class ReaderState {
   /** Returns false if the command conflicts with one that was applied after its base version. */
   boolean applyEdit(byte[] command, IntPredicate tableExists) {
     var input = new ByteReader(command);
-    checkFormatVersion(input);
+    int formatVersion = readFormatVersion(input);
     int type = input.readByte();
     int tableId = input.readVarInt();
     String name = input.readString();
@@ -147,8 +156,11 @@ final class ReaderState {
     int bucketCount = input.readVarInt();
     long commitTimeMicros = input.readLong();
     Map<Integer, Long> offsets = new TreeMap<>();
+    Map<Integer, Integer> epochs = new TreeMap<>();
     for (int remainingCount = input.readCount(); remainingCount > 0; remainingCount--) {
-      offsets.put(input.readVarInt(), input.readVarLong());
+      int bucket = input.readVarInt();
+      offsets.put(bucket, input.readVarLong());
+      epochs.put(bucket, readEpoch(input, formatVersion));
     }
     Reader target = reader != null ? reader : createReader(bucketCount);
     if (offsets.keySet().stream().anyMatch(bucket -> target.versions()[bucket] > baseVersion)) {
@@ -160,7 +172,9 @@ final class ReaderState {
           target.offsets()[bucket] = offset;
           target.versions()[bucket] = version;
         });
-    readers.put(name, new Reader(target.offsets(), target.versions(), commitTimeMicros));
+    epochs.forEach((bucket, epoch) -> target.epochs()[bucket] = epoch);
+    readers.put(
+        name, new Reader(target.offsets(), target.epochs(), target.versions(), commitTimeMicros));
     return true;
   }
 
@@ -175,6 +189,7 @@ final class ReaderState {
             (bucket, offset) -> {
               output.writeVarInt(bucket);
               output.writeVarLong(offset);
+              output.writeVarInt(reader.epochs().getOrDefault(bucket, NO_EPOCH) - NO_EPOCH);
             });
     return output.toByteArray();
   }
@@ -186,7 +201,7 @@ final class ReaderState {
   /** A deleted reader leaves no record, so the last deletion may have been of this name. */
   private Reader createReader(int bucketCount) {
     checkCapacity(bucketCount);
-    var reader = new Reader(new long[bucketCount], new long[bucketCount], 0);
+    var reader = new Reader(new long[bucketCount], new int[bucketCount], new long[bucketCount], 0);
     Arrays.fill(reader.offsets(), NO_OFFSET);
     Arrays.fill(reader.versions(), lastDeletionVersion);
     return reader;
@@ -213,21 +228,31 @@ final class ReaderState {
 
   private static ReaderOffsets describeReader(String name, Reader reader) {
     Map<Integer, Long> offsets = new TreeMap<>();
+    Map<Integer, Integer> epochs = new TreeMap<>();
     for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
       if (reader.offsets()[bucket] != NO_OFFSET) {
         offsets.put(bucket, reader.offsets()[bucket]);
+        if (reader.epochs()[bucket] != NO_EPOCH) {
+          epochs.put(bucket, reader.epochs()[bucket]);
+        }
       }
     }
-    return new ReaderOffsets(name, offsets, reader.commitTimeMicros());
+    return new ReaderOffsets(name, offsets, epochs, reader.commitTimeMicros());
   }
 
-  private static void checkFormatVersion(ByteReader input) {
+  private static int readEpoch(ByteReader input, int formatVersion) {
+    return formatVersion == LEGACY_FORMAT_VERSION ? 0 : input.readVarInt() + NO_EPOCH;
+  }
+
+  private static int readFormatVersion(ByteReader input) {
     int found = input.readByte();
     checkState(
-        found == FORMAT_VERSION,
-        "reader record version %s is not the supported %s",
+        found == LEGACY_FORMAT_VERSION || found == FORMAT_VERSION,
+        "reader record version %s is outside the supported %s..%s",
         found,
+        LEGACY_FORMAT_VERSION,
         FORMAT_VERSION);
+    return found;
   }
 
   private static ByteWriter startCommand(int type, int tableId, String name, long baseVersion) {

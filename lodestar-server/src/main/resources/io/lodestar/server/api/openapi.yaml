@@ -234,7 +234,7 @@ components:
         position:
           type: string
           description: The value of from that continues after the lines above.
-          examples: ["0:12,1:7"]
+          examples: ["0:12,1:7,table:5f0c1a52-7c1e-4b7a-9d43-0e6f2b8a91c4,epoch:0"]
     Table:
       type: object
       required: [name, buckets, replicas, primary_key, bucket_key, columns, options, uuid]

@@ -37,7 +37,7 @@ class ReaderStateTest {
   }
 
   private boolean commitOffset(int bucket, long offset, long baseVersion) {
-    var reader = new ReaderRpcs.ReaderOffsets("job", Map.of(bucket, offset), 1);
+    var reader = new ReaderRpcs.ReaderOffsets("job", Map.of(bucket, offset), Map.of(bucket, 4), 1);
     return applyAndRestart(ReaderState.encodeCommit(7, 3, reader, baseVersion));
   }
 

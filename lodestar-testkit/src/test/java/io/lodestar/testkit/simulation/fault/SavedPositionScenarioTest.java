@@ -1,0 +1,128 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Positions that were saved before a bucket started new epochs. */
+class SavedPositionScenarioTest {
+  private static final String EPOCH_FAILURE = "may differ from those already read";
+
+  private Scenario scenario;
+  private int bucket;
+  private Table table;
+
+  @Test
+  void positionIsValidUnlessALaterEpochStartsBelowIt() {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(3), 3, Map.of("repair.delay", "1s", "balance.enabled", "false"));
+    scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 3));
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    bucket = GroupIds.getBucket(scenario.groupId);
+
+    TablePosition tiered = writeChanges(3);
+    TablePosition lost = writeUntieredChangesAndStartEpoch();
+    assertInvalid(lost);
+    TablePosition laterTiered = writeChanges(10);
+    assertInvalid(lost);
+    assertReaches(tiered, laterTiered);
+    TablePosition laterLost = writeUntieredChangesAndStartEpoch();
+    TablePosition end = writeChanges(10);
+
+    assertThat(end.getEpochs().get(bucket)).isGreaterThan(laterTiered.getEpochs().get(bucket));
+    assertReaches(tiered, end);
+    assertReaches(laterTiered, end);
+    assertInvalid(lost);
+    assertInvalid(laterLost);
+    assertReaches(TablePosition.ofLegacyOffsets(end.getTableUuid(), tiered), end);
+    assertInvalid(TablePosition.ofLegacyOffsets(end.getTableUuid(), laterTiered));
+    assertReaches(Map.copyOf(lost), end);
+
+    scenario.await(table.getReaders().commitOffsetsAsync("job", lost));
+    var committed = new StreamStart.Committed("job", StreamStart.EARLIEST);
+    assertThatThrownBy(() -> readStream(StreamOptions.DEFAULT.withStart(committed)))
+        .hasStackTraceContaining(EPOCH_FAILURE);
+    assertThatThrownBy(() -> readStream(startAt(tiered).withEnd(new StreamEnd.AtOffsets(lost))))
+        .hasStackTraceContaining(EPOCH_FAILURE);
+    var future = TablePosition.of(end.getTableUuid(), end, Map.of(bucket, 1_000_000));
+    assertThatThrownBy(() -> readStream(startAt(future))).hasStackTraceContaining("only in epoch");
+  }
+
+  /** Returns the end position after the writes. */
+  private TablePosition writeChanges(int changeCount) {
+    RecordingClient client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
+    table = client.getTable();
+    for (int index = 0; index < changeCount; index++) {
+      scenario.await(client.write(Scenario.setStock(KEY, index)));
+    }
+    return scenario.await(new OffsetFinder(table.getContext()).findEndOffsets(List.of(bucket)));
+  }
+
+  /** Returns the end position of the old epoch. */
+  private TablePosition writeUntieredChangesAndStartEpoch() {
+    scenario.runMillis(8000);
+    scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    TablePosition end = writeChanges(3);
+    SimulatedNode leader = scenario.awaitLeader();
+    leader.destroy();
+    var removal = new AdminRpcs.RemoveNode(leader.getId(), true);
+    scenario.await(
+        scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, removal));
+    scenario.cluster.addNode();
+    scenario.runMillis(15_000);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.runMillis(30_000);
+    return end;
+  }
+
+  private void assertReaches(Map<Integer, Long> start, TablePosition expected) {
+    for (boolean prefersHistory : List.of(false, true)) {
+      assertThat(
+              readStream(
+                  startAt(start).withEnd(StreamEnd.CURRENT).withPreferHistory(prefersHistory)))
+          .hasToString(expected.toString());
+    }
+  }
+
+  private void assertInvalid(TablePosition position) {
+    StreamOptions options = startAt(TablePosition.parse(position.toString()));
+    for (StreamOptions variant :
+        List.of(options, options.withEnd(StreamEnd.CURRENT), options.withPreferHistory(true))) {
+      assertThatThrownBy(() -> readStream(variant)).hasStackTraceContaining(EPOCH_FAILURE);
+    }
+  }
+
+  private static StreamOptions startAt(Map<Integer, Long> offsets) {
+    return StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(offsets));
+  }
+
+  /** Returns the position at the stream's end. */
+  private TablePosition readStream(StreamOptions options) {
+    try (ChangeStream stream = scenario.await(table.openStreamAsync(options))) {
+      scenario.cluster.pollUntil(
+          "the stream ends", () -> !stream.poll(Duration.ZERO).next() && stream.isFinished());
+      return stream.getPositions();
+    }
+  }
+}
