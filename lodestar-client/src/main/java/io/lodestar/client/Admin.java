@@ -1,5 +1,6 @@
 package io.lodestar.client;
 
+import io.lodestar.core.admin.DroppedTable;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -59,7 +60,7 @@ public final class Admin {
                         generation.version())));
   }
 
-  /** Deletes a table and its history, and returns its last definition. */
+  /** Stops a table, frees its name and returns its last definition. {@link #restoreTable} can bring it back for {@code history.drop-retention}, by default 7 days. */
   @CanIgnoreReturnValue
   public TableInfo dropTable(String table) {
     return context.await(() -> dropTableAsync(table));
@@ -70,6 +71,30 @@ public final class Admin {
         AdminRpcs.DROP_TABLE,
         table,
         (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, false));
+  }
+
+  /** Like {@link #dropTable}, but deletes the rows and the history for good. */
+  @CanIgnoreReturnValue
+  public TableInfo dropAndPurgeTable(String table) {
+    return context.await(() -> dropAndPurgeTableAsync(table));
+  }
+
+  public CompletableFuture<TableInfo> dropAndPurgeTableAsync(String table) {
+    return changeTable(AdminRpcs.DROP_TABLE, table, (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, true));
+  }
+
+  /** Returns the dropped tables that have not been purged, oldest first. */
+  public List<DroppedTable> listDroppedTables() {
+    return context.await(this::listDroppedTablesAsync);
+  }
+
+  public CompletableFuture<List<DroppedTable>> listDroppedTablesAsync() {
+    return context.call(AdminRpcs.LIST_DROPPED_TABLES, Empty.INSTANCE).thenApply(AdminRpcs.DroppedTableList::tables);
+  }
+
+  /** Deletes one of {@link #listDroppedTables} for good. */
+  public void purgeTable(DroppedTable table) {
+    applyChange(AdminRpcs.PURGE_TABLE, unused -> new AdminRpcs.PurgeTable(table.name(), table.uuid()));
   }
 
   /**

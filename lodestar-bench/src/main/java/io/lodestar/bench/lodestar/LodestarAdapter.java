@@ -125,7 +125,7 @@ public final class LodestarAdapter implements StoreAdapter {
 
     @Override
     public void dropTable(TableDefinition table) {
-      client.getAdmin().dropTable(table.name());
+      client.getAdmin().dropAndPurgeTable(table.name());
     }
 
     @Override

@@ -55,7 +55,7 @@ final class TableProbe implements AutoCloseable {
     for (String address : httpAddresses) {
       recordingClient.tryRequest("new table lookup", () -> checkRow(address, name));
     }
-    client.getAdmin().dropTable(name);
+    client.getAdmin().dropAndPurgeTable(name);
     absentNames.add(name);
   }
 

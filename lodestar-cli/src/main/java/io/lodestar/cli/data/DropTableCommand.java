@@ -9,17 +9,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code lodestar table drop}. */
-@Command(name = "drop", description = "Deletes a table and its history.")
+@Command(name = "drop", description = "Drops a table. It stays restorable for 7 days by default.")
 final class DropTableCommand extends NamedTableSubcommand {
-  @Option(names = "--yes", description = "Confirms the deletion.")
-  boolean confirmed;
+  @Option(names = "--yes", description = "Confirms the drop.") boolean confirmed;
+
+  @Option(names = "--purge", description = "Deletes its rows and history for good.")
+  boolean purge;
 
   @Override
   List<TableInfo> execute(Lodestar client) {
     checkArgument(
         confirmed,
-        "dropping '%s' deletes its rows and history for good; add --yes to confirm",
-        name);
-    return List.of(client.getAdmin().dropTable(name));
+        "dropping '%s' %s; add --yes to confirm", name, purge ? "with --purge deletes its rows and history for good" : "stops its clients and deletes its named readers");
+    return List.of(purge ? client.getAdmin().dropAndPurgeTable(name) : client.getAdmin().dropTable(name));
   }
 }

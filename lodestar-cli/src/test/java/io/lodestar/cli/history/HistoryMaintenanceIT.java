@@ -150,7 +150,7 @@ class HistoryMaintenanceIT {
       BlobInspector inspector = BlobInspector.of(cluster, model);
       assertThat(inspector.openStore().listAll()).isNotEmpty();
 
-      model.getClient().getAdmin().dropTable("dropped");
+      model.getClient().getAdmin().dropAndPurgeTable("dropped");
       Polling.waitUntil(
           "the table has no objects",
           ModelTable.TIMEOUT,

@@ -69,6 +69,11 @@ public final class AdminRpcs {
   /** The tables that the caller may describe, by name. */
   public record TableList(List<TableInfo> tables) {}
 
+  /** The dropped tables that the caller may describe, oldest first. */
+  public record DroppedTableList(List<DroppedTable> tables) {}
+
+  public record PurgeTable(String table, UUID tableUuid) {}
+
   /** {@code cancel} returns a draining node to service. */
   public record DrainNode(UUID requestId, int nodeId, boolean cancel, long baseVersion) {}
 
@@ -117,6 +122,13 @@ public final class AdminRpcs {
   public static final RpcMethod<DropTable, TableInfo> DROP_TABLE =
       RpcMethod.ofTable(
           "admin.dropTable", DropTable.class, TableInfo.class, Permission.ADMIN, DropTable::table);
+
+  public static final RpcMethod<Empty, DroppedTableList> LIST_DROPPED_TABLES =
+      RpcMethod.of("admin.listDroppedTables", Empty.class, DroppedTableList.class, Permission.AUTHENTICATED);
+
+  /** Deletes a dropped table for good. Does nothing to any other table. */
+  public static final RpcMethod<PurgeTable, Empty> PURGE_TABLE =
+      RpcMethod.ofTable("admin.purgeTable", PurgeTable.class, Empty.class, Permission.ADMIN, PurgeTable::table);
 
   public static final RpcMethod<AddColumn, TableInfo> ADD_COLUMN =
       RpcMethod.ofTable(

@@ -5,7 +5,8 @@ package io.lodestar.core.admin;
  * and, unless it is purged, tiered.
  *
  * @param version the metadata version that first marked the table
+ * @param timeMicros the wall clock at that moment, for display only
  * @param purge whether its history is deleted instead of kept for a restore
  * @param fenced whether no bucket can serve any longer, which frees the name
  */
-public record TableDrop(long version, boolean purge, boolean fenced) {}
+public record TableDrop(long version, long timeMicros, boolean purge, boolean fenced) {}

@@ -355,6 +355,9 @@ public final class Settings {
           "How long superseded files stay readable. A query through the Iceberg catalog must end"
               + " within this time. ");
 
+  public static final Setting<Duration> HISTORY_DROP_RETENTION =
+      define("history.drop-retention", ofDuration("1s"), "7d", "How long a dropped table stays restorable. Time without a controller does not count.");
+
   public static final Setting<Duration> HISTORY_COMPACTION_INTERVAL =
       define(
           "history.compaction-interval",

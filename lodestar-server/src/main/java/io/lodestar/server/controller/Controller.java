@@ -81,7 +81,7 @@ public final class Controller {
     registerRpc(
         AdminRpcs.DROP_TABLE,
         (current, request) ->
-            current.tables().dropTable(request).thenCompose(current.dropper()::awaitFences));
+            current.tables().dropTable(request, node.controlLoop().getCurrentTimeMicros()).thenCompose(current.dropper()::awaitFences));
     registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
@@ -217,6 +217,11 @@ public final class Controller {
                 RpcError.NOT_LEADER, "node " + node.self().id() + " does not lead the controller"));
       }
       return Controller.this.restoreColumns(leader, published);
+    }
+
+    @Override
+    public CompletableFuture<Empty> purgeReplicas(String name, UUID uuid) {
+      return leader == null ? failedFuture(replica.createNotLeaderException()) : leader.tables().purgeReplicas(name, uuid);
     }
 
     @Override

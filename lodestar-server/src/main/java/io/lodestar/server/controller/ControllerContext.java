@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import java.util.UUID;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -41,7 +42,10 @@ public interface ControllerContext {
    */
   CompletableFuture<TableInfo> restoreColumns(TableInfo published);
 
-  /** Completes once the state reflects every command that was committed before this call. */
+  /** Deletes any replicas that a dropped table still has, without tiering their changes. */
+  CompletableFuture<Empty> purgeReplicas(String name, UUID uuid);
+
+ /** Completes once the state reflects every command that was committed before this call. */
   CompletableFuture<Empty> confirmLeadership();
 
   /** Returns whether the leader receives the heartbeats of a node. */

@@ -88,19 +88,19 @@ public final class MetadataEditor {
   }
 
   /** Starts a drop, or adds {@code purge} to the one in progress. */
-  public void markDropped(int tableId, boolean purge) {
+  public void markDropped(int tableId, long timeMicros, boolean purge) {
     TableDrop old = getTable(tableId).drop();
     setDrop(
         tableId,
         old == null
-            ? new TableDrop(version, purge, false)
-            : new TableDrop(old.version(), old.purge() || purge, old.fenced()));
+            ? new TableDrop(version, timeMicros, purge, false)
+            : new TableDrop(old.version(), old.timeMicros(), old.purge() || purge, old.fenced()));
   }
 
   /** Frees the name of a dropped table. */
   public void markFenced(int tableId) {
     TableDrop old = requireNonNull(getTable(tableId).drop());
-    setDrop(tableId, new TableDrop(old.version(), old.purge(), true));
+    setDrop(tableId, new TableDrop(old.version(), old.timeMicros(), old.purge(), true));
   }
 
   /** Lets the nodes delete the replicas of a fenced table. */

@@ -1,5 +1,7 @@
 package io.lodestar.server.controller;
 
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.admin.TableDrop;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
@@ -81,7 +83,7 @@ final class TableAdmin {
   }
 
   /** Marks the table as dropped. {@link TableDropper} does the rest. */
-  CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request) {
+  CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request, long nowMicros) {
     return editTable(
         "Dropping",
         new AdminRequest(
@@ -91,9 +93,21 @@ final class TableAdmin {
         editor -> {
           TableInfo table =
               getTable(editor, request.table(), request.tableUuid(), TableMetadata::holdsName);
-          editor.markDropped(table.id(), request.purge());
+          editor.markDropped(table.id(), nowMicros, request.purge());
           return table;
         });
+  }
+
+  /** See {@link ControllerContext#purgeReplicas}. */
+  CompletableFuture<Empty> purgeReplicas(String name, UUID uuid) {
+    return leadership.editMetadata(editor -> {
+      for (TableMetadata table : editor.getBase().tables().values()) {
+        TableDrop drop = table.drop();
+        if (drop != null && table.info().uuid().equals(uuid) && table.info().name().equals(name)) {
+          editor.markDropped(table.info().id(), drop.timeMicros(), /* purge= */ true);
+        }
+      }
+    });
   }
 
   CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {

@@ -99,7 +99,8 @@ final class TableDropper {
     if (drop == null) {
       // A forced recovery has forgotten the mark, but a bucket's log has the fence.
       if (tracker.isReportedDropped(tableId)) {
-        steps.add(editor -> editor.markDropped(tableId, /* purge= */ false));
+        long nowMicros = loop.getCurrentTimeMicros();
+ steps.add(editor -> editor.markDropped(tableId, nowMicros, /* purge= */ false));
       }
     } else if (!drop.fenced()) {
       markedAtNanos.putIfAbsent(tableId, loop.getNanoTime());

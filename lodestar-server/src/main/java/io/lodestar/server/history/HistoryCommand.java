@@ -15,7 +15,9 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
-  @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
+  @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
+@JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
+@JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
 })
 sealed interface HistoryCommand {
   /** Binds the cluster to the blob store with the claim {@code storeId}, unless it is bound. */
@@ -40,6 +42,12 @@ sealed interface HistoryCommand {
   record RaiseFence(int tableId, long fence) implements HistoryCommand {}
 
   record RaiseEpoch(int tableId, int bucket, int epoch) implements HistoryCommand {}
+
+  /** Starts the time for which a dropped table stays restorable, at the controller's age. */
+  record RetainTable(UUID tableUuid, long ageMicros) implements HistoryCommand {}
+
+  /** Ends that time, after which the table's objects are deleted. */
+  record PurgeTable(UUID tableUuid) implements HistoryCommand {}
 
   /** Records that the objects of a dropped table are gone. */
   record ForgetTable(UUID tableUuid) implements HistoryCommand {}

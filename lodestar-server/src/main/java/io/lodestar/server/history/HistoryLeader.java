@@ -21,6 +21,7 @@ final class HistoryLeader {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TablePurger purger;
+private final DropRetention dropRetention;
   private final TableRestorer restorer;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
@@ -29,8 +30,9 @@ final class HistoryLeader {
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
     purger = new TablePurger(context, dispatcher);
+dropRetention = new DropRetention(context, purger);
     restorer =
-        new TableRestorer(context, dispatcher, new TieringAwaiter(context, this::getPublisher));
+        new TableRestorer(context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
     timer = context.getLoop().schedule(0, this::tick);
   }
 
@@ -42,7 +44,9 @@ final class HistoryLeader {
     return getWork(table.info()).publisher();
   }
 
-  TableRestorer getRestorer() {
+  DropRetention getDropRetention() { return dropRetention; }
+
+TableRestorer getRestorer() {
     return restorer;
   }
 
@@ -68,7 +72,8 @@ final class HistoryLeader {
       work.maintenance().poll();
       work.publisher().poll();
     }
-    purger.poll();
+    dropRetention.poll(restorer.isRestoring());
+purger.poll();
     dispatcher.poll();
   }
 

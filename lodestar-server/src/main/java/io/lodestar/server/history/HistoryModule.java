@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.AdminRpcs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -52,7 +53,9 @@ final class HistoryModule implements ControllerModule {
     context.registerLeaderRpc(
         TieringRpcs.GET_TIERED_OFFSETS,
         (request, _) -> getPublisher(request.tableId()).getTieredOffsets(request));
-    context.registerLeaderRpc(
+    context.registerLeaderRpc(AdminRpcs.LIST_DROPPED_TABLES, (_, call) -> getLeader().getDropRetention().listTables(call.caller()));
+context.registerLeaderRpc(AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().getDropRetention().purgeTable(request));
+context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
   }
 

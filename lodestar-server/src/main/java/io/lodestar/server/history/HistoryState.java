@@ -1,5 +1,8 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.TableDrop;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.admin.TableMetadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.admin.ClusterMetadata;
@@ -21,10 +24,11 @@ final class HistoryState {
       int formatVersion,
       @Nullable UUID storeId,
       SortedMap<Integer, TableHistory.Snapshot> tables,
-      SortedMap<UUID, String> droppedTables) {}
+      SortedMap<UUID, String> droppedTables, @Nullable SortedMap<UUID, RetainedTable> retainedTables) {}
 
   private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
   private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
+ private final SortedMap<UUID, RetainedTable> retainedTables = new TreeMap<>();
 
   private @Nullable UUID storeId;
 
@@ -42,7 +46,11 @@ final class HistoryState {
     return table;
   }
 
-  /** Returns the names of the dropped tables that may still have objects. */
+  SortedMap<UUID, RetainedTable> getRetainedTables() {
+    return Collections.unmodifiableSortedMap(retainedTables);
+  }
+
+  /** Returns the names of the purged tables that may still have objects. */
   SortedMap<UUID, String> getDroppedTables() {
     return Collections.unmodifiableSortedMap(droppedTables);
   }
@@ -59,6 +67,12 @@ final class HistoryState {
       case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());
       case HistoryCommand.RaiseEpoch raise ->
           getTable(raise.tableId()).raiseEpoch(raise.bucket(), raise.epoch());
+      case HistoryCommand.RetainTable retain ->
+          retainedTables.computeIfPresent(retain.tableUuid(), (_, table) -> new RetainedTable(table.name(), table.droppedAtMicros(), retain.ageMicros()));
+      case HistoryCommand.PurgeTable purge -> {
+        RetainedTable table = retainedTables.remove(purge.tableUuid());
+        if (table != null) { droppedTables.put(purge.tableUuid(), table.name()); }
+      }
       case HistoryCommand.ForgetTable forget -> droppedTables.remove(forget.tableUuid());
     }
   }
@@ -75,15 +89,26 @@ final class HistoryState {
             (id, table) -> {
               if (!current.tables().containsKey(id)) {
                 tables.remove(id);
-                droppedTables.put(table.info().uuid(), table.info().name());
-              }
-            });
+                recordRemoval(table, current.version() > previous.version() + 1); } }); }
+
+  /**
+   * A table leaves without a mark in the log of release 0.2.0, where every drop purged, and when a
+   * forced recovery has {@code skippedVersions}, which hides whether it did.
+   */
+  private void recordRemoval(TableMetadata table, boolean skippedVersions) {
+    TableInfo info = table.info();
+    TableDrop drop = table.drop();
+    if (drop == null ? skippedVersions : !drop.purge()) {
+      retainedTables.put(info.uuid(), new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null));
+    } else {
+      droppedTables.put(info.uuid(), info.name());
+    }
   }
 
   byte[] createSnapshot() {
     SortedMap<Integer, TableHistory.Snapshot> snapshots = new TreeMap<>();
     tables.forEach((id, table) -> snapshots.put(id, table.createSnapshot()));
-    return Json.encode(new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables));
+    return Json.encode(new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables, retainedTables));
   }
 
   void installSnapshot(byte[] bytes) {
@@ -96,7 +121,9 @@ final class HistoryState {
     storeId = snapshot.storeId();
     tables.clear();
     snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
-    droppedTables.clear();
+    retainedTables.clear();
+ if (snapshot.retainedTables() != null) { retainedTables.putAll(snapshot.retainedTables()); }
+droppedTables.clear();
     droppedTables.putAll(snapshot.droppedTables());
   }
 }

@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Frees the blob space of dropped tables: at once, and again after a plan lifetime, for the uploads
+ * Frees the blob space of purged tables: at once, and again after a plan lifetime, for the uploads
  * that were in progress at the drop.
  */
 final class TablePurger {
@@ -29,7 +29,9 @@ final class TablePurger {
             context.getLoop(), "Deleting a dropped table", context.getService().getTickNanos());
   }
 
-  void poll() {
+  boolean hasDeleted(UUID tableUuid) { return purgedAtNanos.containsKey(tableUuid); }
+
+void poll() {
     if (backoff.isWaiting()) {
       return;
     }

@@ -38,9 +38,10 @@ final class TableRestorer {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TieringAwaiter tiering;
+ private final DropRetention drops;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
 
-  TableRestorer(LeaderContext context, TaskDispatcher dispatcher, TieringAwaiter tiering) {
+  TableRestorer(LeaderContext context, TaskDispatcher dispatcher, TieringAwaiter tiering, DropRetention drops) { this.drops = drops;
     this.tiering = tiering;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -70,7 +71,9 @@ final class TableRestorer {
         : CompletableFuture.completedFuture(new RestoreStatus(null, null));
   }
 
-  /** Returns the table that an earlier leader created for {@code request}, or null. */
+  boolean isRestoring() { return !restores.values().stream().allMatch(CompletableFuture::isDone); }
+
+/** Returns the table that an earlier leader created for {@code request}, or null. */
   private @Nullable TableInfo findRestoredTable(RestoreTable request) {
     TableMetadata existing = context.getController().getMetadata().findTable(request.table());
     if (existing == null) {
@@ -108,7 +111,7 @@ final class TableRestorer {
             request.maxTimestampMicros(),
             endOffsets);
     CompletableFuture<Empty> tiered =
-        liveSource == null || endOffsets == null
+        liveSource == null ? drops.awaitDrops(request) : endOffsets == null
             ? CompletableFuture.completedFuture(Empty.INSTANCE)
             : tiering.awaitTiered(liveSource, endOffsets);
     return tiered

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /** Makes the nodes tier a table at once, and waits for the commit, on the controller's leader. */
 final class TieringAwaiter {
   /** The promised limit of the history lag. */
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -1,5 +1,6 @@
 package io.lodestar.server.tiering;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -99,7 +100,8 @@ public final class TieringService {
     closed = true;
   }
 
-  private Empty requestRound(int tableId) {
+  @CanIgnoreReturnValue
+private Empty requestRound(int tableId) {
     TableTiering table = tables.get(tableId);
     if (table != null) {
       table.requestRound();
@@ -145,6 +147,7 @@ public final class TieringService {
         (tableId, backlogs) -> {
           TableMetadata table = metadata.tables().get(tableId);
           if (table != null) {
+ if (table.isDropped()) { requestRound(tableId); }
             tables
                 .computeIfAbsent(
                     tableId, _ -> new TableTiering(context, history, shards, table.info()))

@@ -50,7 +50,7 @@ public final class MetadataHistory {
     long groupId = table.getGroupId(random.nextInt(table.bucketCount()));
     switch (random.nextInt(20)) {
       case 0 -> {
-        editor.markDropped(table.id(), random.nextBoolean());
+        editor.markDropped(table.id(), 0, random.nextBoolean());
         editor.markFenced(table.id());
         base.tables().headMap(table.id()).keySet().forEach(editor::removeTable);
       }
