@@ -1,12 +1,12 @@
 package io.lodestar.client;
 
-import io.lodestar.core.admin.DroppedTable;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -60,7 +60,10 @@ public final class Admin {
                         generation.version())));
   }
 
-  /** Stops a table, frees its name and returns its last definition. {@link #restoreTable} can bring it back for {@code history.drop-retention}, by default 7 days. */
+  /**
+   * Stops a table, frees its name and returns its last definition. {@link #restoreTable} can bring
+   * it back for {@code history.drop-retention}, by default 7 days.
+   */
   @CanIgnoreReturnValue
   public TableInfo dropTable(String table) {
     return context.await(() -> dropTableAsync(table));
@@ -80,7 +83,10 @@ public final class Admin {
   }
 
   public CompletableFuture<TableInfo> dropAndPurgeTableAsync(String table) {
-    return changeTable(AdminRpcs.DROP_TABLE, table, (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, true));
+    return changeTable(
+        AdminRpcs.DROP_TABLE,
+        table,
+        (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, true));
   }
 
   /** Returns the dropped tables that have not been purged, oldest first. */
@@ -89,12 +95,15 @@ public final class Admin {
   }
 
   public CompletableFuture<List<DroppedTable>> listDroppedTablesAsync() {
-    return context.call(AdminRpcs.LIST_DROPPED_TABLES, Empty.INSTANCE).thenApply(AdminRpcs.DroppedTableList::tables);
+    return context
+        .call(AdminRpcs.LIST_DROPPED_TABLES, Empty.INSTANCE)
+        .thenApply(AdminRpcs.DroppedTableList::tables);
   }
 
   /** Deletes one of {@link #listDroppedTables} for good. */
   public void purgeTable(DroppedTable table) {
-    applyChange(AdminRpcs.PURGE_TABLE, unused -> new AdminRpcs.PurgeTable(table.name(), table.uuid()));
+    applyChange(
+        AdminRpcs.PURGE_TABLE, unused -> new AdminRpcs.PurgeTable(table.name(), table.uuid()));
   }
 
   /**

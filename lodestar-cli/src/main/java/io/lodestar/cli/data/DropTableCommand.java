@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** {@code lodestar table drop}. */
 @Command(name = "drop", description = "Drops a table. It stays restorable for 7 days by default.")
 final class DropTableCommand extends NamedTableSubcommand {
-  @Option(names = "--yes", description = "Confirms the drop.") boolean confirmed;
+  @Option(names = "--yes", description = "Confirms the drop.")
+  boolean confirmed;
 
   @Option(names = "--purge", description = "Deletes its rows and history for good.")
   boolean purge;
@@ -20,7 +21,12 @@ final class DropTableCommand extends NamedTableSubcommand {
   List<TableInfo> execute(Lodestar client) {
     checkArgument(
         confirmed,
-        "dropping '%s' %s; add --yes to confirm", name, purge ? "with --purge deletes its rows and history for good" : "stops its clients and deletes its named readers");
-    return List.of(purge ? client.getAdmin().dropAndPurgeTable(name) : client.getAdmin().dropTable(name));
+        "dropping '%s' %s; add --yes to confirm",
+        name,
+        purge
+            ? "with --purge deletes its rows and history for good"
+            : "stops its clients and deletes its named readers");
+    return List.of(
+        purge ? client.getAdmin().dropAndPurgeTable(name) : client.getAdmin().dropTable(name));
   }
 }

@@ -1,23 +1,24 @@
 package io.lodestar.cli.data;
 
-import io.lodestar.client.Admin;
-import java.util.concurrent.Callable;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.cli.ClientOptions;
-import picocli.CommandLine.Command;
-import io.lodestar.core.admin.DroppedTable;
-import io.lodestar.client.ErrorCode;
 import io.lodestar.cli.ExitCodes;
-import java.util.List;
-import java.util.Locale;
+import io.lodestar.cli.output.OutputOptions;
+import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.Admin;
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
+import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.row.Timestamps;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.lodestar.cli.output.OutputOptions;
 import picocli.CommandLine.Parameters;
-import io.lodestar.cli.output.ResultPrinter;
-import io.lodestar.core.row.Timestamps;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** {@code lodestar table list-dropped} and {@code lodestar table purge}. */
 final class DroppedTableCommands {
@@ -35,10 +36,14 @@ final class DroppedTableCommands {
       try (Lodestar client = clientOptions.connect()) {
         tables = execute(client.getAdmin());
       }
-      try (ResultPrinter printer = output.openPrinter("name", "uuid", "state", "dropped_at", "expires_at")) {
+      try (ResultPrinter printer =
+          output.openPrinter("name", "uuid", "state", "dropped_at", "expires_at")) {
         for (DroppedTable table : tables) {
           Long expiresAtMicros = table.expiresAtMicros();
-          printer.print(table.name(), table.uuid(), table.state().name().toLowerCase(Locale.ROOT),
+          printer.print(
+              table.name(),
+              table.uuid(),
+              table.state().name().toLowerCase(Locale.ROOT),
               Timestamps.toInstant(table.droppedAtMicros()),
               expiresAtMicros == null ? null : Timestamps.toInstant(expiresAtMicros));
         }
@@ -65,15 +70,26 @@ final class DroppedTableCommands {
 
     @Override
     List<DroppedTable> execute(Admin admin) {
-      List<DroppedTable> matches = admin.listDroppedTables().stream()
-          .filter(table -> table.name().equals(reference) || table.uuid().toString().equalsIgnoreCase(reference))
-          .toList();
+      List<DroppedTable> matches =
+          admin.listDroppedTables().stream()
+              .filter(
+                  table ->
+                      table.name().equals(reference)
+                          || table.uuid().toString().equalsIgnoreCase(reference))
+              .toList();
       if (matches.isEmpty()) {
-        throw new LodestarException(ErrorCode.NOT_FOUND, "no dropped table has the name or UUID '" + reference + "'");
+        throw new LodestarException(
+            ErrorCode.NOT_FOUND, "no dropped table has the name or UUID '" + reference + "'");
       }
-      checkArgument(matches.size() == 1, "several dropped tables are named '%s'; give the UUID of one of them: %s",
-          reference, matches.stream().map(DroppedTable::uuid).toList());
-      checkArgument(confirmed, "purging '%s' deletes its rows and history for good; add --yes to confirm", reference);
+      checkArgument(
+          matches.size() == 1,
+          "several dropped tables are named '%s'; give the UUID of one of them: %s",
+          reference,
+          matches.stream().map(DroppedTable::uuid).toList());
+      checkArgument(
+          confirmed,
+          "purging '%s' deletes its rows and history for good; add --yes to confirm",
+          reference);
       admin.purgeTable(matches.getFirst());
       return matches;
     }

@@ -5,7 +5,7 @@ import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import picocli.CommandLine.Command;
 
-/** {@code lodestar table}.  */
+/** {@code lodestar table}. */
 @Command(
     name = "table",
     description = "Creates, changes and describes tables.",
@@ -18,7 +18,9 @@ import picocli.CommandLine.Command;
       AddColumnCommand.class,
       SetOptionsCommand.class,
       RestoreTableCommand.class,
-      DropTableCommand.class, DroppedTableCommands.ListDropped.class, DroppedTableCommands.Purge.class
+      DropTableCommand.class,
+      DroppedTableCommands.ListDropped.class,
+      DroppedTableCommands.Purge.class
     })
 public final class TableCommand {
   @Command(name = "list", description = "Lists the tables.")

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's view of a table: its definition, its replicas, and each bucket's presumed leader,
- * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getInfo} and
- * {@link #refreshInfo} may be called off the event loop.
+ * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getFailure},
+ * {@link #getInfo} and {@link #refreshInfo} may be called off the event loop.
  */
 public final class TableContext {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -31,7 +31,7 @@ public final class TableContext {
   private final int[] leaderIds;
   private volatile TableInfo info;
   private TableRouting routing;
-  private @Nullable LodestarException failure;
+  private volatile @Nullable LodestarException failure;
   private boolean refreshing;
   private long lastRefreshNanos;
 

@@ -124,11 +124,13 @@ public final class AdminRpcs {
           "admin.dropTable", DropTable.class, TableInfo.class, Permission.ADMIN, DropTable::table);
 
   public static final RpcMethod<Empty, DroppedTableList> LIST_DROPPED_TABLES =
-      RpcMethod.of("admin.listDroppedTables", Empty.class, DroppedTableList.class, Permission.AUTHENTICATED);
+      RpcMethod.of(
+          "admin.listDroppedTables", Empty.class, DroppedTableList.class, Permission.AUTHENTICATED);
 
   /** Deletes a dropped table for good. Does nothing to any other table. */
   public static final RpcMethod<PurgeTable, Empty> PURGE_TABLE =
-      RpcMethod.ofTable("admin.purgeTable", PurgeTable.class, Empty.class, Permission.ADMIN, PurgeTable::table);
+      RpcMethod.ofTable(
+          "admin.purgeTable", PurgeTable.class, Empty.class, Permission.ADMIN, PurgeTable::table);
 
   public static final RpcMethod<AddColumn, TableInfo> ADD_COLUMN =
       RpcMethod.ofTable(

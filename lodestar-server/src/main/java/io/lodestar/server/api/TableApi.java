@@ -1,8 +1,6 @@
 package io.lodestar.server.api;
 
-import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
-import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
@@ -11,7 +9,6 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.security.Permission;
-import io.lodestar.server.config.Settings;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
@@ -39,20 +36,16 @@ public final class TableApi {
   private final RowRoutes rows;
   private final QueryRoutes queries;
 
-  private TableApi(NodeContext node) {
+  private TableApi(NodeContext node, Supplier<Lodestar> client) {
     this.node = node;
     long heapBytes = node.config().getMachine().heapBytes();
     rows = new RowRoutes(heapBytes);
     queries = new QueryRoutes(heapBytes);
-    ClientConfig config =
-        ClientConfig.of(List.of(node.self().address()))
-            .withCredentialsDirectory(node.config().get(Settings.CREDENTIALS).orElse(null));
-    // In an environment of its own, a failure of the gateway does not halt the node.
-    client = Suppliers.memoize(() -> Lodestar.connectToCluster(config));
+    this.client = client;
   }
 
-  public static void addHandlers(HttpEndpoint http, NodeContext node) {
-    http.addHandler("/v1/tables", new TableApi(node)::handle);
+  public static void addHandlers(HttpEndpoint http, NodeContext node, Supplier<Lodestar> client) {
+    http.addHandler("/v1/tables", new TableApi(node, client)::handle);
     http.addAnonymousHandler(
         "/v1/openapi.yaml",
         call -> {
@@ -123,14 +116,17 @@ public final class TableApi {
       throws IOException {
     call.checkMethod(method);
     call.checkPermission(permission, name);
-    route.serve(call, openTable(name));
+    // Writes and lookups reach a bucket's leader, which refuses a dropped table. A query may not.
+    route.serve(call, method.equals("GET") ? client.get().openTable(name) : openTable(name));
   }
 
   /** Reuses a handle while the node's metadata has the same table under that name. */
   private Table openTable(String name) {
     Table cached = tables.get(name);
     ClusterMetadata metadata = node.metadata().get();
-    if (cached != null && metadata.findTable(cached.getInfo().id()) != null) {
+    if (cached != null
+        && cached.getContext().getFailure() == null
+        && metadata.findTable(cached.getInfo().id()) != null) {
       return cached;
     }
     tables.values().removeIf(table -> metadata.isTableDropped(table.getInfo().id()));

@@ -3,6 +3,9 @@ package io.lodestar.server.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
@@ -27,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +75,10 @@ public final class IcebergCatalog implements HttpHandler {
 
   private final NodeContext node;
   private final HistoryService history;
+  private final Supplier<Lodestar> client;
 
-  public IcebergCatalog(NodeContext node, HistoryService history) {
+  public IcebergCatalog(NodeContext node, HistoryService history, Supplier<Lodestar> client) {
+    this.client = client;
     this.node = node;
     this.history = history;
   }
@@ -206,10 +212,19 @@ public final class IcebergCatalog implements HttpHandler {
   }
 
   private @Nullable TableInfo findTable(HttpCall call, String name) {
-    TableMetadata table = node.metadata().get().findTable(name);
-    return table != null && call.getCaller().hasPermission(Permission.READ, name)
-        ? table.info()
-        : null;
+    if (node.metadata().get().findTable(name) == null
+        || !call.getCaller().hasPermission(Permission.READ, name)) {
+      return null;
+    }
+    try {
+      // This node may not have heard that the name now refers to another table.
+      return client.get().openTable(name).getInfo();
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw new CatalogException(503, "ServiceUnavailableException", e.getMessage());
+    }
   }
 
   private @Nullable RangeIndex readHistory(Function<HistoryReader, @Nullable RangeIndex> opener) {

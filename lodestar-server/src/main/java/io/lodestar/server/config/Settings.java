@@ -356,7 +356,11 @@ public final class Settings {
               + " within this time. ");
 
   public static final Setting<Duration> HISTORY_DROP_RETENTION =
-      define("history.drop-retention", ofDuration("1s"), "7d", "How long a dropped table stays restorable. Time without a controller does not count.");
+      define(
+          "history.drop-retention",
+          ofDuration("1s"),
+          "7d",
+          "How long a dropped table stays restorable. Time without a controller does not count.");
 
   public static final Setting<Duration> HISTORY_COMPACTION_INTERVAL =
       define(

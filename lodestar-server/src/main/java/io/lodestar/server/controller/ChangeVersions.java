@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata version at which an administration call last changed each subject: a table name, a
@@ -56,10 +57,12 @@ final class ChangeVersions {
     }
   }
 
-  /** Returns the refusal of {@code request} if a later call may have overtaken it. */
-  Optional<RpcException> findConflict(AdminRequest request) {
-    String subject = request.subject();
-    if (subject == null || versions.getOrDefault(subject, floorVersion) <= request.baseVersion()) {
+  /**
+   * Returns the refusal of a call if {@code subject} may have changed after its {@code
+   * baseVersion}.
+   */
+  Optional<RpcException> findConflict(@Nullable String subject, long baseVersion) {
+    if (subject == null || versions.getOrDefault(subject, floorVersion) <= baseVersion) {
       return Optional.empty();
     }
     return Optional.of(
@@ -67,8 +70,6 @@ final class ChangeVersions {
             RpcError.FAILED_PRECONDITION,
             "another call %s changed %s since this call began at metadata version %d"
                 .formatted(
-                    versions.containsKey(subject) ? "has" : "may have",
-                    subject,
-                    request.baseVersion())));
+                    versions.containsKey(subject) ? "has" : "may have", subject, baseVersion)));
   }
 }

@@ -81,7 +81,10 @@ public final class Controller {
     registerRpc(
         AdminRpcs.DROP_TABLE,
         (current, request) ->
-            current.tables().dropTable(request, node.controlLoop().getCurrentTimeMicros()).thenCompose(current.dropper()::awaitFences));
+            current
+                .tables()
+                .dropTable(request, node.controlLoop().getCurrentTimeMicros())
+                .thenCompose(current.dropper()::awaitFences));
     registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
@@ -221,7 +224,20 @@ public final class Controller {
 
     @Override
     public CompletableFuture<Empty> purgeReplicas(String name, UUID uuid) {
-      return leader == null ? failedFuture(replica.createNotLeaderException()) : leader.tables().purgeReplicas(name, uuid);
+      return leader == null
+          ? failedFuture(replica.createNotLeaderException())
+          : leader.tables().purgeReplicas(name, uuid);
+    }
+
+    @Override
+    public void checkNameUnchanged(String name, long baseVersion) {
+      state
+          .getChangeVersions()
+          .findConflict(ChangeVersions.getNameSubject(name), baseVersion)
+          .ifPresent(
+              conflict -> {
+                throw conflict;
+              });
     }
 
     @Override

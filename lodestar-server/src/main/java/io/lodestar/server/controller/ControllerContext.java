@@ -1,12 +1,12 @@
 package io.lodestar.server.controller;
 
-import java.util.UUID;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** What a {@link ControllerModule} can use. Call it on the control loop, where futures complete. */
@@ -45,7 +45,13 @@ public interface ControllerContext {
   /** Deletes any replicas that a dropped table still has, without tiering their changes. */
   CompletableFuture<Empty> purgeReplicas(String name, UUID uuid);
 
- /** Completes once the state reflects every command that was committed before this call. */
+  /**
+   * Throws if a table named {@code name} may have been created or dropped after {@code
+   * baseVersion}.
+   */
+  void checkNameUnchanged(String name, long baseVersion);
+
+  /** Completes once the state reflects every command that was committed before this call. */
   CompletableFuture<Empty> confirmLeadership();
 
   /** Returns whether the leader receives the heartbeats of a node. */

@@ -205,7 +205,8 @@ final class Leadership {
           if (completed.isPresent()) {
             return completedFuture(toResult.apply(completed.get()));
           }
-          Optional<RpcException> conflict = state.getChangeVersions().findConflict(request);
+          Optional<RpcException> conflict =
+              state.getChangeVersions().findConflict(request.subject(), request.baseVersion());
           return commitEdit(
               editor -> {
                 // The edit's own refusal comes first: the loser of two creations gets

@@ -1,7 +1,5 @@
 package io.lodestar.server.controller;
 
-import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.admin.TableDrop;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
@@ -10,9 +8,11 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.bucket.HistoryFence;
@@ -100,14 +100,17 @@ final class TableAdmin {
 
   /** See {@link ControllerContext#purgeReplicas}. */
   CompletableFuture<Empty> purgeReplicas(String name, UUID uuid) {
-    return leadership.editMetadata(editor -> {
-      for (TableMetadata table : editor.getBase().tables().values()) {
-        TableDrop drop = table.drop();
-        if (drop != null && table.info().uuid().equals(uuid) && table.info().name().equals(name)) {
-          editor.markDropped(table.info().id(), drop.timeMicros(), /* purge= */ true);
-        }
-      }
-    });
+    return leadership.editMetadata(
+        editor -> {
+          for (TableMetadata table : editor.getBase().tables().values()) {
+            TableDrop drop = table.drop();
+            if (drop != null
+                && table.info().uuid().equals(uuid)
+                && table.info().name().equals(name)) {
+              editor.markDropped(table.info().id(), drop.timeMicros(), /* purge= */ true);
+            }
+          }
+        });
   }
 
   CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {

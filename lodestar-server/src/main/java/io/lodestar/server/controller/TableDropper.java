@@ -100,7 +100,7 @@ final class TableDropper {
       // A forced recovery has forgotten the mark, but a bucket's log has the fence.
       if (tracker.isReportedDropped(tableId)) {
         long nowMicros = loop.getCurrentTimeMicros();
- steps.add(editor -> editor.markDropped(tableId, nowMicros, /* purge= */ false));
+        steps.add(editor -> editor.markDropped(tableId, nowMicros, /* purge= */ false));
       }
     } else if (!drop.fenced()) {
       markedAtNanos.putIfAbsent(tableId, loop.getNanoTime());

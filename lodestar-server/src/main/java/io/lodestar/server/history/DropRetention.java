@@ -1,31 +1,32 @@
 package io.lodestar.server.history;
 
-import io.lodestar.core.admin.AdminRpcs;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.lodestar.core.security.Caller;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.lodestar.server.controller.ControllerContext;
-import io.lodestar.core.admin.DroppedTable;
-import io.lodestar.core.rpc.Empty;
-import io.lodestar.history.maintenance.FindRestorePointTask;
-import io.lodestar.server.concurrent.Futures;
-import java.util.HashSet;
-import io.lodestar.core.history.HistoryRpcs;
-import java.util.List;
-import io.lodestar.core.rpc.RpcError;
-import io.lodestar.core.rpc.RpcException;
-import java.util.Set;
-import io.lodestar.server.config.Settings;
-import io.lodestar.core.admin.TableDrop;
-import io.lodestar.core.admin.TableMetadata;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.math.LongMath;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.admin.TableDrop;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.security.Caller;
+import io.lodestar.history.maintenance.FindRestorePointTask;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** Lists the dropped tables and ends their retention, on the controller's leader. */
 final class DropRetention {
@@ -39,40 +40,53 @@ final class DropRetention {
     this.context = context;
     this.purger = purger;
     controller = context.getController();
-    retentionMicros = TimeUnit.MICROSECONDS.convert(context.getService().getNode().config().get(Settings.HISTORY_DROP_RETENTION));
+    retentionMicros =
+        TimeUnit.MICROSECONDS.convert(
+            context.getService().getNode().config().get(Settings.HISTORY_DROP_RETENTION));
   }
 
   /** Nothing expires while {@code restoring}, since the restore may be reading that table. */
   void poll(boolean restoring) {
     long ageMicros = controller.getAgeMicros();
-    context.getState().getRetainedTables().forEach((uuid, table) -> {
-      Long startAgeMicros = table.startAgeMicros();
-      if (startAgeMicros == null) {
-        proposeOnce(uuid, new HistoryCommand.RetainTable(uuid, ageMicros));
-      } else if (ageMicros - startAgeMicros >= retentionMicros && !restoring) {
-        proposeOnce(uuid, new HistoryCommand.PurgeTable(uuid));
-      }
-    });
+    context
+        .getState()
+        .getRetainedTables()
+        .forEach(
+            (uuid, table) -> {
+              Long startAgeMicros = table.startAgeMicros();
+              if (startAgeMicros == null) {
+                proposeOnce(uuid, new HistoryCommand.RetainTable(uuid, ageMicros));
+              } else if (ageMicros - startAgeMicros >= retentionMicros && !restoring) {
+                proposeOnce(uuid, new HistoryCommand.PurgeTable(uuid));
+              }
+            });
   }
 
   CompletableFuture<AdminRpcs.DroppedTableList> listTables(Caller caller) {
-    return controller.confirmLeadership().thenApply(_ -> new AdminRpcs.DroppedTableList(
-        describeTables().stream()
-            .filter(table -> caller.canDescribe(table.name()))
-            .sorted(Comparator.comparingLong(DroppedTable::droppedAtMicros))
-            .toList()));
+    return controller
+        .confirmLeadership()
+        .thenApply(
+            _ ->
+                new AdminRpcs.DroppedTableList(
+                    describeTables().stream()
+                        .filter(table -> caller.canDescribe(table.name()))
+                        .sorted(Comparator.comparingLong(DroppedTable::droppedAtMicros))
+                        .toList()));
   }
 
   /** The replicas come first, because a table is retained only once it has none. */
   CompletableFuture<Empty> purgeTable(AdminRpcs.PurgeTable request) {
     checkArgument(request.tableUuid() != null, "the request has no tableUuid");
-    return controller.purgeReplicas(request.table(), request.tableUuid()).thenCompose(_ -> {
-      RetainedTable table = context.getState().getRetainedTables().get(request.tableUuid());
-      // The caller's permission was checked against the name.
-      return table != null && table.name().equals(request.table())
-          ? context.propose(new HistoryCommand.PurgeTable(request.tableUuid()))
-          : completedFuture(Empty.INSTANCE);
-    });
+    return controller
+        .purgeReplicas(request.table(), request.tableUuid())
+        .thenCompose(
+            _ -> {
+              RetainedTable table = context.getState().getRetainedTables().get(request.tableUuid());
+              // The caller's permission was checked against the name.
+              return table != null && table.name().equals(request.table())
+                  ? context.propose(new HistoryCommand.PurgeTable(request.tableUuid()))
+                  : completedFuture(Empty.INSTANCE);
+            });
   }
 
   /**
@@ -81,21 +95,34 @@ final class DropRetention {
    */
   CompletableFuture<Empty> awaitDrops(HistoryRpcs.RestoreTable request) {
     UUID sourceUuid = FindRestorePointTask.parseUuid(request.source());
-    BiPredicate<UUID, String> isSource = (uuid, name) -> uuid.equals(sourceUuid) || name.equals(request.source());
-    BooleanSupplier isSettled = () ->
-        context.getState().getDroppedTables().entrySet().stream()
-            .noneMatch(table -> isSource.test(table.getKey(), table.getValue()) && !purger.hasDeleted(table.getKey()))
-        && controller.getMetadata().tables().values().stream()
-            .filter(table -> table.drop() != null && (table.drop().purge() || !request.tieredOnly()))
-            .noneMatch(table -> isSource.test(table.info().uuid(), table.info().name()));
-    return Futures.pollUntil(context.getLoop(), TieringAwaiter.TIMEOUT.toNanos(), () -> context.isClosed() || isSettled.getAsBoolean())
-        .thenApply(_ -> {
-          if (!isSettled.getAsBoolean()) {
-            throw new RpcException(RpcError.FAILED_PRECONDITION,
-                "the drop of '%s' is not complete; to restore without its untiered changes, use --tiered-only".formatted(request.source()));
-          }
-          return Empty.INSTANCE;
-        });
+    BiPredicate<UUID, String> isSource =
+        (uuid, name) -> uuid.equals(sourceUuid) || name.equals(request.source());
+    BooleanSupplier isSettled =
+        () ->
+            context.getState().getDroppedTables().entrySet().stream()
+                    .noneMatch(
+                        table ->
+                            isSource.test(table.getKey(), table.getValue())
+                                && !purger.hasDeleted(table.getKey()))
+                && controller.getMetadata().tables().values().stream()
+                    .filter(
+                        table ->
+                            table.drop() != null && (table.drop().purge() || !request.tieredOnly()))
+                    .noneMatch(table -> isSource.test(table.info().uuid(), table.info().name()));
+    return Futures.pollUntil(
+            context.getLoop(),
+            TieringAwaiter.TIMEOUT.toNanos(),
+            () -> context.isClosed() || isSettled.getAsBoolean())
+        .thenApply(
+            _ -> {
+              if (!isSettled.getAsBoolean()) {
+                throw new RpcException(
+                    RpcError.FAILED_PRECONDITION,
+                    "the drop of '%s' is not complete; to restore without its untiered changes, use --tiered-only"
+                        .formatted(request.source()));
+              }
+              return Empty.INSTANCE;
+            });
   }
 
   private List<DroppedTable> describeTables() {
@@ -104,18 +131,31 @@ final class DropRetention {
       TableDrop drop = table.drop();
       if (drop != null && !(drop.purge() && drop.fenced())) {
         var state = drop.fenced() ? DroppedTable.State.TIERING : DroppedTable.State.FENCING;
-        tables.add(new DroppedTable(table.info().name(), table.info().uuid(), state, drop.timeMicros(), null));
+        tables.add(
+            new DroppedTable(
+                table.info().name(), table.info().uuid(), state, drop.timeMicros(), null));
       }
     }
-    context.getState().getRetainedTables().forEach((uuid, table) ->
-        tables.add(new DroppedTable(table.name(), uuid, DroppedTable.State.RESTORABLE, table.droppedAtMicros(), estimateExpiryMicros(table))));
+    context
+        .getState()
+        .getRetainedTables()
+        .forEach(
+            (uuid, table) ->
+                tables.add(
+                    new DroppedTable(
+                        table.name(),
+                        uuid,
+                        DroppedTable.State.RESTORABLE,
+                        table.droppedAtMicros(),
+                        estimateExpiryMicros(table))));
     return tables;
   }
 
   private long estimateExpiryMicros(RetainedTable table) {
     Long startAgeMicros = table.startAgeMicros();
     long elapsedMicros = startAgeMicros == null ? 0 : controller.getAgeMicros() - startAgeMicros;
-    return LongMath.saturatedAdd(context.getLoop().getCurrentTimeMicros() - elapsedMicros, retentionMicros);
+    return LongMath.saturatedAdd(
+        context.getLoop().getCurrentTimeMicros() - elapsedMicros, retentionMicros);
   }
 
   private void proposeOnce(UUID tableUuid, HistoryCommand command) {

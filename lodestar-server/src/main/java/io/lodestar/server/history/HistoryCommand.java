@@ -16,8 +16,8 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
   @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
-@JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
-@JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
+  @JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
+  @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
 })
 sealed interface HistoryCommand {
   /** Binds the cluster to the blob store with the claim {@code storeId}, unless it is bound. */

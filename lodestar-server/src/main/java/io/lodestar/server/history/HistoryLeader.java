@@ -21,7 +21,7 @@ final class HistoryLeader {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TablePurger purger;
-private final DropRetention dropRetention;
+  private final DropRetention dropRetention;
   private final TableRestorer restorer;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
@@ -30,9 +30,10 @@ private final DropRetention dropRetention;
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
     purger = new TablePurger(context, dispatcher);
-dropRetention = new DropRetention(context, purger);
+    dropRetention = new DropRetention(context, purger);
     restorer =
-        new TableRestorer(context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
+        new TableRestorer(
+            context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
     timer = context.getLoop().schedule(0, this::tick);
   }
 
@@ -44,9 +45,11 @@ dropRetention = new DropRetention(context, purger);
     return getWork(table.info()).publisher();
   }
 
-  DropRetention getDropRetention() { return dropRetention; }
+  DropRetention getDropRetention() {
+    return dropRetention;
+  }
 
-TableRestorer getRestorer() {
+  TableRestorer getRestorer() {
     return restorer;
   }
 
@@ -73,7 +76,7 @@ TableRestorer getRestorer() {
       work.publisher().poll();
     }
     dropRetention.poll(restorer.isRestoring());
-purger.poll();
+    purger.poll();
     dispatcher.poll();
   }
 

@@ -1,9 +1,9 @@
 package io.lodestar.server.history;
 
-import io.lodestar.core.admin.AdminRpcs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -53,9 +53,12 @@ final class HistoryModule implements ControllerModule {
     context.registerLeaderRpc(
         TieringRpcs.GET_TIERED_OFFSETS,
         (request, _) -> getPublisher(request.tableId()).getTieredOffsets(request));
-    context.registerLeaderRpc(AdminRpcs.LIST_DROPPED_TABLES, (_, call) -> getLeader().getDropRetention().listTables(call.caller()));
-context.registerLeaderRpc(AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().getDropRetention().purgeTable(request));
-context.registerLeaderRpc(
+    context.registerLeaderRpc(
+        AdminRpcs.LIST_DROPPED_TABLES,
+        (_, call) -> getLeader().getDropRetention().listTables(call.caller()));
+    context.registerLeaderRpc(
+        AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().getDropRetention().purgeTable(request));
+    context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
   }
 

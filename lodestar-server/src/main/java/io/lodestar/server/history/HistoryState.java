@@ -1,11 +1,11 @@
 package io.lodestar.server.history;
 
-import io.lodestar.core.admin.TableDrop;
-import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.admin.TableMetadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableDrop;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -24,11 +24,12 @@ final class HistoryState {
       int formatVersion,
       @Nullable UUID storeId,
       SortedMap<Integer, TableHistory.Snapshot> tables,
-      SortedMap<UUID, String> droppedTables, @Nullable SortedMap<UUID, RetainedTable> retainedTables) {}
+      SortedMap<UUID, String> droppedTables,
+      @Nullable SortedMap<UUID, RetainedTable> retainedTables) {}
 
   private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
   private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
- private final SortedMap<UUID, RetainedTable> retainedTables = new TreeMap<>();
+  private final SortedMap<UUID, RetainedTable> retainedTables = new TreeMap<>();
 
   private @Nullable UUID storeId;
 
@@ -68,10 +69,15 @@ final class HistoryState {
       case HistoryCommand.RaiseEpoch raise ->
           getTable(raise.tableId()).raiseEpoch(raise.bucket(), raise.epoch());
       case HistoryCommand.RetainTable retain ->
-          retainedTables.computeIfPresent(retain.tableUuid(), (_, table) -> new RetainedTable(table.name(), table.droppedAtMicros(), retain.ageMicros()));
+          retainedTables.computeIfPresent(
+              retain.tableUuid(),
+              (_, table) ->
+                  new RetainedTable(table.name(), table.droppedAtMicros(), retain.ageMicros()));
       case HistoryCommand.PurgeTable purge -> {
         RetainedTable table = retainedTables.remove(purge.tableUuid());
-        if (table != null) { droppedTables.put(purge.tableUuid(), table.name()); }
+        if (table != null) {
+          droppedTables.put(purge.tableUuid(), table.name());
+        }
       }
       case HistoryCommand.ForgetTable forget -> droppedTables.remove(forget.tableUuid());
     }
@@ -89,7 +95,10 @@ final class HistoryState {
             (id, table) -> {
               if (!current.tables().containsKey(id)) {
                 tables.remove(id);
-                recordRemoval(table, current.version() > previous.version() + 1); } }); }
+                recordRemoval(table, current.version() > previous.version() + 1);
+              }
+            });
+  }
 
   /**
    * A table leaves without a mark in the log of release 0.2.0, where every drop purged, and when a
@@ -99,7 +108,8 @@ final class HistoryState {
     TableInfo info = table.info();
     TableDrop drop = table.drop();
     if (drop == null ? skippedVersions : !drop.purge()) {
-      retainedTables.put(info.uuid(), new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null));
+      retainedTables.put(
+          info.uuid(), new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null));
     } else {
       droppedTables.put(info.uuid(), info.name());
     }
@@ -108,7 +118,8 @@ final class HistoryState {
   byte[] createSnapshot() {
     SortedMap<Integer, TableHistory.Snapshot> snapshots = new TreeMap<>();
     tables.forEach((id, table) -> snapshots.put(id, table.createSnapshot()));
-    return Json.encode(new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables, retainedTables));
+    return Json.encode(
+        new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables, retainedTables));
   }
 
   void installSnapshot(byte[] bytes) {
@@ -122,8 +133,10 @@ final class HistoryState {
     tables.clear();
     snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
     retainedTables.clear();
- if (snapshot.retainedTables() != null) { retainedTables.putAll(snapshot.retainedTables()); }
-droppedTables.clear();
+    if (snapshot.retainedTables() != null) {
+      retainedTables.putAll(snapshot.retainedTables());
+    }
+    droppedTables.clear();
     droppedTables.putAll(snapshot.droppedTables());
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dropped table whose history is kept for a restore.
  *
- * @param startAgeMicros the controller's age at which the retention began, or null until a leader has recorded it
+ * @param startAgeMicros the controller's age at which the retention began, or null until a leader
+ *     has recorded it
  */
 record RetainedTable(String name, long droppedAtMicros, @Nullable Long startAgeMicros) {}

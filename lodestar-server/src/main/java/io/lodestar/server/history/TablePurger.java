@@ -29,9 +29,11 @@ final class TablePurger {
             context.getLoop(), "Deleting a dropped table", context.getService().getTickNanos());
   }
 
-  boolean hasDeleted(UUID tableUuid) { return purgedAtNanos.containsKey(tableUuid); }
+  boolean hasDeleted(UUID tableUuid) {
+    return purgedAtNanos.containsKey(tableUuid);
+  }
 
-void poll() {
+  void poll() {
     if (backoff.isWaiting()) {
       return;
     }

@@ -38,10 +38,15 @@ final class TableRestorer {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TieringAwaiter tiering;
- private final DropRetention drops;
+  private final DropRetention drops;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
 
-  TableRestorer(LeaderContext context, TaskDispatcher dispatcher, TieringAwaiter tiering, DropRetention drops) { this.drops = drops;
+  TableRestorer(
+      LeaderContext context,
+      TaskDispatcher dispatcher,
+      TieringAwaiter tiering,
+      DropRetention drops) {
+    this.drops = drops;
     this.tiering = tiering;
     this.context = context;
     this.dispatcher = dispatcher;
@@ -57,6 +62,9 @@ final class TableRestorer {
       }
       Column.checkName("table", request.table());
       TableInfo restored = findRestoredTable(request);
+      if (restored == null && FindRestorePointTask.parseUuid(request.source()) == null) {
+        context.getController().checkNameUnchanged(request.source(), request.baseVersion());
+      }
       TableInfo liveSource = findLiveTable(request.source());
       if (restored != null
           || (liveSource != null && !request.tieredOnly() && request.endOffsets() == null)) {
@@ -71,9 +79,11 @@ final class TableRestorer {
         : CompletableFuture.completedFuture(new RestoreStatus(null, null));
   }
 
-  boolean isRestoring() { return !restores.values().stream().allMatch(CompletableFuture::isDone); }
+  boolean isRestoring() {
+    return !restores.values().stream().allMatch(CompletableFuture::isDone);
+  }
 
-/** Returns the table that an earlier leader created for {@code request}, or null. */
+  /** Returns the table that an earlier leader created for {@code request}, or null. */
   private @Nullable TableInfo findRestoredTable(RestoreTable request) {
     TableMetadata existing = context.getController().getMetadata().findTable(request.table());
     if (existing == null) {
@@ -111,9 +121,11 @@ final class TableRestorer {
             request.maxTimestampMicros(),
             endOffsets);
     CompletableFuture<Empty> tiered =
-        liveSource == null ? drops.awaitDrops(request) : endOffsets == null
-            ? CompletableFuture.completedFuture(Empty.INSTANCE)
-            : tiering.awaitTiered(liveSource, endOffsets);
+        liveSource == null
+            ? drops.awaitDrops(request)
+            : endOffsets == null
+                ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                : tiering.awaitTiered(liveSource, endOffsets);
     return tiered
         .thenCompose(_ -> dispatcher.submitTask(search))
         .thenApply(result -> requireNonNull(result.restorePoint()))

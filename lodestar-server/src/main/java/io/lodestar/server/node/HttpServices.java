@@ -1,8 +1,14 @@
 package io.lodestar.server.node;
 
+import com.google.common.base.Suppliers;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.Lodestar;
 import io.lodestar.server.api.TableApi;
 import io.lodestar.server.catalog.IcebergCatalog;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.http.HttpEndpoint;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Connects the HTTP handlers. They exist only in a real process, never in the simulator. */
 final class HttpServices {
@@ -10,7 +16,12 @@ final class HttpServices {
 
   /** Runs on the control loop, once the node has started. */
   static void addHandlers(HttpEndpoint http, NodeContext node, Services services) {
-    http.addHandler(IcebergCatalog.PATH, new IcebergCatalog(node, services.getHistory()));
-    TableApi.addHandlers(http, node);
+    ClientConfig config =
+        ClientConfig.of(List.of(node.self().address()))
+            .withCredentialsDirectory(node.config().get(Settings.CREDENTIALS).orElse(null));
+    // In an environment of its own, a failure of this client does not halt the node.
+    Supplier<Lodestar> client = Suppliers.memoize(() -> Lodestar.connectToCluster(config));
+    http.addHandler(IcebergCatalog.PATH, new IcebergCatalog(node, services.getHistory(), client));
+    TableApi.addHandlers(http, node, client);
   }
 }

@@ -1,10 +1,10 @@
 package io.lodestar.server.tiering;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
@@ -101,7 +101,7 @@ public final class TieringService {
   }
 
   @CanIgnoreReturnValue
-private Empty requestRound(int tableId) {
+  private Empty requestRound(int tableId) {
     TableTiering table = tables.get(tableId);
     if (table != null) {
       table.requestRound();
@@ -147,7 +147,9 @@ private Empty requestRound(int tableId) {
         (tableId, backlogs) -> {
           TableMetadata table = metadata.tables().get(tableId);
           if (table != null) {
- if (table.isDropped()) { requestRound(tableId); }
+            if (table.isDropped()) {
+              requestRound(tableId);
+            }
             tables
                 .computeIfAbsent(
                     tableId, _ -> new TableTiering(context, history, shards, table.info()))
