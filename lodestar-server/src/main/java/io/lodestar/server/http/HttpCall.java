@@ -1,28 +1,30 @@
 package io.lodestar.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.sun.net.httpserver.HttpExchange;
+import com.google.common.base.Utf8;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
 /** One HTTP request and its response. */
 public final class HttpCall {
   private final HttpExchange exchange;
-  private final SendWatchdog watchdog;
   private final String rawPath;
   private final Caller caller;
 
-  HttpCall(HttpExchange exchange, SendWatchdog watchdog, String rawPath, Caller caller) {
-    this.watchdog = watchdog;
+  HttpCall(HttpExchange exchange, String rawPath, Caller caller) {
     this.exchange = exchange;
     this.rawPath = rawPath;
     this.caller = caller;
@@ -41,7 +43,7 @@ public final class HttpCall {
   }
 
   public String getMethod() {
-    return exchange.getRequestMethod();
+    return exchange.getMethod();
   }
 
   /** Throws status 405 unless the request uses one of {@code methods}. */
@@ -57,26 +59,18 @@ public final class HttpCall {
     return Splitter.on('/')
         .omitEmptyStrings()
         .splitToStream(rawPath)
-        .map(segment -> URLDecoder.decode(segment.replace("+", "%2B"), UTF_8))
+        .map(segment -> decodeComponent(segment.replace("+", "%2B")))
         .toList();
   }
 
-  /** Returns the first value of a query parameter. */
+  /** Returns the value of a query parameter. Throws status 400 if any parameter is repeated. */
   public Optional<String> getQueryParameter(String name) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    return Splitter.on('&')
-        .splitToStream(query)
-        .map(pair -> pair.split("=", 2))
-        .filter(pair -> pair[0].equals(name))
-        .map(pair -> pair.length == 2 ? URLDecoder.decode(pair[1], UTF_8) : "")
-        .findFirst();
+    return Optional.ofNullable(parseQuery().get(name));
   }
 
   /** Throws status 400 for any other query parameter, so that a misspelled one is not ignored. */
   public void checkQueryParameters(String... allowedNames) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    for (String pair : Splitter.on('&').omitEmptyStrings().split(query)) {
-      String name = pair.split("=", 2)[0];
+    for (String name : parseQuery().keySet()) {
       if (!List.of(allowedNames).contains(name)) {
         throw new HttpException(
             400, "unknown parameter '" + name + "'; expected one of " + List.of(allowedNames));
@@ -85,21 +79,21 @@ public final class HttpCall {
   }
 
   public Optional<String> getHeader(String name) {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+    return Optional.ofNullable(exchange.getRequestHeader(name));
   }
 
   /** Reads the body, or throws status 413 if it is longer than {@code maxBytes}. */
   public byte[] readBody(int maxBytes) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
-    if (body.length > maxBytes) {
+    var body = new ByteArrayOutputStream();
+    if (!exchange.copyBody(body, maxBytes)) {
       throw new HttpException(413, "the request body exceeds the limit of " + maxBytes + " bytes");
     }
-    return body;
+    return body.toByteArray();
   }
 
   /** Sets a response header, before the response is sent. */
   public void setHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    exchange.setResponseHeader(name, value);
   }
 
   /** Sends {@code value} as {@link Json#encode} writes it. */
@@ -114,20 +108,38 @@ public final class HttpCall {
   /** Sends the whole response. A HEAD request gets only its headers. */
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
     setHeader("Content-Type", contentType);
-    boolean hasBody = body.length > 0 && !getMethod().equals("HEAD");
-    exchange.sendResponseHeaders(status, hasBody ? body.length : -1);
-    if (hasBody) {
-      watchdog.watchBody(exchange.getResponseBody()).write(body);
-    }
+    exchange.sendResponse(status, body);
   }
 
   /**
    * Starts a chunked response, which ends when the handler returns. If the handler throws instead,
    * the connection is cut, so that the client cannot take a partial body for a complete one.
+   * HTTP/1.0 has no chunks, and gets status 505.
    */
   public OutputStream openStream(int status, String contentType) throws IOException {
     setHeader("Content-Type", contentType);
-    exchange.sendResponseHeaders(status, 0);
-    return watchdog.watchBody(exchange.getResponseBody());
+    return exchange.openChunkedResponse(status);
+  }
+
+  private Map<String, String> parseQuery() {
+    String query = Objects.requireNonNullElse(exchange.getUri().getRawQuery(), "");
+    Map<String, String> parameters = new LinkedHashMap<>();
+    for (String pair : Splitter.on('&').omitEmptyStrings().split(query)) {
+      String[] parts = pair.split("=", 2);
+      String name = decodeComponent(parts[0]);
+      if (parameters.put(name, parts.length == 2 ? decodeComponent(parts[1]) : "") != null) {
+        throw new HttpException(400, "parameter '" + name + "' is repeated; pass it once");
+      }
+    }
+    return parameters;
+  }
+
+  /** Each character of a raw URL is one byte, as is each escape. Together they must be UTF-8. */
+  private static String decodeComponent(String raw) {
+    byte[] bytes = URLDecoder.decode(raw, ISO_8859_1).getBytes(ISO_8859_1);
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new HttpException(400, "the URL is not percent-encoded UTF-8");
+    }
+    return new String(bytes, UTF_8);
   }
 }

@@ -5,12 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import io.lodestar.core.net.TlsContexts;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
@@ -19,6 +13,7 @@ import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,11 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,21 +37,17 @@ public final class HttpEndpoint implements AutoCloseable {
   /** The one path that is served before {@link #markStarted}. */
   public static final String HEALTH_PATH = "/health";
 
-  private static final int BACKLOG = 1024;
-  private static final int MAX_DISCARDED_BYTES = 16 << 20;
-
   /** A connection's buffers take up to about 100 KiB. */
   private static final int MAX_CONNECTION_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 256, 4096);
 
-  private static final int REQUEST_TIMEOUT_SECONDS = 60;
-  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
 
   private record Route(HttpHandler handler, boolean anonymous) {}
 
-  private final HttpServer server;
-  private final SendWatchdog watchdog;
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpListener listener;
+  private final ConnectionLimiter limiter;
+  private final boolean isLoopback;
   private final @Nullable Authenticator authenticator;
 
   /** Of two prefixes that match a path, the longer comes first. */
@@ -68,39 +55,31 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private volatile boolean started;
 
-  static {
-    // The JDK's server reads its limits from system properties, once.
-    Properties properties = System.getProperties();
-    properties.putIfAbsent("sun.net.httpserver.nodelay", "true");
-    // Closing with an unread body would reset the connection before the client reads its refusal.
-    properties.putIfAbsent("sun.net.httpserver.drainAmount", String.valueOf(MAX_DISCARDED_BYTES));
-    properties.putIfAbsent("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
-    properties.putIfAbsent(
-        "sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTION_COUNT));
-    properties.putIfAbsent(
-        "sun.net.httpserver.maxReqTime", String.valueOf(REQUEST_TIMEOUT_SECONDS));
-  }
-
   /** Starts to listen on {@code address}. */
   public HttpEndpoint(Address address, TransportConfig transport) throws IOException {
-    this(address, transport, SEND_TIMEOUT);
+    this(address, transport, CLIENT_TIMEOUT, MAX_CONNECTION_COUNT);
   }
 
-  HttpEndpoint(Address address, TransportConfig transport, Duration sendTimeout)
+  HttpEndpoint(
+      Address address, TransportConfig transport, Duration clientTimeout, int maxConnectionCount)
       throws IOException {
     Credentials credentials = transport.credentials();
     authenticator =
         credentials == null ? null : new Authenticator(credentials, transport.revokedCallers());
-    server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
-    server.bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
-    watchdog = new SendWatchdog(sendTimeout);
-    server.setExecutor(executor);
-    server.createContext("/", this::serveExchange);
-    server.start();
+    InetAddress host = InetAddress.getAllByName(address.host())[0];
+    isLoopback = host.isLoopbackAddress();
+    limiter = new ConnectionLimiter(maxConnectionCount);
+    listener =
+        new HttpListener(
+            new InetSocketAddress(host, address.port()),
+            credentials == null ? null : TlsContexts.createServerContext(credentials),
+            limiter,
+            clientTimeout,
+            this::serveExchange);
   }
 
   public int getPort() {
-    return server.getAddress().getPort();
+    return listener.getPort();
   }
 
   /** Serves the path {@code prefix}, such as {@code /v1/tables}, and those below it. */
@@ -123,9 +102,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
-    executor.shutdownNow();
-    watchdog.close();
+    listener.close();
   }
 
   private void addRoute(String prefix, Route route) {
@@ -135,38 +112,39 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private void serveExchange(HttpExchange exchange) throws IOException {
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    exchange.setResponseHeader("X-Content-Type-Options", "nosniff");
     try {
+      exchange.checkHead();
       checkOrigin(exchange);
       dispatchRequest(exchange);
     } catch (RuntimeException e) {
-      if (exchange.getResponseCode() != -1) {
+      if (exchange.hasResponseStarted()) {
         // The server closes the connection without the final chunk.
         throw new IOException("the handler failed after the response had started", e);
       }
       HttpException failure = HttpException.from(e);
       if (failure.getStatus() == 500) {
-        LOG.warn("Request for {} failed", exchange.getRequestURI().getRawPath(), e);
+        LOG.warn("Request for {} failed", exchange.getUri().getRawPath(), e);
       }
-      new HttpCall(exchange, watchdog, "", createAnonymousCaller())
+      new HttpCall(exchange, "", createAnonymousCaller())
           .sendJson(failure.getStatus(), Map.of("error", String.valueOf(failure.getMessage())));
     }
-    exchange.close();
   }
 
   private void dispatchRequest(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getRawPath();
+    String path = exchange.getUri().getRawPath();
     if (!started && !path.equals(HEALTH_PATH)) {
       throw new HttpException(503, "the node is starting");
+    }
+    if (!path.equals(HEALTH_PATH)) {
+      limiter.checkRequestCount();
     }
     for (var entry : routes.entrySet()) {
       String prefix = entry.getKey();
       if (path.equals(prefix) || path.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
         Route route = entry.getValue();
         Caller caller = route.anonymous() ? createAnonymousCaller() : authenticateCaller(exchange);
-        route
-            .handler()
-            .handle(new HttpCall(exchange, watchdog, path.substring(prefix.length()), caller));
+        route.handler().handle(new HttpCall(exchange, path.substring(prefix.length()), caller));
         return;
       }
     }
@@ -178,14 +156,12 @@ public final class HttpEndpoint implements AutoCloseable {
    * and through a host name that is rebound to the loopback address.
    */
   private void checkOrigin(HttpExchange exchange) {
-    String host = exchange.getRequestHeaders().getFirst("Host");
-    String origin = exchange.getRequestHeaders().getFirst("Origin");
+    String host = exchange.getRequestHeader("Host");
+    String origin = exchange.getRequestHeader("Origin");
     if (origin != null && !origin.endsWith("://" + host)) {
       throw new HttpException(403, "cross-origin requests are refused");
     }
-    if (host != null
-        && authenticator == null
-        && server.getAddress().getAddress().isLoopbackAddress()) {
+    if (host != null && authenticator == null && isLoopback) {
       String hostName = HostAndPort.fromString(host).getHost();
       if (!hostName.equals("localhost") && !InetAddresses.isInetAddress(hostName)) {
         throw new HttpException(403, "this server answers only to 'localhost' and to IP addresses");
@@ -197,35 +173,18 @@ public final class HttpEndpoint implements AutoCloseable {
     if (authenticator == null) {
       return Caller.UNRESTRICTED;
     }
-    String header =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    String header = Objects.requireNonNullElse(exchange.getRequestHeader("Authorization"), "");
     boolean hasToken = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
     String token = hasToken ? header.substring(BEARER_PREFIX.length()).strip() : "";
     try {
-      return authenticator.authenticate(
-          ((HttpsExchange) exchange).getSSLSession(), token, Instant.now());
+      return authenticator.authenticate(exchange.getTlsSession(), token, Instant.now());
     } catch (AuthenticationException e) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      exchange.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpException(401, String.valueOf(e.getMessage()));
     }
   }
 
   private static Caller createAnonymousCaller() {
     return new Caller("anonymous", List.of());
-  }
-
-  private static HttpsServer createTlsServer(Credentials credentials) throws IOException {
-    HttpsServer tlsServer = HttpsServer.create();
-    tlsServer.setHttpsConfigurator(
-        new HttpsConfigurator(TlsContexts.createServerContext(credentials).context()) {
-          @Override
-          public void configure(HttpsParameters connection) {
-            SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
-            parameters.setProtocols(new String[] {"TLSv1.3"});
-            parameters.setWantClientAuth(true);
-            connection.setSSLParameters(parameters);
-          }
-        });
-    return tlsServer;
   }
 }

@@ -96,11 +96,65 @@ class HttpEndpointTest {
   }
 
   @Test
+  void refusesStreamsButServesWholeResponsesOverHttp10() throws IOException {
+    endpoint.addHandler("/stream", call -> call.openStream(200, "text/plain").write('a'));
+    endpoint.addHandler("/whole", call -> call.sendText(200, "abc"));
+
+    assertThat(sendText("GET /stream HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 505");
+    assertThat(sendText("GET /whole HTTP/1.0\r\n\r\n"))
+        .contains("Content-Length: 3")
+        .endsWith("abc");
+  }
+
+  @Test
+  void refusesRepeatedParametersAndHeaders() throws IOException {
+    endpoint.addHandler(
+        "/",
+        call -> call.sendText(200, call.getQueryParameter("key") + " " + call.getHeader("Key")));
+
+    assertThat(sendText("GET /?key=a&k%65y=b HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("parameter 'key' is repeated");
+    assertThat(sendText("GET / HTTP/1.1\r\nKey: a\r\nkey: b\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("header 'Key' is repeated");
+  }
+
+  @Test
+  void decodesParametersAsUtf8() throws IOException {
+    endpoint.addHandler(
+        "/", call -> call.sendText(200, call.getQueryParameter("key").orElseThrow()));
+
+    assertThat(sendText("GET /?key=crème HTTP/1.1\r\n\r\n")).endsWith("crème");
+    assertThat(sendText("GET /?key=cr%E8me HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
+    String position = "4095:1234567890123,".repeat(16_000);
+    assertThat(sendText("GET /?key=" + position + " HTTP/1.1\r\n\r\n")).endsWith(position);
+  }
+
+  @Test
+  void servesPipelinedRequestsAndNeverATruncatedBody() throws IOException {
+    endpoint.addHandler("/echo", call -> call.sendBytes(200, "text/plain", call.readBody(9)));
+
+    assertThat(
+            sendText(
+                "POST /unknown HTTP/1.1\r\nContent-Length: 2\r\n\r\nxx"
+                    + "HEAD /absent HTTP/1.1\r\n\r\n"
+                    + "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\nfirst"
+                    + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nsec\r\n3\r\nond\r\n0\r\n\r\n"
+                    + "no request\r\n\r\n"))
+        .containsSubsequence(" 404 ", " 404 ", " 100 ", "first", "second", "malformed request")
+        .doesNotContain("/absent");
+    assertThat(sendText("POST /echo HTTP/1.1\r\nContent-Length: 5\r\n\r\nfir")).isEmpty();
+    assertThat(sendText("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n"))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  @Test
   void disconnectsClientThatStopsReading() throws Exception {
     endpoint.close();
     endpoint =
         new HttpEndpoint(
-            new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofMillis(200));
+            new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofSeconds(2), 256);
     endpoint.markStarted();
     var failure = new CompletableFuture<IOException>();
     endpoint.addHandler(
@@ -135,13 +189,15 @@ class HttpEndpointTest {
             sendRequest(newRequest("/").header("Origin", "http://127.0.0.1:" + endpoint.getPort()))
                 .statusCode())
         .isEqualTo(200);
+    assertThat(sendText("GET / HTTP/1.1\r\nHost: shop.invalid\r\n\r\n")).startsWith("HTTP/1.1 403");
+  }
+
+  /** Sends {@code requests}, closes the output, and returns all that the server sends. */
+  private String sendText(String requests) throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.getPort())) {
-      socket
-          .getOutputStream()
-          .write(
-              "GET / HTTP/1.1\r\nHost: shop.invalid\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .startsWith("HTTP/1.1 403");
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 

@@ -1,0 +1,130 @@
+package io.lodestar.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts HTTP connections, and serves the requests of each in order on a virtual thread. */
+final class HttpListener implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
+  private static final int BACKLOG = 1024;
+  private static final int MAX_READ_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /** A stream position in a URL names every bucket. */
+  private static final int MAX_REQUEST_LINE_BYTES = 384 << 10;
+
+  interface ExchangeHandler {
+    /** Sends the response. An exception closes the connection without completing it. */
+    void serveExchange(HttpExchange exchange) throws IOException;
+  }
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+          new DefaultThreadFactory("http", /* daemon= */ true),
+          NioIoHandler.newFactory());
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final @Nullable SslContext tls;
+  private final ConnectionLimiter limiter;
+  private final Duration clientTimeout;
+  private final ExchangeHandler handler;
+  private final int port;
+
+  /** {@code clientTimeout} bounds the wait for a request's head, its body, and each write. */
+  HttpListener(
+      InetSocketAddress address,
+      @Nullable SslContext tls,
+      ConnectionLimiter limiter,
+      Duration clientTimeout,
+      ExchangeHandler handler)
+      throws IOException {
+    this.tls = tls;
+    this.limiter = limiter;
+    this.clientTimeout = clientTimeout;
+    this.handler = handler;
+    ChannelFuture bind =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            // A client may close its output after the request, and still read the response.
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(512, 2048, MAX_READ_BYTES))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bind.isSuccess()) {
+      close();
+      throw new IOException(bind.cause().getMessage(), bind.cause());
+    }
+    port = ((InetSocketAddress) bind.channel().localAddress()).getPort();
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  /** Closes the connections first, so that no interrupted handler can complete its response. */
+  @Override
+  public void close() {
+    var unused = loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    executor.shutdownNow();
+  }
+
+  private void acceptChannel(SocketChannel channel) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    var decoder =
+        new HttpRequestDecoder(
+            new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_READ_BYTES));
+    var connection = new HttpConnection(channel, limiter, clientTimeout);
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
+    executor.execute(() -> serveConnection(connection));
+  }
+
+  private void serveConnection(HttpConnection connection) {
+    try (connection) {
+      HttpExchange exchange;
+      do {
+        exchange = HttpExchange.readRequest(connection);
+        handler.serveExchange(exchange);
+      } while (exchange.finish());
+    } catch (IOException | HttpException e) {
+      LOG.debug("An HTTP connection ended", e);
+    }
+  }
+}

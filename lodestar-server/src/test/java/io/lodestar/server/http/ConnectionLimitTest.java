@@ -1,0 +1,142 @@
+package io.lodestar.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.net.TransportConfig;
+import io.lodestar.core.runtime.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class ConnectionLimitTest {
+  private static final int MAX_CONNECTION_COUNT = 32;
+  private static final int MAX_REQUEST_COUNT = 28;
+
+  private final List<Socket> sockets = new ArrayList<>();
+  private HttpEndpoint endpoint;
+
+  @BeforeEach
+  void startEndpoint() throws IOException {
+    endpoint =
+        new HttpEndpoint(
+            new Address("127.0.0.1", 0),
+            TransportConfig.DEFAULT,
+            Duration.ofHours(1),
+            MAX_CONNECTION_COUNT);
+    endpoint.addAnonymousHandler("/health", call -> call.sendText(200, "ok"));
+    endpoint.addHandler("/echo", call -> call.sendBytes(200, "text/plain", call.readBody(100)));
+    endpoint.markStarted();
+  }
+
+  @AfterEach
+  void stopEndpoint() throws IOException {
+    endpoint.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "GET /echo HTTP/1.1\r\n\r\n",
+        "GET /echo HTTP/1.1\r\nAccept: te",
+        "POST /echo HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc",
+        "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc"
+      })
+  void servesRequestsWhileIdleOrSlowClientsFillTheLimit(String sentText) throws IOException {
+    for (int index = 0; index < 3 * MAX_CONNECTION_COUNT; index++) {
+      var unused = openSocket(sentText);
+      assertThat(readResponse(sendGet("/health"))).startsWith("HTTP/1.1 200");
+    }
+    assertThat(readResponse(sendGet("/echo"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void evictsAClientThatStoppedReading() throws IOException {
+    var failure = new CompletableFuture<IOException>();
+    endpoint.addHandler(
+        "/stream",
+        call -> {
+          OutputStream output = call.openStream(200, "text/plain");
+          try {
+            while (true) {
+              output.write(new byte[1 << 16]);
+            }
+          } catch (IOException e) {
+            failure.complete(e);
+            throw e;
+          }
+        });
+    assertThat(sendGet("/stream").getInputStream().readNBytes(1000)).hasSize(1000);
+
+    // The stream has waited longest only once the socket's buffers are full.
+    while (!failure.isDone()) {
+      var unused = openSocket("");
+      assertThat(readResponse(sendGet("/health"))).startsWith("HTTP/1.1 200");
+    }
+    assertThat(failure.join()).hasMessage("cannot send the response");
+  }
+
+  @Test
+  void keepsRequestsInProgressAndStillAnswersHealthChecks() throws Exception {
+    var startedRequests = new Semaphore(0);
+    var result = new CompletableFuture<String>();
+    endpoint.addHandler(
+        "/wait",
+        call -> {
+          startedRequests.release();
+          call.sendText(200, result.join());
+        });
+    List<Socket> pending = new ArrayList<>();
+    for (int index = 0; index < MAX_REQUEST_COUNT; index++) {
+      pending.add(sendGet("/wait"));
+      startedRequests.acquire();
+    }
+    Socket oldestIdle = openSocket("");
+    for (int index = 0; index < MAX_CONNECTION_COUNT; index++) {
+      var unused = openSocket("");
+      assertThat(readResponse(sendGet("/health"))).startsWith("HTTP/1.1 200");
+    }
+
+    assertThat(readResponse(oldestIdle)).isEmpty();
+    assertThat(readResponse(sendGet("/echo"))).startsWith("HTTP/1.1 503").contains("28 concurrent");
+    result.complete("done");
+    for (Socket socket : pending) {
+      assertThat(readResponse(socket)).endsWith("done");
+    }
+  }
+
+  private Socket sendGet(String path) throws IOException {
+    return openSocket("GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n");
+  }
+
+  private Socket openSocket(String sentText) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), endpoint.getPort());
+    sockets.add(socket);
+    socket.setSoTimeout(60_000);
+    socket.getOutputStream().write(sentText.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readResponse(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}
