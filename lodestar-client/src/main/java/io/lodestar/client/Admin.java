@@ -1,5 +1,6 @@
 package io.lodestar.client;
 
+import io.lodestar.core.admin.DiskRpcs;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -204,6 +205,25 @@ public final class Admin {
   /** Removes a node that holds no replica. */
   public void removeNode(int nodeId) {
     applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, false));
+  }
+
+  /**
+   * States that a node's disk, which a reboot has left unproven, is its original, so that its
+   * replicas stop waiting for members that are down. If the disk is really an older copy,
+   * acknowledged writes can be lost unnoticed. The statement covers only the running process.
+   *
+   * @return false if the disk needed no confirmation
+   */
+  @CanIgnoreReturnValue
+  public boolean confirmDisk(int nodeId) {
+    return context.await(() -> confirmDiskAsync(nodeId));
+  }
+
+  public CompletableFuture<Boolean> confirmDiskAsync(int nodeId) {
+    return context
+        .call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(nodeId))
+        .thenCompose(start -> context.callMutation(DiskRpcs.CONFIRM_DISK, unused -> start))
+        .thenApply(DiskRpcs.Confirmation::wasUnproven);
   }
 
   /** Declares that a node and its disk will never return. Writes that only it held are lost. */

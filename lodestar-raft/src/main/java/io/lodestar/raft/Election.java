@@ -32,6 +32,7 @@ final class Election {
    */
   private long voteTerm = -1;
 
+  private boolean votersIntact;
   private boolean preVoting;
   private int remainingTicks;
   private int attemptCount;
@@ -142,7 +143,7 @@ final class Election {
       state.saveHardState();
       preVoting = false;
       remainingTicks = drawTimeout();
-      state.sendAfterSync(candidateId, new VoteResponse(state.term, state.term, false, true));
+      state.sendAfterSync(candidateId, createVote());
     }
   }
 
@@ -160,10 +161,19 @@ final class Election {
       }
       return false;
     }
+    votersIntact &= response.intact();
     return voteTerm == state.term
         && votes.add(voterId)
         && votes.contains(state.selfId)
-        && votes.size() >= quorumSize;
+        && votes.size() >= quorumSize
+        // A node may have been declared lost since the vote started.
+        && !state.recovering
+        && recovery.trustsQuorum();
+  }
+
+  /** Returns true if the election just won proves that this log has every committed entry. */
+  boolean provesCompleteLog() {
+    return votersIntact && !state.membership.isQuorumReduced();
   }
 
   void startVote() {
@@ -177,12 +187,13 @@ final class Election {
     stop();
     voteTerm = state.term;
     votes.clear();
+    votersIntact = true;
     for (int voterId : state.membership.getVoters()) {
       // The candidate's own vote counts only once it is durable, like any other.
       state.sendAfterSync(
           voterId,
           voterId == state.selfId
-              ? new VoteResponse(state.term, state.term, false, true)
+              ? createVote()
               : new VoteRequest(state.term, false, state.getLogEnd()));
     }
   }
@@ -202,6 +213,10 @@ final class Election {
       }
     }
     onVoteResponse(state.selfId, new VoteResponse(state.term, state.term, true, true));
+  }
+
+  private VoteResponse createVote() {
+    return new VoteResponse(state.term, state.term, false, true, recovery.isIntact());
   }
 
   private boolean canCampaign() {

@@ -153,5 +153,8 @@ final class Follower {
       acknowledgedIndex = 0;
     }
     verifiedIndex = Math.max(verifiedIndex, index);
+    if (verifiedIndex > state.log.getLastIndex()) {
+      throw state.createViolation("verifiedIndex=%d exceeds lastIndex=%d", verifiedIndex, state.log.getLastIndex());
+    }
   }
 }

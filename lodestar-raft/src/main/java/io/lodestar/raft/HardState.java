@@ -1,25 +1,41 @@
 package io.lodestar.raft;
 
+import static com.google.common.base.Preconditions.checkArgument;
 /**
  * What a replica must remember besides its log.
  *
  * @param votedFor the node voted for in {@code term}, {@link #NO_VOTE} or {@link #SPENT_VOTE}
  * @param recovering true while the disk may lack something that the replica once acknowledged
  * @param dataLost true while a recovering replica is known to lack what it may have acknowledged
+ * @param unproven true if the replica is recovering only because its disk could not be proven
  * @param commitIndex a lower bound, stored when a configuration commits
  */
 public record HardState(
-    long term, int votedFor, boolean recovering, boolean dataLost, long commitIndex) {
+    long term, int votedFor, boolean recovering, boolean dataLost, boolean unproven, long commitIndex) {
   public static final int NO_VOTE = 0;
 
   /** A vote that may have been cast and forgotten. */
   public static final int SPENT_VOTE = -1;
 
   /** The state of a new replica, which cannot tell whether it replaces a lost one. */
-  public static final HardState INITIAL = new HardState(0, NO_VOTE, true, true, 0);
+  public static final HardState INITIAL = new HardState(0, NO_VOTE, true, true, false, 0);
+
+  public HardState {
+    checkArgument(
+        recovering ? !(dataLost && unproven) : !(dataLost || unproven),
+        "recovering=%s, dataLost=%s and unproven=%s contradict each other", recovering, dataLost, unproven);
+  }
+
+  /** Returns whether the term has not fallen, and no vote in the same term has changed. */
+  boolean canFollow(HardState previous) {
+    return term == previous.term
+        ? previous.votedFor == NO_VOTE || votedFor == previous.votedFor || votedFor == SPENT_VOTE
+        : term > previous.term;
+  }
 
   /** Returns this state for a disk that is not proven current, or known not to be. */
   public HardState markRecovering(boolean knownLoss) {
-    return new HardState(term, votedFor, true, dataLost || knownLoss, commitIndex);
+    boolean isOnlyUnproven = !knownLoss && (unproven || !recovering);
+    return new HardState(term, votedFor, true, dataLost || knownLoss, isOnlyUnproven, commitIndex);
   }
 }

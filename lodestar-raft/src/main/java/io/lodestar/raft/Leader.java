@@ -1,5 +1,6 @@
 package io.lodestar.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Message.AppendAccepted;
 import io.lodestar.raft.Message.AppendRejected;
@@ -19,6 +20,9 @@ final class Leader {
   private final Replicator replicator;
   private final long termStartIndex;
 
+  /** The epoch of which this log had every committed entry at the election, or -1. */
+  private final int completeEpoch;
+
   /** The entry that must be applied before this leader serves; unknown until lost nodes are out. */
   private long servingIndex;
 
@@ -34,8 +38,13 @@ final class Leader {
   /** A follower that has reached the commit index of the previous tick counts as caught up. */
   private long catchUpIndex;
 
-  Leader(ReplicaState state) {
+  Leader(ReplicaState state, boolean hasCompleteLog) {
+    checkState(
+        !state.recovering && state.votedFor != HardState.NO_VOTE && state.getLogEnd().term() < state.term,
+        "group=%s cannot lead term=%s with recovering=%s, votedFor=%s and logEnd=%s",
+        state.groupId, state.term, state.recovering, state.votedFor, state.getLogEnd());
     this.state = state;
+    completeEpoch = hasCompleteLog ? state.membership.getLatest().epoch() : -1;
     replicator = new Replicator(state);
     termStartIndex = state.log.getLastIndex() + 1;
     catchUpIndex = termStartIndex;
@@ -53,6 +62,10 @@ final class Leader {
 
   Replicator getReplicator() {
     return replicator;
+  }
+
+  int getCompleteEpoch() {
+    return completeEpoch;
   }
 
   long getServingIndex() {
@@ -242,6 +255,10 @@ final class Leader {
   private void appendConfiguration(
       List<Integer> voters, List<Integer> learners, long placementVersion, int epoch) {
     long index = state.log.getLastIndex() + 1;
+    checkState(
+        state.membership.getLatest().index() <= state.commitIndex,
+        "group=%s would replace %s, which is beyond commitIndex=%s",
+        state.groupId, state.membership.getLatest(), state.commitIndex);
     appendEntry(
         Entry.of(new Configuration(index, state.term, voters, learners, placementVersion, epoch)));
     replicator.updateMembers(index);

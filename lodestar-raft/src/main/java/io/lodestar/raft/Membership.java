@@ -1,5 +1,6 @@
 package io.lodestar.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -79,6 +80,11 @@ final class Membership {
   }
 
   void add(Configuration configuration) {
+    if (!configurations.isEmpty()) {
+      checkState(
+          configuration.index() > getLatest().index() && configuration.epoch() >= getLatest().epoch(),
+          "%s cannot follow %s", configuration, getLatest());
+    }
     configurations.add(configuration);
     updateQuorum();
   }

@@ -32,9 +32,18 @@ public sealed interface Message {
   /** Asks for a vote in {@code term}, or for a pre-vote for the term after it. */
   record VoteRequest(long term, boolean preVote, LogPosition logEnd) implements Message {}
 
-  /** Answers the {@link VoteRequest} of {@code requestTerm}. */
-  record VoteResponse(long term, long requestTerm, boolean preVote, boolean granted)
-      implements Message {}
+  /**
+   * Answers the {@link VoteRequest} of {@code requestTerm}.
+   *
+   * @param intact true if the candidate's log covers every entry that this voter helped to commit
+   */
+  record VoteResponse(long term, long requestTerm, boolean preVote, boolean granted, boolean intact)
+      implements Message {
+    /** Creates a refusal, or the answer to a pre-vote. */
+    public VoteResponse(long term, long requestTerm, boolean preVote, boolean granted) {
+      this(term, requestTerm, preVote, granted, false);
+    }
+  }
 
   /** Tells the target of a handover to campaign at once, without a pre-vote. */
   record TimeoutNow(long term) implements Message {}

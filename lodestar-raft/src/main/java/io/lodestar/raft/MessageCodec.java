@@ -72,6 +72,7 @@ public final class MessageCodec {
         out.writeVarLong(response.requestTerm());
         out.writeBoolean(response.preVote());
         out.writeBoolean(response.granted());
+        out.writeBoolean(response.intact());
       }
       case TimeoutNow _ -> writeHeader(out, TIMEOUT_NOW, message);
       case RecoveryRequest request -> {
@@ -93,6 +94,40 @@ public final class MessageCodec {
 
   /** Reads one message, or throws {@link MalformedDataException}. */
   public static Message readMessage(ByteReader in) {
+    Message message = readFields(in);
+    if (!isConsistent(message)) {
+      throw new MalformedDataException(
+          "the terms or indexes of a " + message.getClass().getSimpleName() + " of term=" + message.term() + " contradict each other");
+    }
+    return message;
+  }
+
+  /** A message that contradicts itself would violate an invariant, and stop its receiver. */
+  private static boolean isConsistent(Message message) {
+    return switch (message) {
+      case Append append -> hasOrderedEntries(append);
+      case AppendAccepted accepted -> accepted.durableIndex() <= accepted.verifiedIndex();
+      case InstallSnapshot(long term, LogStart start) ->
+          start.term() <= term && start.configuration().index() <= start.snapshot().index();
+      default -> true;
+    };
+  }
+
+  private static boolean hasOrderedEntries(Append append) {
+    long index = append.previousIndex();
+    long term = append.previousTerm();
+    for (Entry entry : append.entries()) {
+      index++;
+      if (entry.term() < term
+          || (entry.type() == Entry.CONFIGURATION && entry.decodeConfiguration().index() != index)) {
+        return false;
+      }
+      term = entry.term();
+    }
+    return term <= append.term();
+  }
+
+  private static Message readFields(ByteReader in) {
     int type = in.readByte();
     long term = readUnsigned(in);
     return switch (type) {
@@ -111,7 +146,7 @@ public final class MessageCodec {
                   new Snapshot(readUnsigned(in), in.readSizedBytes())));
       case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), readPosition(in));
       case VOTE_RESPONSE ->
-          new VoteResponse(term, readUnsigned(in), in.readBoolean(), in.readBoolean());
+          new VoteResponse(term, readUnsigned(in), in.readBoolean(), in.readBoolean(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
       case RECOVERY_RESPONSE ->
@@ -132,10 +167,7 @@ public final class MessageCodec {
     List<Entry> entries = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       var entry = new Entry(readUnsigned(in), (byte) in.readByte(), in.readSizedBytes());
-      if (entry.type() == Entry.CONFIGURATION) {
-        // A malformed configuration must be refused before it reaches the log.
-        var _ = entry.decodeConfiguration();
-      } else if (entry.type() != Entry.COMMAND && entry.type() != Entry.NO_OP) {
+      if (entry.type() != Entry.CONFIGURATION && entry.type() != Entry.COMMAND && entry.type() != Entry.NO_OP) {
         throw new MalformedDataException("unknown entry type=" + entry.type());
       }
       entries.add(entry);

@@ -45,7 +45,7 @@ public final class RaftReplica {
         && log.getLastIndex() == 0
         && log.getStart().configuration().voters().isEmpty()) {
       HardState stored = log.getHardState();
-      log.setHardState(new HardState(stored.term(), stored.votedFor(), true, false, 0));
+      log.setHardState(new HardState(stored.term(), stored.votedFor(), true, false, false, 0));
       var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
       log.reset(LogStart.createInitial(initial));
     }
@@ -59,6 +59,12 @@ public final class RaftReplica {
 
   /** Starts the replica, whose state machine reflects the entries up to {@code appliedIndex}. */
   public void start(long appliedIndex) {
+    if (state.unproven && appliedIndex > state.log.getLastIndex()) {
+      // The state machine never overtakes the disk, so this log is an old one.
+      state.unproven = false;
+      state.dataLost = true;
+      state.saveHardState();
+    }
     if (appliedIndex < state.log.getStartIndex() || appliedIndex > state.log.getLastIndex()) {
       state.requireSnapshot();
     } else {
@@ -104,6 +110,24 @@ public final class RaftReplica {
       recovery.onLostNodesChanged();
     }
     return changesVoters;
+  }
+
+  /**
+   * Takes an operator's word that the disk is the original. A replica that was recovering only for
+   * lack of that proof goes on as in plain Raft; any other is unaffected.
+   */
+  public void confirmDisk() {
+    if (state.unproven) {
+      state.advanceCommitIndex(state.appliedIndex);
+      recovery.clearMark();
+    }
+  }
+
+  public DiskState getDiskState() {
+    if (!state.recovering) {
+      return DiskState.CURRENT;
+    }
+    return state.dataLost ? DiskState.DATA_LOST : state.unproven ? DiskState.UNPROVEN : DiskState.NEW;
   }
 
   public void receive(int senderId, Message message) {
@@ -302,6 +326,12 @@ public final class RaftReplica {
   public boolean isServing() {
     Leader leader = roles.getLeader();
     return leader != null && state.appliedIndex >= leader.getServingIndex();
+  }
+
+  /** Returns true if this leader's election proved that no entry of {@code epoch} was lost. */
+  public boolean hasCompleteLog(int epoch) {
+    Leader leader = roles.getLeader();
+    return leader != null && epoch >= 0 && leader.getCompleteEpoch() == epoch;
   }
 
   public int getLeaderId() {

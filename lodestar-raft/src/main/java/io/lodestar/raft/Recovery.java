@@ -39,9 +39,21 @@ final class Recovery {
   /** True while this replica is its node's first of the group, and has taken no part in it. */
   private boolean hasNoPast;
 
+  /** The last epoch in which a round may have ended without the answer of a lost member, or -1. */
+  private int incompleteEpoch = -1;
+
   Recovery(ReplicaState state) {
     this.state = state;
     replacement = new LogReplacement(state);
+    if (state.membership.hasLostMember(state.commitIndex)) {
+      // An earlier process may have completed such a round.
+      incompleteEpoch = state.membership.getLatest().epoch();
+    }
+  }
+
+  /** Returns false if this replica may have forgotten an entry that only lost nodes still held. */
+  boolean isIntact() {
+    return state.membership.getCommitted(state.commitIndex).epoch() > incompleteEpoch;
   }
 
   /** Returns true if the replica may vote, acknowledge and confirm a leader. */
@@ -157,12 +169,17 @@ final class Recovery {
     if (state.recovering
         && state.durableIndex >= state.log.getStartIndex()
         && reachesBound(state.getPosition(state.durableIndex))) {
-      state.recovering = false;
-      state.dataLost = false;
-      state.saveHardState();
-      roundOpen = false;
-      answers.clear();
+      clearMark();
     }
+  }
+
+  void clearMark() {
+    state.recovering = false;
+    state.dataLost = false;
+    state.unproven = false;
+    state.saveHardState();
+    roundOpen = false;
+    answers.clear();
   }
 
   List<Integer> listAwaitedNodes() {
@@ -220,6 +237,10 @@ final class Recovery {
       state.term = highestTerm;
       state.votedFor = HardState.SPENT_VOTE;
       state.saveHardState();
+    }
+    if (!Collections.disjoint(members, state.context.getLostNodes())) {
+      listConfigurations()
+          .forEach(configuration -> incompleteEpoch = Math.max(incompleteEpoch, configuration.epoch()));
     }
     bound = bestLogEnd;
     hasNoPast = false;

@@ -1,5 +1,6 @@
 package io.lodestar.raft;
 
+import com.google.errorprone.annotations.FormatMethod;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.metadata.NodeInfo;
@@ -25,6 +26,7 @@ final class ReplicaState {
   int votedFor;
   boolean recovering;
   boolean dataLost;
+  boolean unproven;
   int leaderId = NodeInfo.NO_NODE;
   Placement placement;
 
@@ -43,7 +45,9 @@ final class ReplicaState {
   /** True if {@link RaftReplica#flush} has something to send. */
   boolean flushNeeded;
 
+  private HardState savedHardState;
   private boolean syncNeeded;
+  private boolean syncing;
 
   /** What {@link #durableIndex} becomes when the sync in progress completes. */
   private long syncingIndex;
@@ -71,11 +75,13 @@ final class ReplicaState {
     this.context = context;
     membership = new Membership(log, context);
     HardState hardState = log.getHardState();
+    savedHardState = hardState;
     term = hardState.term();
     votedFor = hardState.votedFor();
     recovering = hardState.recovering();
     durableRecovering = recovering;
     dataLost = hardState.dataLost();
+    unproven = hardState.unproven();
     durableIndex = log.getLastIndex();
     appliedIndex = log.getStartIndex();
     commitIndex = Math.clamp(hardState.commitIndex(), appliedIndex, durableIndex);
@@ -121,11 +127,19 @@ final class ReplicaState {
   }
 
   void saveHardState() {
-    log.setHardState(new HardState(term, votedFor, recovering, dataLost, commitIndex));
+    var hardState = new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
+    checkState(hardState.canFollow(savedHardState),
+        "group=%s would lower its term or vote twice in one: %s follows %s", groupId, hardState, savedHardState);
+    savedHardState = hardState;
+    log.setHardState(hardState);
     syncNeeded = true;
   }
 
   void append(long index, Entry entry) {
+    long previousTerm = log.getTerm(index - 1);
+    if (entry.term() < previousTerm || entry.term() > term) {
+      throw createViolation("index=%d has term=%d, outside %d..%d", index, entry.term(), previousTerm, term);
+    }
     if (index <= log.getLastIndex()) {
       checkState(
           index > commitIndex,
@@ -158,6 +172,7 @@ final class ReplicaState {
 
   /** Makes the log that of a new replica, without a configuration. */
   void discardLog() {
+    unproven = false;
     limitDurableIndex(0);
     reset(LogStart.createInitial(Configuration.UNKNOWN));
   }
@@ -170,6 +185,9 @@ final class ReplicaState {
   void advanceCommitIndex(long index) {
     if (index <= commitIndex) {
       return;
+    }
+    if (index > log.getLastIndex()) {
+      throw createViolation("commitIndex=%d exceeds lastIndex=%d", index, log.getLastIndex());
     }
     long configurationIndex = membership.getLatest().index();
     boolean commitsConfiguration = commitIndex < configurationIndex && index >= configurationIndex;
@@ -198,6 +216,8 @@ final class ReplicaState {
   }
 
   void beginSync() {
+    checkState(!syncing, "group=%s begins a sync during that of index=%s", groupId, syncingIndex);
+    syncing = true;
     syncNeeded = false;
     syncingIndex = log.getLastIndex();
     syncingRecovering = recovering;
@@ -209,11 +229,22 @@ final class ReplicaState {
   /** Advances {@link #durableIndex}, and passes the released messages to {@code sender}. */
   void completeSync(BiConsumer<Integer, Message> sender) {
     durableIndex = Math.max(durableIndex, syncingIndex);
+    if (!syncing || durableIndex > log.getLastIndex()) {
+      throw createViolation("a sync completes with syncing=%b, durableIndex=%d and lastIndex=%d", syncing, durableIndex, log.getLastIndex());
+    }
+    syncing = false;
     durableRecovering = syncingRecovering;
     if (!awaitingCurrentSync.isEmpty()) {
       awaitingCurrentSync.forEach(envelope -> sender.accept(envelope.nodeId, envelope.message));
       awaitingCurrentSync.clear();
     }
+  }
+
+  /** Serves checks on hot paths, where {@code checkState} would box its arguments. */
+  @FormatMethod
+  IllegalStateException createViolation(String format, Object... arguments) {
+    return new IllegalStateException(
+        "group=" + groupId + " in term=" + term + ": " + String.format(format, arguments));
   }
 
   private void limitDurableIndex(long limit) {

@@ -200,7 +200,7 @@ final class Roles {
     if (election.onVoteResponse(voterId, response)) {
       election.onLeaderFound();
       state.leaderId = state.selfId;
-      leader = new Leader(state);
+      leader = new Leader(state, election.provesCompleteLog());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.raft;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -26,7 +27,7 @@ class MessageCodecTest {
           new Message.InstallSnapshot(
               3, new LogStart(2, CONFIGURATION, new Snapshot(301, new byte[] {1, 2}))),
           new Message.VoteRequest(3, true, new LogPosition(2, 301)),
-          new Message.VoteResponse(4, 3, false, true),
+          new Message.VoteResponse(4, 3, false, true, true),
           new Message.TimeoutNow(4),
           new Message.RecoveryRequest(0, -5, true),
           new Message.RecoveryResponse(
@@ -66,6 +67,21 @@ class MessageCodecTest {
     }
 
     assertThat(malformedCount).isBetween(1, 49_999);
+  }
+
+  @Test
+  void refusesMessagesThatContradictThemselves() {
+    var entry = new Entry(2, Entry.NO_OP, new byte[0]);
+    for (Message message :
+        List.of(
+            new Message.Append(1, 5, 1, 0, List.of(entry)),
+            new Message.Append(3, 5, 3, 0, List.of(entry)),
+            new Message.Append(2, 5, 1, 0, List.of(Entry.of(CONFIGURATION))),
+            new Message.AppendAccepted(2, 5, 6, 0, true),
+            new Message.InstallSnapshot(3, new LogStart(2, CONFIGURATION, new Snapshot(5, new byte[0]))))) {
+      assertThatThrownBy(() -> MessageCodec.readMessage(new ByteReader(encode(message))))
+          .isInstanceOf(MalformedDataException.class);
+    }
   }
 
   private static byte[] encode(Message message) {

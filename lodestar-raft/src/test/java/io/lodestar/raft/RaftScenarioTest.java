@@ -351,7 +351,7 @@ class RaftScenarioTest {
     for (ModelNode node : List.of(second, fourth)) {
       node.image =
           new MemoryLog.Image(
-              new HardState(0, HardState.NO_VOTE, true, false, 0),
+              new HardState(0, HardState.NO_VOTE, true, false, false, 0),
               MemoryLog.Image.EMPTY.start(),
               List.of());
       cluster.restart(node);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random schedules of messages, syncs, crashes, disk losses and membership changes. Set {@code
- * -Dseed=N} to repeat one, or {@code -Dseeds=N} to run more.
+ * -Dseed=N} to repeat one, or {@code -Dseeds=N} to run more. In negative seeds, an operator confirms undamaged disks.
  */
 class RandomizedRaftTest {
   private static final int STEP_COUNT = 6000;
@@ -21,10 +21,11 @@ class RandomizedRaftTest {
   @Test
   void keepsInvariantsAndConverges() {
     Long onlySeed = Long.getLong("seed");
+    long seedCount = Long.getLong("seeds", 1500);
     LongStream seeds =
         onlySeed != null
             ? LongStream.of(onlySeed)
-            : LongStream.range(0, Long.getLong("seeds", 1500));
+            : LongStream.range(-seedCount / 3, seedCount);
     long committedCount = seeds.parallel().map(RandomizedRaftTest::runSeed).sum();
 
     assertThat(committedCount).as("entries committed during faults").isPositive();
@@ -33,7 +34,7 @@ class RandomizedRaftTest {
   private static long runSeed(long seed) {
     try {
       int voterCount = seed % 4 == 0 ? 5 : 3;
-      var schedule = new Schedule(new ModelCluster(seed, voterCount + 2, voterCount));
+      var schedule = new Schedule(new ModelCluster(seed, voterCount + 2, voterCount), seed < 0);
       for (int step = 0; step < STEP_COUNT; step++) {
         schedule.runStep();
       }
@@ -50,8 +51,10 @@ class RandomizedRaftTest {
     private final SplittableRandom random;
     private final Map<Integer, MemoryLog.Image> backups = new HashMap<>();
     private final int faultPeriod;
+    private final boolean confirmsDisks;
 
-    Schedule(ModelCluster cluster) {
+    Schedule(ModelCluster cluster, boolean confirmsDisks) {
+      this.confirmsDisks = confirmsDisks;
       this.cluster = cluster;
       random = cluster.random;
       faultPeriod = 20 << random.nextInt(5);
@@ -118,6 +121,9 @@ class RandomizedRaftTest {
           node.outOfSpace = !node.ready && random.nextBoolean();
         }
         default -> node.raft.setPlacement(cluster.placement);
+      }
+      if (confirmsDisks && !node.damaged) {
+        node.raft.confirmDisk();
       }
       node.process();
     }

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code lodestar node}. */
-@Command(name = "node", description = "Lists, drains and removes nodes.")
+@Command(name = "node", description = "Lists, drains and removes nodes, and confirms their disks.")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -88,6 +88,21 @@ public final class NodeCommand {
   }
 
   @Command(
+      name = "confirm-disk",
+      description =
+          "States that a rebooted node's disk is the original, so that its replicas stop waiting for nodes that are down. Never use it for a restored copy.")
+  int confirmDisk(
+      @Parameters(paramLabel = "ID") int nodeId,
+      @Mixin ClientOptions clientOptions,
+      @Mixin OutputOptions output) {
+    try (Lodestar client = clientOptions.connect()) {
+      String outcome = client.getAdmin().confirmDisk(nodeId) ? "is confirmed" : "needs no confirmation";
+      output.getStreams().err().println("The disk of node " + nodeId + " " + outcome + ".");
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  @Command(
       name = "remove",
       description = "Drains a node and removes it from the cluster. Its process exits.")
   int removeNode(
@@ -95,7 +110,7 @@ public final class NodeCommand {
       @Option(
               names = "--lost",
               description =
-                  "Declares that the node and its disk will never return, so that no bucket waits for it. Writes that no other node holds are lost.")
+                  "Declares that the node and its disk will never return, so that no bucket waits for it. Writes that no other node holds are lost. If another node has only rebooted, use confirm-disk first.")
           boolean lost,
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output)

@@ -67,14 +67,17 @@ final class EpochStarter {
   }
 
   /** The first epoch of a restored table follows no loss. */
-  private boolean mayLackEntries() {
-    return replica.getCommittedConfiguration().epoch() > 0;
+  private boolean mayLackEntries(boolean keepsLog) {
+    int raftEpoch = replica.getCommittedConfiguration().epoch();
+    boolean isComplete =
+        keepsLog && number == changelog.getEpoch().number() + 1 && replica.hasCompleteLog(raftEpoch - 1);
+    return raftEpoch > 0 && !isComplete;
   }
 
   private void proposeEpoch(HistoryFence.HistoryEnd end, boolean keepsLog) {
     if (!cancelled) {
       EntryBuilder entry = new EntryBuilder(position);
-      entry.addEpoch(new Epoch(number, end.offset()), keepsLog, mayLackEntries());
+      entry.addEpoch(new Epoch(number, end.offset()), keepsLog, mayLackEntries(keepsLog));
       replica.propose(
           entry.seal(Math.max(context.loop().getCurrentTimeMicros(), end.timestampMicros())));
     }

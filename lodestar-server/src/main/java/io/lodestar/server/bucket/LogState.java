@@ -167,8 +167,8 @@ final class LogState {
       if (entryVersion == 1) {
         // The entries that follow it may open the session of an idempotency key again.
         sessions.expireAll(position.timestampMicros(), _ -> true);
-      } else {
-        sessions.enterEpoch(position, keepsLog, record.readBoolean(), nowNanos);
+      } else if (record.readBoolean()) {
+        sessions.recordLoss(position, keepsLog, nowNanos);
       }
       sessionIndex = position.index();
     }

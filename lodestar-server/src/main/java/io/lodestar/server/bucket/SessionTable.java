@@ -114,6 +114,7 @@ final class SessionTable {
         != nowNanos >> ORDER_RESOLUTION_BITS) {
       sessions.getAndMoveToLast(id);
     }
+    checkState(fingerprint == session.getFingerprint(), "fingerprint=%s continues a session of fingerprint=%s", fingerprint, session.getFingerprint());
     session.touch(confirmedSequence, nowNanos);
     return session;
   }
@@ -142,12 +143,12 @@ final class SessionTable {
   }
 
   /**
-   * Keeps every idempotency key, with its result if that still holds at {@code start}. The other
+   * Starts an epoch that may lack committed entries. Keeps every idempotency key, with its result if that still holds at {@code start}. The other
    * sessions expire, because their later writes may be lost.
    *
    * @param keepsLog false if history replaces the log, whose tail may then never have committed
    */
-  void enterEpoch(LogPosition start, boolean keepsLog, boolean mayLackEntries, long nowNanos) {
+  void recordLoss(LogPosition start, boolean keepsLog, long nowNanos) {
     expireAll(start.timestampMicros(), session -> !session.hasIdempotencyKey());
     // The stamp just above the floor must differ from those that lost leaders gave out.
     stampFloor += 1 + (start.checksum() & FLOOR_JITTER_MASK);
@@ -160,11 +161,9 @@ final class SessionTable {
     }
     lastKeyIndex = 0;
     committedIndex = 0;
-    if (mayLackEntries) {
-      mayLackSessions = true;
-      // Lost entries may also have used the known keys.
-      restartTimeouts(nowNanos);
-    }
+    mayLackSessions = true;
+    // Lost entries may also have used the known keys.
+    restartTimeouts(nowNanos);
   }
 
   void write(ByteWriter output) {

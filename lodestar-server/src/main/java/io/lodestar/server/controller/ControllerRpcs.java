@@ -85,6 +85,7 @@ public final class ControllerRpcs {
       int leaderlessCount,
       long diskFreeBytes,
       long maxReplicaCount,
+      boolean diskUnproven,
       List<Integer> lostNodeIds) {}
 
   /** A {@link NodeReport} and all buckets that the node leads. */

@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.BucketHealth;
@@ -27,6 +28,7 @@ public final class StatusBuilder {
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Set<Integer> awaitedNodes = new TreeSet<>();
+  private final Set<Integer> confirmableNodes = new TreeSet<>();
 
   private StatusBuilder(ClusterMetadata metadata, NodeTracker tracker) {
     this.metadata = metadata;
@@ -52,6 +54,11 @@ public final class StatusBuilder {
         tables.stream().mapToInt(table -> table.countBuckets(BucketHealth.UNAVAILABLE)).sum();
     if (unavailableCount > 0) {
       warnings.add(unavailableCount + " buckets have no leader.");
+    }
+    for (int nodeId : confirmableNodes) {
+      warnings.add(
+          "Node %d cannot prove that its disk is current, as after a reboot. If that disk is the original and no restored copy, run 'lodestar node confirm-disk %d', which loses nothing."
+              .formatted(nodeId, nodeId));
     }
     for (int nodeId : awaitedNodes) {
       warnings.add(
@@ -111,24 +118,38 @@ public final class StatusBuilder {
 
   /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
   private void addAwaitedNodes(BucketPlacement placement) {
-    long currentCount =
-        placement.getHosts().stream()
-            .filter(
-                nodeId ->
-                    tracker.isLive(nodeId)
-                        && requireNonNull(tracker.findReport(nodeId)).recoveringCount() == 0)
-            .count();
-    if (currentCount > placement.getHosts().size() / 2) {
+    List<Integer> downIds = new ArrayList<>();
+    List<Integer> unprovenIds = new ArrayList<>();
+    int currentCount = 0;
+    for (int nodeId : placement.getHosts()) {
+      NodeReport report = findLiveReport(nodeId);
+      if (report == null) {
+        if (!metadata.hasNodeLeft(nodeId)) {
+          downIds.add(nodeId);
+        }
+      } else if (report.diskUnproven()) {
+        unprovenIds.add(nodeId);
+      } else if (report.recoveringCount() == 0) {
+        currentCount++;
+      }
+    }
+    if (currentCount > placement.getHosts().size() / 2 || downIds.isEmpty()) {
       return;
     }
-    placement.getHosts().stream()
-        .filter(nodeId -> !tracker.isLive(nodeId) && !metadata.hasNodeLeft(nodeId))
-        .forEach(awaitedNodes::add);
+    awaitedNodes.addAll(downIds);
+    // The new replica of an unfinished move need not vote.
+    if (currentCount + unprovenIds.size() > placement.replicas().size() / 2) {
+      confirmableNodes.addAll(unprovenIds);
+    }
+  }
+
+  private @Nullable NodeReport findLiveReport(int nodeId) {
+    return tracker.isLive(nodeId) ? tracker.findReport(nodeId) : null;
   }
 
   private NodeStatus buildNodeStatus(NodeMetadata node) {
     int nodeId = node.info().id();
-    NodeReport report = tracker.isLive(nodeId) ? tracker.findReport(nodeId) : null;
+    NodeReport report = findLiveReport(nodeId);
     return new NodeStatus(
         node.info(),
         node.state(),

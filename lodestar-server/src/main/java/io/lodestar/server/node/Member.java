@@ -47,7 +47,9 @@ final class Member {
     this.controller = controller;
     this.services = services;
     shards = agents.stream().map(ShardAgent::getShard).toList();
-    var reporter = new NodeReporter(node, cache, agents);
+    var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
+    diskConfirmer.registerRpcs();
+    var reporter = new NodeReporter(node, cache, diskConfirmer, agents);
     heartbeats = new HeartbeatSender(node, cache, reporter, onReady);
     new AdminService(node, cache, heartbeats).registerRpcs(reporter);
     new NodeRemover(node, cache).registerRpcs();

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
@@ -13,14 +14,16 @@ final class NodeReporter {
 
   private final NodeContext node;
   private final MetadataCache cache;
+  private final DiskConfirmer disk;
   private final List<ShardAgent> agents;
 
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuringFreeBytes;
 
-  NodeReporter(NodeContext node, MetadataCache cache, List<ShardAgent> agents) {
+  NodeReporter(NodeContext node, MetadataCache cache, DiskConfirmer disk, List<ShardAgent> agents) {
     this.node = node;
     this.cache = cache;
+    this.disk = disk;
     this.agents = agents;
 
     measureFreeBytes();
@@ -38,10 +41,10 @@ final class NodeReporter {
                     CompletableFuture.supplyAsync(agent::createReport, agent.getShard().getLoop()))
             .toList();
     return Futures.collectAll(shardReports)
-        .thenApplyAsync(reports -> mergeReports(reports, metadataVersion), node.controlLoop());
+        .thenCombineAsync(disk.fetchDiskState(), (reports, diskState) -> mergeReports(reports, diskState, metadataVersion), node.controlLoop());
   }
 
-  private FullReport mergeReports(List<ShardAgent.Report> reports, long metadataVersion) {
+  private FullReport mergeReports(List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
     return new FullReport(
         new NodeReport(
             node.self(),
@@ -50,6 +53,7 @@ final class NodeReporter {
             reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
             freeBytes,
             node.config().getMachine().heapBytes() / HEAP_BYTES_PER_REPLICA,
+ diskState == DiskState.UNPROVEN,
             cache.listUnrecordedLostNodes()),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }

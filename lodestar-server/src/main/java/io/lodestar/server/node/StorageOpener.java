@@ -32,8 +32,8 @@ final class StorageOpener {
   private static final long MIN_SHARD_WAL_BYTES = 64 << 10;
   private static final long MAX_SEGMENT_BYTES = 1 << 30;
 
-  /** A WAL and the replicas in it. */
-  record ReplicatedLog(Wal wal, ReplicaHost host) {}
+  /** A WAL, the replicas in it, and the random id of this process in its segments. */
+  record ReplicatedLog(Wal wal, ReplicaHost host, long startId) {}
 
   /** What a shard is made of. It may be used only on {@code loop}. */
   record ShardStorage(
@@ -133,6 +133,6 @@ final class StorageOpener {
                         wal,
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
-                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE)))));
+                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE))), startId));
   }
 }

@@ -343,6 +343,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public boolean hasCompleteLog(int epoch) {
+    return raft.hasCompleteLog(epoch);
+  }
+
+  @Override
   public boolean isRecovering() {
     return raft.isRecovering();
   }

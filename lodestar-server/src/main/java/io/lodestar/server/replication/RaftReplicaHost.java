@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.raft.DiskState;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.metadata.NodeInfo;
@@ -146,6 +147,22 @@ public final class RaftReplicaHost implements ReplicaHost {
       peers.setLostNodes(nodeIds);
       notifyReplicas(RaftReplica::onLostNodesChanged);
       peers.closeLinksOfLostNodes();
+    }
+  }
+
+  @Override
+  public DiskState getDiskState() {
+    return replicas.values().stream()
+        .map(replica -> replica.getRaft().getDiskState())
+        .reduce(wal.hasLostData() ? DiskState.DATA_LOST : DiskState.CURRENT, DiskState::getWorse);
+  }
+
+  @Override
+  public void confirmDisk(Runnable onDurable) {
+    if (!closed) {
+      notifyReplicas(RaftReplica::confirmDisk);
+      replicas.keySet().forEach(peers::replayAnnouncements);
+      wal.sync(onDurable);
     }
   }
 

@@ -116,6 +116,9 @@ public interface Replica {
   /** Returns true while a member has been declared lost and the epoch has yet to grow. */
   boolean hasLostMember();
 
+  /** See {@link RaftReplica#hasCompleteLog}. */
+  boolean hasCompleteLog(int epoch);
+
   /** Returns true while this replica's disk is not proven current. */
   boolean isRecovering();
 

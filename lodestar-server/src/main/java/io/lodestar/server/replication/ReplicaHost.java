@@ -1,5 +1,7 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.raft.RaftReplica;
+import io.lodestar.raft.DiskState;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.raft.Placement;
@@ -45,6 +47,12 @@ public interface ReplicaHost {
    * StateMachine#onLeadershipGained}. Every surviving member must be told.
    */
   void setLostNodes(Set<Integer> nodeIds);
+
+  /** Returns the worst state among the open replicas, or data loss if the WAL showed any. */
+  DiskState getDiskState();
+
+  /** Calls {@link RaftReplica#confirmDisk} on each replica, and {@code onDurable} after a sync. */
+  void confirmDisk(Runnable onDurable);
 
   /** Returns how often a replica here has become leader, by an election or a handover. */
   long getElectionCount();

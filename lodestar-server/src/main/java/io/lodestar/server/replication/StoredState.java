@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The encodings of the two opaque values that the WAL keeps for a group. */
 final class StoredState {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int REPLICA = 0;
   private static final int TOMBSTONE = 1;
 
@@ -29,6 +29,7 @@ final class StoredState {
     out.writeBoolean(state.recovering());
     out.writeBoolean(state.dataLost());
     out.writeVarLong(state.commitIndex());
+    out.writeBoolean(state.unproven());
     return out.toByteArray();
   }
 
@@ -39,8 +40,14 @@ final class StoredState {
     }
     ByteReader in = openValue(value);
     checkState(in.readByte() == REPLICA, "the hard state is a tombstone");
-    return new HardState(
-        in.readVarLong(), in.readInt(), in.readBoolean(), in.readBoolean(), in.readVarLong());
+    long term = in.readVarLong();
+    int votedFor = in.readInt();
+    boolean recovering = in.readBoolean();
+    boolean dataLost = in.readBoolean();
+    long commitIndex = in.readVarLong();
+    // Version 1 lacks the flag. A stored commit index tells a rebooted replica from a new one.
+    boolean unproven = value[0] == 1 ? recovering && !dataLost && commitIndex > 0 : in.readBoolean();
+    return new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
   }
 
   static byte[] encodeTombstone(Tombstone tombstone) {
@@ -89,7 +96,7 @@ final class StoredState {
     var in = new ByteReader(value);
     int version = in.readByte();
     checkState(
-        version == VERSION, "stored Raft state has version=%s, expected %s", version, VERSION);
+        version >= 1 && version <= VERSION, "stored Raft state has version=%s, expected 1 to %s", version, VERSION);
     return in;
   }
 }

@@ -1,0 +1,108 @@
+package io.lodestar.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.DiskRpcs;
+import io.lodestar.core.admin.DiskRpcs.Confirmation;
+import io.lodestar.core.admin.DiskRpcs.NodeReference;
+import io.lodestar.core.admin.DiskRpcs.NodeStart;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcHandler;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Permission;
+import io.lodestar.raft.DiskState;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves {@link DiskRpcs}, on the control loop. */
+final class DiskConfirmer {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskConfirmer.class);
+
+  private record LoopHost(EventLoop loop, ReplicaHost host) {
+    CompletableFuture<DiskState> fetchDiskState() {
+      return CompletableFuture.supplyAsync(host::getDiskState, loop);
+    }
+
+    CompletableFuture<Boolean> confirmDisk() {
+      var durable = new CompletableFuture<Boolean>();
+      loop.execute(() -> host.confirmDisk(() -> durable.complete(true)));
+      return durable;
+    }
+  }
+
+  private final NodeContext node;
+  private final NodeStart start;
+  private final List<LoopHost> hosts = new ArrayList<>();
+
+  DiskConfirmer(NodeContext node, StorageOpener.ReplicatedLog controllerLog, List<Shard> shards) {
+    this.node = node;
+    start = new NodeStart(node.self().id(), controllerLog.startId());
+    hosts.add(new LoopHost(node.controlLoop(), controllerLog.host()));
+    shards.forEach(shard -> hosts.add(new LoopHost(shard.getLoop(), shard.getReplicaHost())));
+  }
+
+  void registerRpcs() {
+    registerForwardedRpc(DiskRpcs.GET_NODE_START, NodeReference::nodeId, (_, _) -> completedFuture(start));
+    registerForwardedRpc(DiskRpcs.CONFIRM_DISK, NodeStart::nodeId, (request, _) -> confirmDisk(request));
+  }
+
+  /** Gives the worst state among the node's replicas, since they share one disk. */
+  CompletableFuture<DiskState> fetchDiskState() {
+    return Futures.collectAll(hosts.stream().map(LoopHost::fetchDiskState).toList())
+        .thenApplyAsync(states -> states.stream().reduce(DiskState.CURRENT, DiskState::getWorse), node.controlLoop());
+  }
+
+  private CompletableFuture<Confirmation> confirmDisk(NodeStart request) {
+    if (!request.equals(start)) {
+      throw createRefusal("the node has restarted since the command began");
+    }
+    return fetchDiskState()
+        .thenCompose(
+            state ->
+                switch (state) {
+                  case CURRENT -> completedFuture(new Confirmation(false));
+                  case UNPROVEN -> confirmReplicas();
+                  case NEW -> throw createRefusal("its recovering replicas started empty, and must hear from all of their members");
+                  case DATA_LOST -> throw createRefusal(
+                      "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone for good, run 'lodestar node remove ID --lost' for it");
+                });
+  }
+
+  private CompletableFuture<Confirmation> confirmReplicas() {
+    LOG.warn("An operator has confirmed that the disk of node {} is its original", start.nodeId());
+    return Futures.collectAll(hosts.stream().map(LoopHost::confirmDisk).toList())
+        .thenApplyAsync(_ -> new Confirmation(true), node.controlLoop());
+  }
+
+  private RpcException createRefusal(String reason) {
+    return new RpcException(
+        RpcError.FAILED_PRECONDITION, "cannot confirm the disk of node " + start.nodeId() + ": " + reason);
+  }
+
+  /** Serves {@code method} by running {@code handler} on the node that the request names. */
+  private <Q, R> void registerForwardedRpc(
+      RpcMethod<Q, R> method, ToIntFunction<Q> getNodeId, RpcHandler<Q, R> handler) {
+    RpcMethod<Q, R> forwarded =
+        RpcMethod.of("node." + method.name(), method.requestType(), method.responseType(), Permission.NODE);
+    node.rpcServer().register(forwarded, handler);
+    node.rpcServer()
+        .register(
+            method,
+            (request, context) ->
+                node.rpcClient()
+                    .call(
+                        node.metadata().get().getMember(getNodeId.applyAsInt(request)).info().address(),
+                        forwarded,
+                        request,
+                        context.timeoutNanos() / 10 * 9));
+  }
+}
