@@ -1,12 +1,12 @@
 package io.lodestar.client;
 
-import io.lodestar.core.admin.DiskRpcs;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;

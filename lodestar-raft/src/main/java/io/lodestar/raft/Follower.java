@@ -154,7 +154,8 @@ final class Follower {
     }
     verifiedIndex = Math.max(verifiedIndex, index);
     if (verifiedIndex > state.log.getLastIndex()) {
-      throw state.createViolation("verifiedIndex=%d exceeds lastIndex=%d", verifiedIndex, state.log.getLastIndex());
+      throw state.createViolation(
+          "verifiedIndex=%d exceeds lastIndex=%d", verifiedIndex, state.log.getLastIndex());
     }
   }
 }

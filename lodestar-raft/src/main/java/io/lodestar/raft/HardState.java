@@ -1,6 +1,7 @@
 package io.lodestar.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 /**
  * What a replica must remember besides its log.
  *
@@ -11,7 +12,12 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param commitIndex a lower bound, stored when a configuration commits
  */
 public record HardState(
-    long term, int votedFor, boolean recovering, boolean dataLost, boolean unproven, long commitIndex) {
+    long term,
+    int votedFor,
+    boolean recovering,
+    boolean dataLost,
+    boolean unproven,
+    long commitIndex) {
   public static final int NO_VOTE = 0;
 
   /** A vote that may have been cast and forgotten. */
@@ -23,7 +29,10 @@ public record HardState(
   public HardState {
     checkArgument(
         recovering ? !(dataLost && unproven) : !(dataLost || unproven),
-        "recovering=%s, dataLost=%s and unproven=%s contradict each other", recovering, dataLost, unproven);
+        "recovering=%s, dataLost=%s and unproven=%s contradict each other",
+        recovering,
+        dataLost,
+        unproven);
   }
 
   /** Returns whether the term has not fallen, and no vote in the same term has changed. */

@@ -1,6 +1,7 @@
 package io.lodestar.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Message.AppendAccepted;
 import io.lodestar.raft.Message.AppendRejected;
@@ -40,9 +41,15 @@ final class Leader {
 
   Leader(ReplicaState state, boolean hasCompleteLog) {
     checkState(
-        !state.recovering && state.votedFor != HardState.NO_VOTE && state.getLogEnd().term() < state.term,
+        !state.recovering
+            && state.votedFor != HardState.NO_VOTE
+            && state.getLogEnd().term() < state.term,
         "group=%s cannot lead term=%s with recovering=%s, votedFor=%s and logEnd=%s",
-        state.groupId, state.term, state.recovering, state.votedFor, state.getLogEnd());
+        state.groupId,
+        state.term,
+        state.recovering,
+        state.votedFor,
+        state.getLogEnd());
     this.state = state;
     completeEpoch = hasCompleteLog ? state.membership.getLatest().epoch() : -1;
     replicator = new Replicator(state);
@@ -258,7 +265,9 @@ final class Leader {
     checkState(
         state.membership.getLatest().index() <= state.commitIndex,
         "group=%s would replace %s, which is beyond commitIndex=%s",
-        state.groupId, state.membership.getLatest(), state.commitIndex);
+        state.groupId,
+        state.membership.getLatest(),
+        state.commitIndex);
     appendEntry(
         Entry.of(new Configuration(index, state.term, voters, learners, placementVersion, epoch)));
     replicator.updateMembers(index);

@@ -1,6 +1,7 @@
 package io.lodestar.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -82,8 +83,11 @@ final class Membership {
   void add(Configuration configuration) {
     if (!configurations.isEmpty()) {
       checkState(
-          configuration.index() > getLatest().index() && configuration.epoch() >= getLatest().epoch(),
-          "%s cannot follow %s", configuration, getLatest());
+          configuration.index() > getLatest().index()
+              && configuration.epoch() >= getLatest().epoch(),
+          "%s cannot follow %s",
+          configuration,
+          getLatest());
     }
     configurations.add(configuration);
     updateQuorum();

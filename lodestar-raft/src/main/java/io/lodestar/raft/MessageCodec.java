@@ -97,7 +97,11 @@ public final class MessageCodec {
     Message message = readFields(in);
     if (!isConsistent(message)) {
       throw new MalformedDataException(
-          "the terms or indexes of a " + message.getClass().getSimpleName() + " of term=" + message.term() + " contradict each other");
+          "the terms or indexes of a "
+              + message.getClass().getSimpleName()
+              + " of term="
+              + message.term()
+              + " contradict each other");
     }
     return message;
   }
@@ -119,7 +123,8 @@ public final class MessageCodec {
     for (Entry entry : append.entries()) {
       index++;
       if (entry.term() < term
-          || (entry.type() == Entry.CONFIGURATION && entry.decodeConfiguration().index() != index)) {
+          || (entry.type() == Entry.CONFIGURATION
+              && entry.decodeConfiguration().index() != index)) {
         return false;
       }
       term = entry.term();
@@ -146,7 +151,8 @@ public final class MessageCodec {
                   new Snapshot(readUnsigned(in), in.readSizedBytes())));
       case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), readPosition(in));
       case VOTE_RESPONSE ->
-          new VoteResponse(term, readUnsigned(in), in.readBoolean(), in.readBoolean(), in.readBoolean());
+          new VoteResponse(
+              term, readUnsigned(in), in.readBoolean(), in.readBoolean(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
       case RECOVERY_RESPONSE ->
@@ -167,7 +173,9 @@ public final class MessageCodec {
     List<Entry> entries = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       var entry = new Entry(readUnsigned(in), (byte) in.readByte(), in.readSizedBytes());
-      if (entry.type() != Entry.CONFIGURATION && entry.type() != Entry.COMMAND && entry.type() != Entry.NO_OP) {
+      if (entry.type() != Entry.CONFIGURATION
+          && entry.type() != Entry.COMMAND
+          && entry.type() != Entry.NO_OP) {
         throw new MalformedDataException("unknown entry type=" + entry.type());
       }
       entries.add(entry);

@@ -127,7 +127,9 @@ public final class RaftReplica {
     if (!state.recovering) {
       return DiskState.CURRENT;
     }
-    return state.dataLost ? DiskState.DATA_LOST : state.unproven ? DiskState.UNPROVEN : DiskState.NEW;
+    return state.dataLost
+        ? DiskState.DATA_LOST
+        : state.unproven ? DiskState.UNPROVEN : DiskState.NEW;
   }
 
   public void receive(int senderId, Message message) {

@@ -240,7 +240,8 @@ final class Recovery {
     }
     if (!Collections.disjoint(members, state.context.getLostNodes())) {
       listConfigurations()
-          .forEach(configuration -> incompleteEpoch = Math.max(incompleteEpoch, configuration.epoch()));
+          .forEach(
+              configuration -> incompleteEpoch = Math.max(incompleteEpoch, configuration.epoch()));
     }
     bound = bestLogEnd;
     hasNoPast = false;

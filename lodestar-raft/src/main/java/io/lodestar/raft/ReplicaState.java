@@ -1,8 +1,8 @@
 package io.lodestar.raft;
 
-import com.google.errorprone.annotations.FormatMethod;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.FormatMethod;
 import io.lodestar.core.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,8 +128,12 @@ final class ReplicaState {
 
   void saveHardState() {
     var hardState = new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
-    checkState(hardState.canFollow(savedHardState),
-        "group=%s would lower its term or vote twice in one: %s follows %s", groupId, hardState, savedHardState);
+    checkState(
+        hardState.canFollow(savedHardState),
+        "group=%s would lower its term or vote twice in one: %s follows %s",
+        groupId,
+        hardState,
+        savedHardState);
     savedHardState = hardState;
     log.setHardState(hardState);
     syncNeeded = true;
@@ -138,7 +142,8 @@ final class ReplicaState {
   void append(long index, Entry entry) {
     long previousTerm = log.getTerm(index - 1);
     if (entry.term() < previousTerm || entry.term() > term) {
-      throw createViolation("index=%d has term=%d, outside %d..%d", index, entry.term(), previousTerm, term);
+      throw createViolation(
+          "index=%d has term=%d, outside %d..%d", index, entry.term(), previousTerm, term);
     }
     if (index <= log.getLastIndex()) {
       checkState(
@@ -230,7 +235,9 @@ final class ReplicaState {
   void completeSync(BiConsumer<Integer, Message> sender) {
     durableIndex = Math.max(durableIndex, syncingIndex);
     if (!syncing || durableIndex > log.getLastIndex()) {
-      throw createViolation("a sync completes with syncing=%b, durableIndex=%d and lastIndex=%d", syncing, durableIndex, log.getLastIndex());
+      throw createViolation(
+          "a sync completes with syncing=%b, durableIndex=%d and lastIndex=%d",
+          syncing, durableIndex, log.getLastIndex());
     }
     syncing = false;
     durableRecovering = syncingRecovering;

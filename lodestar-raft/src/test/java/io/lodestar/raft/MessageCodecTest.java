@@ -1,7 +1,7 @@
 package io.lodestar.raft;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -78,7 +78,8 @@ class MessageCodecTest {
             new Message.Append(3, 5, 3, 0, List.of(entry)),
             new Message.Append(2, 5, 1, 0, List.of(Entry.of(CONFIGURATION))),
             new Message.AppendAccepted(2, 5, 6, 0, true),
-            new Message.InstallSnapshot(3, new LogStart(2, CONFIGURATION, new Snapshot(5, new byte[0]))))) {
+            new Message.InstallSnapshot(
+                3, new LogStart(2, CONFIGURATION, new Snapshot(5, new byte[0]))))) {
       assertThatThrownBy(() -> MessageCodec.readMessage(new ByteReader(encode(message))))
           .isInstanceOf(MalformedDataException.class);
     }

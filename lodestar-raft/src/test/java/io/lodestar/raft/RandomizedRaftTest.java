@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random schedules of messages, syncs, crashes, disk losses and membership changes. Set {@code
- * -Dseed=N} to repeat one, or {@code -Dseeds=N} to run more. In negative seeds, an operator confirms undamaged disks.
+ * -Dseed=N} to repeat one, or {@code -Dseeds=N} to run more. In negative seeds, an operator
+ * confirms undamaged disks.
  */
 class RandomizedRaftTest {
   private static final int STEP_COUNT = 6000;
@@ -23,9 +24,7 @@ class RandomizedRaftTest {
     Long onlySeed = Long.getLong("seed");
     long seedCount = Long.getLong("seeds", 1500);
     LongStream seeds =
-        onlySeed != null
-            ? LongStream.of(onlySeed)
-            : LongStream.range(-seedCount / 3, seedCount);
+        onlySeed != null ? LongStream.of(onlySeed) : LongStream.range(-seedCount / 3, seedCount);
     long committedCount = seeds.parallel().map(RandomizedRaftTest::runSeed).sum();
 
     assertThat(committedCount).as("entries committed during faults").isPositive();

@@ -96,7 +96,8 @@ public final class NodeCommand {
       @Mixin ClientOptions clientOptions,
       @Mixin OutputOptions output) {
     try (Lodestar client = clientOptions.connect()) {
-      String outcome = client.getAdmin().confirmDisk(nodeId) ? "is confirmed" : "needs no confirmation";
+      String outcome =
+          client.getAdmin().confirmDisk(nodeId) ? "is confirmed" : "needs no confirmation";
       output.getStreams().err().println("The disk of node " + nodeId + " " + outcome + ".");
     }
     return ExitCodes.SUCCESS;

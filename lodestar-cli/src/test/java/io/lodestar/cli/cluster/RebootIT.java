@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RebootIT {
   private static final int KEY_COUNT = 200;
   private static final Row ROW_KEY = Row.of("id", 1L);
-  private static final Write INCREMENT = Write.update(ROW_KEY, Field.ofInt("generation").addValue(1));
+  private static final Write INCREMENT =
+      Write.update(ROW_KEY, Field.ofInt("generation").addValue(1));
 
   @TempDir Path directory;
   private ClusterFixture cluster;
@@ -50,7 +51,9 @@ class RebootIT {
     cluster.processes.startNode(2);
     cluster.waitForStatus(
         "both survivors are unproven",
-        status -> status.warnings().stream().filter(warning -> warning.contains("confirm-disk")).count() == 2);
+        status ->
+            status.warnings().stream().filter(warning -> warning.contains("confirm-disk")).count()
+                == 2);
   }
 
   @AfterEach
@@ -95,23 +98,34 @@ class RebootIT {
   private void assertOriginalResults() {
     assertThat(writeAllKeys()).isEqualTo(originalResults);
     assertThat(postIncrement("old")).startsWith("200 ").isEqualTo(originalHttpResult);
-    assertThat(table.lookupRow(ROW_KEY).orElseThrow().row().getValue("generation")).isEqualTo(KEY_COUNT + 1);
+    assertThat(table.lookupRow(ROW_KEY).orElseThrow().row().getValue("generation"))
+        .isEqualTo(KEY_COUNT + 1);
   }
 
   private List<WriteResult> writeAllKeys() {
-    var results = IntStream.range(0, KEY_COUNT).mapToObj(key -> table.writeAsync(INCREMENT, "key-" + key)).toList();
+    var results =
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(key -> table.writeAsync(INCREMENT, "key-" + key))
+            .toList();
     return results.stream().map(CompletableFuture::join).toList();
   }
 
   /** Returns the status code and the body. */
   private String postIncrement(String key) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + cluster.processes.getNode(1).getHttpAddress() + "/v1/tables/stock/write"))
+        HttpRequest.newBuilder(
+                URI.create(
+                    "http://"
+                        + cluster.processes.getNode(1).getHttpAddress()
+                        + "/v1/tables/stock/write"))
             .header("Idempotency-Key", key)
-            .POST(HttpRequest.BodyPublishers.ofString("{\"op\":\"update\",\"key\":{\"id\":1},\"add\":{\"generation\":1}}"))
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"op\":\"update\",\"key\":{\"id\":1},\"add\":{\"generation\":1}}"))
             .build();
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      HttpResponse<String> response = http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+      HttpResponse<String> response =
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
       return response.statusCode() + " " + response.body();
     }
   }

@@ -70,7 +70,9 @@ final class EpochStarter {
   private boolean mayLackEntries(boolean keepsLog) {
     int raftEpoch = replica.getCommittedConfiguration().epoch();
     boolean isComplete =
-        keepsLog && number == changelog.getEpoch().number() + 1 && replica.hasCompleteLog(raftEpoch - 1);
+        keepsLog
+            && number == changelog.getEpoch().number() + 1
+            && replica.hasCompleteLog(raftEpoch - 1);
     return raftEpoch > 0 && !isComplete;
   }
 

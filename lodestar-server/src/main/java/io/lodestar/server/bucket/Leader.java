@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -58,6 +59,11 @@ final class Leader {
     @Override
     public void onApplied() {
       Session committed = requireNonNull(state.getSessions().find(run.sessionId()));
+      checkState(
+          run.getEndSequence() <= committed.getNextSequence(),
+          "a run ends at sequence=%s, but its committed results at %s",
+          run.getEndSequence(),
+          committed.getNextSequence());
       if (run.hasIdempotencyKey() && run.firstSequence() < committed.getConfirmedSequence()) {
         Refusal refusal = Refusal.OUTCOME_UNKNOWN;
         Responses.writeWriteRefusal(

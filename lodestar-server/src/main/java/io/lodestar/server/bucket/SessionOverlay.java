@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.Refusal;
@@ -140,6 +141,7 @@ final class SessionOverlay {
   }
 
   void release(WriteRun run, ActiveSession active) {
+    checkState(active.runCount > 0, "session=%s has runCount=%s", run.sessionId(), active.runCount);
     if (--active.runCount == 0) {
       activeSessions.remove(run.sessionId());
     }

@@ -114,7 +114,11 @@ final class SessionTable {
         != nowNanos >> ORDER_RESOLUTION_BITS) {
       sessions.getAndMoveToLast(id);
     }
-    checkState(fingerprint == session.getFingerprint(), "fingerprint=%s continues a session of fingerprint=%s", fingerprint, session.getFingerprint());
+    checkState(
+        fingerprint == session.getFingerprint(),
+        "fingerprint=%s continues a session of fingerprint=%s",
+        fingerprint,
+        session.getFingerprint());
     session.touch(confirmedSequence, nowNanos);
     return session;
   }
@@ -143,8 +147,9 @@ final class SessionTable {
   }
 
   /**
-   * Starts an epoch that may lack committed entries. Keeps every idempotency key, with its result if that still holds at {@code start}. The other
-   * sessions expire, because their later writes may be lost.
+   * Starts an epoch that may lack committed entries. Keeps every idempotency key, with its result
+   * if that still holds at {@code start}. The other sessions expire, because their later writes may
+   * be lost.
    *
    * @param keepsLog false if history replaces the log, whose tail may then never have committed
    */

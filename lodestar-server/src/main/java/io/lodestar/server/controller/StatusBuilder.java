@@ -1,6 +1,5 @@
 package io.lodestar.server.controller;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.BucketHealth;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Summarizes the metadata and the nodes' reports as a {@link ClusterStatus}. */
 public final class StatusBuilder {

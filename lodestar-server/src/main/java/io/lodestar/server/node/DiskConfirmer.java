@@ -51,14 +51,18 @@ final class DiskConfirmer {
   }
 
   void registerRpcs() {
-    registerForwardedRpc(DiskRpcs.GET_NODE_START, NodeReference::nodeId, (_, _) -> completedFuture(start));
-    registerForwardedRpc(DiskRpcs.CONFIRM_DISK, NodeStart::nodeId, (request, _) -> confirmDisk(request));
+    registerForwardedRpc(
+        DiskRpcs.GET_NODE_START, NodeReference::nodeId, (_, _) -> completedFuture(start));
+    registerForwardedRpc(
+        DiskRpcs.CONFIRM_DISK, NodeStart::nodeId, (request, _) -> confirmDisk(request));
   }
 
   /** Gives the worst state among the node's replicas, since they share one disk. */
   CompletableFuture<DiskState> fetchDiskState() {
     return Futures.collectAll(hosts.stream().map(LoopHost::fetchDiskState).toList())
-        .thenApplyAsync(states -> states.stream().reduce(DiskState.CURRENT, DiskState::getWorse), node.controlLoop());
+        .thenApplyAsync(
+            states -> states.stream().reduce(DiskState.CURRENT, DiskState::getWorse),
+            node.controlLoop());
   }
 
   private CompletableFuture<Confirmation> confirmDisk(NodeStart request) {
@@ -71,9 +75,12 @@ final class DiskConfirmer {
                 switch (state) {
                   case CURRENT -> completedFuture(new Confirmation(false));
                   case UNPROVEN -> confirmReplicas();
-                  case NEW -> throw createRefusal("its recovering replicas started empty, and must hear from all of their members");
-                  case DATA_LOST -> throw createRefusal(
-                      "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone for good, run 'lodestar node remove ID --lost' for it");
+                  case NEW ->
+                      throw createRefusal(
+                          "its recovering replicas started empty, and must hear from all of their members");
+                  case DATA_LOST ->
+                      throw createRefusal(
+                          "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone for good, run 'lodestar node remove ID --lost' for it");
                 });
   }
 
@@ -85,14 +92,16 @@ final class DiskConfirmer {
 
   private RpcException createRefusal(String reason) {
     return new RpcException(
-        RpcError.FAILED_PRECONDITION, "cannot confirm the disk of node " + start.nodeId() + ": " + reason);
+        RpcError.FAILED_PRECONDITION,
+        "cannot confirm the disk of node " + start.nodeId() + ": " + reason);
   }
 
   /** Serves {@code method} by running {@code handler} on the node that the request names. */
   private <Q, R> void registerForwardedRpc(
       RpcMethod<Q, R> method, ToIntFunction<Q> getNodeId, RpcHandler<Q, R> handler) {
     RpcMethod<Q, R> forwarded =
-        RpcMethod.of("node." + method.name(), method.requestType(), method.responseType(), Permission.NODE);
+        RpcMethod.of(
+            "node." + method.name(), method.requestType(), method.responseType(), Permission.NODE);
     node.rpcServer().register(forwarded, handler);
     node.rpcServer()
         .register(
@@ -100,7 +109,11 @@ final class DiskConfirmer {
             (request, context) ->
                 node.rpcClient()
                     .call(
-                        node.metadata().get().getMember(getNodeId.applyAsInt(request)).info().address(),
+                        node.metadata()
+                            .get()
+                            .getMember(getNodeId.applyAsInt(request))
+                            .info()
+                            .address(),
                         forwarded,
                         request,
                         context.timeoutNanos() / 10 * 9));

@@ -41,10 +41,14 @@ final class NodeReporter {
                     CompletableFuture.supplyAsync(agent::createReport, agent.getShard().getLoop()))
             .toList();
     return Futures.collectAll(shardReports)
-        .thenCombineAsync(disk.fetchDiskState(), (reports, diskState) -> mergeReports(reports, diskState, metadataVersion), node.controlLoop());
+        .thenCombineAsync(
+            disk.fetchDiskState(),
+            (reports, diskState) -> mergeReports(reports, diskState, metadataVersion),
+            node.controlLoop());
   }
 
-  private FullReport mergeReports(List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
+  private FullReport mergeReports(
+      List<ShardAgent.Report> reports, DiskState diskState, long metadataVersion) {
     return new FullReport(
         new NodeReport(
             node.self(),
@@ -53,7 +57,7 @@ final class NodeReporter {
             reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
             freeBytes,
             node.config().getMachine().heapBytes() / HEAP_BYTES_PER_REPLICA,
- diskState == DiskState.UNPROVEN,
+            diskState == DiskState.UNPROVEN,
             cache.listUnrecordedLostNodes()),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }

@@ -133,6 +133,7 @@ final class StorageOpener {
                         wal,
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
-                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE))), startId));
+                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE))),
+                    startId));
   }
 }

@@ -1,6 +1,5 @@
 package io.lodestar.server.replication;
 
-import io.lodestar.raft.DiskState;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.metadata.NodeInfo;
@@ -8,6 +7,7 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.raft.DiskState;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.Message.Append;
 import io.lodestar.raft.Message.RecoveryRequest;

@@ -1,10 +1,10 @@
 package io.lodestar.server.replication;
 
-import io.lodestar.raft.RaftReplica;
-import io.lodestar.raft.DiskState;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.raft.DiskState;
 import io.lodestar.raft.Placement;
+import io.lodestar.raft.RaftReplica;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

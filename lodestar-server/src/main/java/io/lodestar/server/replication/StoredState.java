@@ -46,7 +46,8 @@ final class StoredState {
     boolean dataLost = in.readBoolean();
     long commitIndex = in.readVarLong();
     // Version 1 lacks the flag. A stored commit index tells a rebooted replica from a new one.
-    boolean unproven = value[0] == 1 ? recovering && !dataLost && commitIndex > 0 : in.readBoolean();
+    boolean unproven =
+        value[0] == 1 ? recovering && !dataLost && commitIndex > 0 : in.readBoolean();
     return new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
   }
 
@@ -96,7 +97,10 @@ final class StoredState {
     var in = new ByteReader(value);
     int version = in.readByte();
     checkState(
-        version >= 1 && version <= VERSION, "stored Raft state has version=%s, expected 1 to %s", version, VERSION);
+        version >= 1 && version <= VERSION,
+        "stored Raft state has version=%s, expected 1 to %s",
+        version,
+        VERSION);
     return in;
   }
 }

@@ -1,6 +1,7 @@
 package io.lodestar.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -51,11 +52,32 @@ final class SegmentLog {
   /** Hands the unflushed records to a flush. */
   List<Chunk> takeChunks() {
     List<Chunk> taken = chunks;
+    if (!taken.isEmpty() && taken.getFirst().offset() != SegmentHeader.SIZE) {
+      long startPosition =
+          Segment.toPosition(
+              taken.getFirst().segment().header.sequence(), taken.getFirst().offset());
+      // Recovery tells a torn write from damage only because flushes never overlap.
+      checkState(
+          startPosition == syncedPosition,
+          "a flush starts at position=%s, but syncedPosition=%s",
+          startPosition,
+          syncedPosition);
+    }
     chunks = new ArrayList<>();
     return taken;
   }
 
   void completeFlush(List<Chunk> flushedChunks, long endPosition) {
+    checkState(
+        endPosition >= syncedPosition,
+        "endPosition=%s is below syncedPosition=%s",
+        endPosition,
+        syncedPosition);
+    checkState(
+        endPosition <= getEndPosition(),
+        "endPosition=%s is beyond the WAL's end %s",
+        endPosition,
+        getEndPosition());
     syncedPosition = endPosition;
     if (!flushedChunks.isEmpty()) {
       idleBuffer = flushedChunks.getFirst().records();
@@ -65,11 +87,19 @@ final class SegmentLog {
 
   /** Counts a record as needed or, with a negative {@code byteCount}, as obsolete. */
   void addLiveBytes(long position, int byteCount) {
-    getSegment(position).liveBytes += byteCount;
+    Segment segment = getSegment(position);
+    segment.liveBytes += byteCount;
+    checkState(
+        segment.liveBytes >= 0,
+        "the record at position=%s leaves liveBytes=%s",
+        position,
+        segment.liveBytes);
   }
 
   Segment getSegment(long position) {
-    return segments.get(Segment.getSequence(position));
+    Segment segment = segments.get(Segment.getSequence(position));
+    checkState(segment != null, "position=%s is in a deleted segment", position);
+    return segment;
   }
 
   Segment getOldestSegment() {
@@ -86,7 +116,19 @@ final class SegmentLog {
   }
 
   void removeSegment(Segment segment) {
-    segments.remove(segment.header.sequence());
+    int sequence = segment.header.sequence();
+    checkState(
+        sequence == segments.firstIntKey()
+            && sequence < Segment.getSequence(syncedPosition)
+            && segment.liveBytes == 0
+            && segment.readerCount == 0,
+        "cannot delete segment=%s with liveBytes=%s and readerCount=%s; oldest=%s, syncedPosition=%s",
+        sequence,
+        segment.liveBytes,
+        segment.readerCount,
+        segments.firstIntKey(),
+        syncedPosition);
+    segments.remove(sequence);
   }
 
   long getEndPosition() {

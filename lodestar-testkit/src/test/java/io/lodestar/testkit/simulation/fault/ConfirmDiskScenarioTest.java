@@ -18,7 +18,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** One node is down, and another cannot prove its disk. */
 class ConfirmDiskScenarioTest {
-  enum BadDisk { OLD, EMPTY, DAMAGED }
+  enum BadDisk {
+    OLD,
+    EMPTY,
+    DAMAGED
+  }
 
   private final Scenario scenario = new Scenario(1);
   private final SimulatedNode dead = scenario.awaitLeader();
@@ -57,7 +61,8 @@ class ConfirmDiskScenarioTest {
     dead.kill();
     reboot(rebooted);
     DiskRpcs.NodeStart start =
-        scenario.await(context.call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(rebooted.getId())));
+        scenario.await(
+            context.call(DiskRpcs.GET_NODE_START, new DiskRpcs.NodeReference(rebooted.getId())));
     assertThat(confirmDisk(rebooted)).isTrue();
     scenario.measureWrite();
 
@@ -82,7 +87,8 @@ class ConfirmDiskScenarioTest {
         scenario.runMillis(1000);
       }
       case EMPTY -> rebooted.replaceDisk(new MemoryDisk());
-      case DAMAGED -> rebooted.getDisk().flipBit(Path.of("/data/shard-0/wal/0000000001.wal"), 8 * 2000);
+      case DAMAGED ->
+          rebooted.getDisk().flipBit(Path.of("/data/shard-0/wal/0000000001.wal"), 8 * 2000);
     }
 
     for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
@@ -102,10 +108,13 @@ class ConfirmDiskScenarioTest {
   }
 
   private boolean confirmDisk(SimulatedNode node) {
-    return scenario.await(scenario.workload.getAdminClient().getAdmin().confirmDiskAsync(node.getId()));
+    return scenario.await(
+        scenario.workload.getAdminClient().getAdmin().confirmDiskAsync(node.getId()));
   }
 
   private String fetchWarnings() {
-    return String.join("\n", scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE)).warnings());
+    return String.join(
+        "\n",
+        scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE)).warnings());
   }
 }
