@@ -1,5 +1,7 @@
 package io.lodestar.cli.data;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
@@ -23,7 +25,7 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "START",
       description =
-          "earliest (the default), latest, snapshot, an ISO 8601 time, or BUCKET:OFFSET,... to read those buckets from those offsets.")
+          "earliest (the default), latest, snapshot, an ISO 8601 time, a saved position, or BUCKET:OFFSET,... to read those buckets from those offsets.")
   private String from = "earliest";
 
   @Option(
@@ -43,17 +45,30 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--reader",
       paramLabel = "READER",
       description =
-          "Resumes from the offsets committed under this name, if any, and commits what was printed.")
+          "Resumes from the offsets committed under this name, if any, and commits what was printed and, from a pipe, read.")
   private @Nullable String readerName;
+
+  @Option(
+      names = "--positions",
+      description =
+          "Also prints lines with the position at which --from continues. Needs the jsonl format.")
+  private boolean printsPositions;
 
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() {
+    checkArgument(
+        !printsPositions || output.getFormat() == OutputOptions.Format.JSONL,
+        "--positions needs --format jsonl");
     try (Lodestar client = clientOptions.connect();
-        var sink = new PrinterSink(output)) {
+        var sink =
+            new PrinterSink(
+                readerName == null ? output::openPrinter : output::openSynchronousPrinter,
+                printsPositions)) {
       new ChangeQuery(from, columns, follow, readerName).run(client.openTable(tableName), sink);
+      sink.finish();
     }
     return ExitCodes.SUCCESS;
   }

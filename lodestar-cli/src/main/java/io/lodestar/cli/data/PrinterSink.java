@@ -4,24 +4,32 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
+import io.lodestar.client.query.PositionThrottle;
 import io.lodestar.client.query.ResultSink;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the results of a query to standard output. */
 final class PrinterSink implements ResultSink, AutoCloseable {
-  private final OutputOptions output;
+  private final Function<List<String>, ResultPrinter> printerFactory;
+  private final @Nullable PositionThrottle positions;
   private @Nullable ResultPrinter printer;
   private boolean hasUnflushedResults;
 
   PrinterSink(OutputOptions output) {
-    this.output = output;
+    this(output::openPrinter, /* printsPositions= */ false);
+  }
+
+  PrinterSink(Function<List<String>, ResultPrinter> printerFactory, boolean printsPositions) {
+    this.printerFactory = printerFactory;
+    positions = printsPositions ? new PositionThrottle() : null;
   }
 
   @Override
   public void begin(List<String> fieldNames) {
-    printer = output.openPrinter(fieldNames);
+    printer = printerFactory.apply(fieldNames);
   }
 
   @Override
@@ -32,10 +40,29 @@ final class PrinterSink implements ResultSink, AutoCloseable {
 
   @Override
   public void checkpoint(Supplier<String> position) {
+    if (positions != null) {
+      printPosition(positions.offerPosition(position));
+    }
     // A table's header waits for the first results, which decide its column widths.
     if (hasUnflushedResults) {
       requireNonNull(printer).flush();
       hasUnflushedResults = false;
+    }
+  }
+
+  /**
+   * Prints the final position. Only for a query that has succeeded, whose changes are all printed.
+   */
+  void finish() {
+    if (positions != null) {
+      printPosition(positions.pollPosition());
+    }
+  }
+
+  private void printPosition(@Nullable String position) {
+    if (position != null) {
+      requireNonNull(printer).printPosition(position);
+      hasUnflushedResults = true;
     }
   }
 

@@ -38,12 +38,19 @@ public final class ReadersCommand implements Callable<Integer> {
       description = "Deletes a reader of the table, then prints the others.")
   private @Nullable String deletedReader;
 
+  @Option(
+      names = "--set-owner",
+      paramLabel = "READER=CALLER",
+      description = "Gives a reader of the table to the caller with that name.")
+  private Map<String, String> newOwners = new TreeMap<>();
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() {
     checkArgument(deletedReader == null || tableName != null, "--delete needs a table name");
+    checkArgument(newOwners.isEmpty() || tableName != null, "--set-owner needs a table name");
     Map<String, List<ReaderLag>> lagsByTable = new TreeMap<>();
     try (Lodestar client = clientOptions.connect()) {
       for (String name : selectTables(client)) {
@@ -51,13 +58,15 @@ public final class ReadersCommand implements Callable<Integer> {
         if (deletedReader != null) {
           deleteReader(readers, deletedReader);
         }
+        newOwners.forEach(readers::setOwner);
         lagsByTable.put(name, readers.listLags());
       }
     }
     try (ResultPrinter printer =
         perBucket
-            ? output.openPrinter("table", "reader", "bucket", "offset", "end_offset", "lag")
-            : output.openPrinter("table", "reader", "buckets", "lag", "committed_at")) {
+            ? output.openPrinter(
+                "table", "reader", "bucket", "offset", "end_offset", "lag", "position")
+            : output.openPrinter("table", "reader", "buckets", "lag", "committed_at", "owner")) {
       lagsByTable.forEach((table, lags) -> lags.forEach(lag -> printLag(printer, table, lag)));
     }
     return ExitCodes.SUCCESS;
@@ -78,7 +87,12 @@ public final class ReadersCommand implements Callable<Integer> {
   private void printLag(ResultPrinter printer, String table, ReaderLag reader) {
     if (!perBucket) {
       printer.print(
-          table, reader.name(), reader.buckets().size(), reader.countLag(), reader.commitTime());
+          table,
+          reader.name(),
+          reader.buckets().size(),
+          reader.countLag(),
+          reader.commitTime(),
+          reader.owner());
       return;
     }
     for (BucketLag lag : reader.buckets()) {
@@ -88,7 +102,8 @@ public final class ReadersCommand implements Callable<Integer> {
           lag.bucket(),
           lag.committedOffset(),
           lag.endOffset(),
-          lag.countLag());
+          lag.countLag(),
+          reader.position().selectBuckets(List.of(lag.bucket())).toString());
     }
   }
 }

@@ -4,6 +4,7 @@ import io.lodestar.core.json.JsonLinesWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One JSON object per line. */
@@ -17,6 +18,11 @@ final class JsonLinesPrinter extends ResultPrinter {
   @Override
   void writeResult(@Nullable Object[] values) throws IOException {
     writer.writeFields(values);
+  }
+
+  @Override
+  void writePosition(String position) throws IOException {
+    writer.writeLine(Map.of("position", position));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.lodestar.cli.output;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.StandardStreams;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,17 @@ public final class OutputOptions {
 
   /** Opens a printer on standard output. Close it to print what it has buffered. */
   public ResultPrinter openPrinter(List<String> fieldNames) {
-    var out = getStreams().out();
+    return openPrinter(getStreams().out(), fieldNames);
+  }
+
+  /**
+   * Like {@link #openPrinter}, but a flush into a pipe also waits until its consumer has read it.
+   */
+  public ResultPrinter openSynchronousPrinter(List<String> fieldNames) {
+    return openPrinter(SynchronousPipeStream.wrapIfPipe(getStreams().out()), fieldNames);
+  }
+
+  private ResultPrinter openPrinter(OutputStream out, List<String> fieldNames) {
     return switch (getFormat()) {
       case TABLE -> new TablePrinter(out, fieldNames);
       case JSONL -> new JsonLinesPrinter(out, fieldNames);

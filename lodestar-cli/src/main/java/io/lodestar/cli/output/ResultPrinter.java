@@ -23,6 +23,15 @@ public abstract class ResultPrinter implements AutoCloseable {
     }
   }
 
+  /** Buffers a line that holds only a stream's position. Requires the JSON Lines format. */
+  public final void printPosition(String position) {
+    try {
+      writePosition(position);
+    } catch (IOException e) {
+      throw translate(e);
+    }
+  }
+
   public final void flush() {
     try {
       flushResults();
@@ -37,6 +46,10 @@ public abstract class ResultPrinter implements AutoCloseable {
   }
 
   abstract void writeResult(@Nullable Object[] values) throws IOException;
+
+  void writePosition(String position) throws IOException {
+    throw new UnsupportedOperationException("only JSON Lines output has position lines");
+  }
 
   abstract void flushResults() throws IOException;
 

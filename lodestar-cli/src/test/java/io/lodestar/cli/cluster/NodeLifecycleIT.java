@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
+import io.lodestar.client.history.ScanReader;
+import io.lodestar.client.history.ScanSplit;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.testkit.process.Polling;
@@ -128,7 +131,37 @@ class NodeLifecycleIT {
           .extracting(node -> node.node().id())
           .containsExactly(3, 4, 5);
       assertRows(table, 3);
+      assertEarlierEpochIsRefused(cluster, table);
     }
+  }
+
+  /** The offsets are tiered, so a scan notices the epoch without any leader. */
+  private static void assertEarlierEpochIsRefused(ClusterFixture cluster, Table table) {
+    Polling.waitUntil(
+        "the table is tiered",
+        Duration.ofMinutes(1),
+        () -> {
+          var buckets = cluster.runCommand("table", "buckets", "stock");
+          return buckets.getField("tiered_offset").equals(buckets.getField("end_offset"));
+        });
+    ScanSplit split = table.newScan().plan().getSplits(1).getFirst();
+    assertThat(ScanSplit.fromBytes(split.toBytes()).epochs()).hasSize(6).doesNotContainValue(0);
+    byte[] legacyBytes = split.toBytes();
+    legacyBytes[0] = 1;
+    ScanSplit legacySplit = ScanSplit.fromBytes(legacyBytes);
+    TablePosition legacy = legacySplit.getEndOffsets();
+
+    String expected = "recovered after the loss of replicas";
+    try (var reader = new ScanReader(table, legacySplit)) {
+      assertThatThrownBy(reader::next).hasMessageContaining(expected);
+    }
+    assertThatThrownBy(() -> table.newScan().asOfEndOffsets(legacy).plan())
+        .hasMessageContaining(expected);
+    assertThat(cluster.runCommand("changes", "stock", "--from", legacy.toString()).err())
+        .contains(expected);
+    cluster
+        .runCommand("changes", "stock", "--from", split.getEndOffsets().toString())
+        .expectExitCode(0);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.net.TlsContexts;
 import io.lodestar.core.rpc.Empty;
@@ -50,6 +51,7 @@ class SecureClusterIT {
         List.of(
             "init",
             "issue reader --grant read:orders --token",
+            "issue analyst --grant read:* --token",
             "issue writer --grant write:orders",
             "issue outsider --grant admin:scratch_*",
             "issue former --grant admin:* --token")) {
@@ -104,6 +106,40 @@ class SecureClusterIT {
     assertThat(run("reader", UPSERT, "write", "orders").expectExitCode(1).out())
         .contains("rejected", "caller 'reader' lacks the write permission on table 'orders'");
     assertDenied(run("reader", "", "table", "add-column", "orders", "note STRING"), "admin");
+  }
+
+  @Test
+  void namedReaderBelongsToItsFirstCommitter() {
+    try (Lodestar owner = connect("reader");
+        Lodestar analyst = connect("analyst")) {
+      NamedReaders readers = owner.openTable("orders").getReaders();
+      readers.commitOffsets("pricing", Map.of(0, 0L));
+
+      for (String caller : List.of("analyst", "admin")) {
+        CliRun refused =
+            run(caller, "", "changes", "orders", "--reader", "pricing").expectExitCode(1);
+        assertThat(refused.err()).contains("belongs to 'reader'");
+        assertThat(refused.out()).isEmpty();
+      }
+      assertThatThrownBy(
+              () ->
+                  analyst.openTable("orders").getReaders().commitOffsets("pricing", Map.of(0, 1L)))
+          .hasMessageContaining("belongs to 'reader'");
+      assertDenied(run("analyst", "", "readers", "orders", "--delete", "pricing"), "admin");
+      assertDenied(
+          run("analyst", "", "readers", "orders", "--set-owner", "pricing=analyst"), "admin");
+      assertThat(readers.findOffsets("pricing")).isEqualTo(Map.of(0, 0L));
+    }
+
+    assertThat(
+            run("admin", "", "readers", "orders", "--set-owner", "pricing=analyst")
+                .getField("owner"))
+        .containsExactly("analyst");
+    assertThat(
+            run("analyst", "", "changes", "orders", "--reader", "pricing")
+                .expectExitCode(0)
+                .getField("op"))
+        .containsExactly("insert");
   }
 
   @Test

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.cli.CliRun;
+import io.lodestar.cli.Main;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +24,8 @@ class NamedReadersIT {
   private String servers;
 
   @Test
-  void readerResumesFromItsCommittedOffsetsAcrossARestart(@TempDir Path directory) {
+  void readerResumesFromItsCommittedOffsetsAcrossARestart(@TempDir Path directory)
+      throws Exception {
     try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
         var client = Lodestar.connectToCluster(cluster.getServers())) {
       servers = cluster.getServers();
@@ -62,9 +65,72 @@ class NamedReadersIT {
       assertThatThrownBy(() -> table.getReaders().commitOffsets("a b", Map.of()))
           .hasMessageContaining("invalid reader name 'a b'");
 
+      assertOnlyConsumedOutputIsCommitted((int) workload.getChangeCount());
+
+      String position =
+          runCommand("changes", "counters", "--positions").getField("position").getLast();
+      assertThat(runCommand("changes", "counters", "--from", position).getLines()).isEmpty();
+      runCommand("table", "restore", "copy", "--from", "counters");
       client.getAdmin().dropTable("counters");
       assertThat(client.createTable(spec).getReaders().listLags()).isEmpty();
+      assertPositionIsRefused(client.openTable("copy"), position);
+      assertPositionIsRefused(client.openTable("counters"), position);
     }
+  }
+
+  private void assertPositionIsRefused(Table table, String text) {
+    String expected = "the position belongs to table";
+    TablePosition position = TablePosition.parse(text);
+    assertThatThrownBy(
+            () ->
+                table.openStream(
+                    StreamOptions.DEFAULT.withStart(new StreamStart.AtOffsets(position))))
+        .hasMessageContaining(expected);
+    assertThatThrownBy(() -> table.newScan().asOfEndOffsets(position).plan())
+        .hasMessageContaining(expected);
+    assertThatThrownBy(() -> table.getReaders().commitOffsets("job-1", position))
+        .hasMessageContaining(expected);
+    assertThat(
+            CliRun.run("", "changes", table.getInfo().name(), "--from", text, "--server", servers)
+                .expectExitCode(1)
+                .err())
+        .contains(expected);
+  }
+
+  private void assertOnlyConsumedOutputIsCommitted(int changeCount) throws Exception {
+    assertThat(runPipeline("head -1")).hasSize(1);
+    // Like head with a larger buffer, dd empties the pipe with one read.
+    assertThat(runPipeline("{ read -r line; sleep 0.5; dd bs=1M count=1 of=/dev/null; }"))
+        .isEmpty();
+    assertThat(runPipeline("head -" + changeCount)).hasSize(changeCount);
+    assertThat(runPipeline("cat")).isEmpty();
+  }
+
+  /** Pipes the changes of a named reader into {@code consumer}, and returns the lines it prints. */
+  private List<String> runPipeline(String consumer) throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    Process shell =
+        new ProcessBuilder(
+                "bash",
+                "-o",
+                "pipefail",
+                "-c",
+                "\"$@\" | " + consumer,
+                "bash",
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "changes",
+                "counters",
+                "--reader=piped",
+                "--server=" + servers)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    List<String> lines = shell.inputReader().lines().toList();
+    assertThat(shell.waitFor()).as("the pipeline's exit code").isZero();
+    return lines;
   }
 
   private CliRun runCommand(String... arguments) {

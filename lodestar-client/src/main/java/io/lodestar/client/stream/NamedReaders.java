@@ -1,5 +1,6 @@
 package io.lodestar.client.stream;
 
+import com.google.common.base.Strings;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The offsets that a table's readers have committed under their names. Committing after processing
  * gives at-least-once delivery across restarts; see {@link StreamStart.Committed}. Readers of
- * different buckets may share a name. Every call needs a controller majority.
+ * different buckets may share a name. A name belongs to the caller that first commits to it, and no
+ * other may resume it or commit. Every call needs a controller majority.
  */
 public final class NamedReaders {
   /**
@@ -36,8 +38,17 @@ public final class NamedReaders {
     }
   }
 
-  /** One reader's progress in the buckets for which it has committed an offset. */
-  public record ReaderLag(String name, Instant commitTime, List<BucketLag> buckets) {
+  /**
+   * One reader's progress in the buckets for which it has committed an offset.
+   *
+   * @param owner null if it was created without TLS, or by release 0.2.0
+   */
+  public record ReaderLag(
+      String name,
+      @Nullable String owner,
+      Instant commitTime,
+      TablePosition position,
+      List<BucketLag> buckets) {
     /** Returns the changes after the committed offsets, or null if a leader did not answer. */
     public @Nullable Long countLag() {
       List<@Nullable Long> lags =
@@ -84,10 +95,24 @@ public final class NamedReaders {
   }
 
   public CompletableFuture<TablePosition> findOffsetsAsync(String name) {
+    return fetchOffsets(ReaderRpcs.LIST, name);
+  }
+
+  /** Like {@link #findOffsetsAsync}, but fails unless the caller may commit to the reader. */
+  CompletableFuture<TablePosition> resumeReader(String name) {
+    return fetchOffsets(ReaderRpcs.RESUME, name);
+  }
+
+  private CompletableFuture<TablePosition> fetchOffsets(
+      RpcMethod<ReaderRpcs.Selection, ReaderRpcs.ReaderList> method, String name) {
     ReaderRpcs.checkReaderName(name);
     return client
-        .call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, name))
-        .thenApply(this::toPosition);
+        .call(method, new ReaderRpcs.Selection(reference, name))
+        .thenApply(
+            list ->
+                list.readers().isEmpty()
+                    ? TablePosition.of(reference.uuid(), Map.of(), Map.of())
+                    : toPosition(list.readers().get(0)));
   }
 
   /** Returns every reader with its lag, sorted by name. */
@@ -103,7 +128,17 @@ public final class NamedReaders {
     return readers.stream().map(reader -> computeLag(reader, statuses)).toList();
   }
 
-  /** Forgets a reader. Does nothing if the name is unknown. */
+  /** Gives an existing reader to the caller named {@code owner}. Needs the admin permission. */
+  public void setOwner(String name, String owner) {
+    client.await(
+        () ->
+            editReader(
+                ReaderRpcs.SET_OWNER,
+                version -> new ReaderRpcs.OwnerChange(reference, name, owner, version),
+                0));
+  }
+
+  /** Forgets a reader. Needs the admin permission. Does nothing if the name is unknown. */
   public void deleteReader(String name) {
     client.await(
         () ->
@@ -139,15 +174,12 @@ public final class NamedReaders {
                     : editReader(method, newRequest, conflictCount + 1));
   }
 
-  private TablePosition toPosition(ReaderRpcs.ReaderList list) {
-    return list.readers().stream()
-        .findFirst()
-        .map(reader -> TablePosition.of(reference.uuid(), reader.offsets(), reader.epochs()))
-        .orElse(TablePosition.copyOf(Map.of()))
+  private TablePosition toPosition(ReaderOffsets reader) {
+    return TablePosition.of(reference.uuid(), reader.offsets(), reader.epochs())
         .bindToTable(table.getInfo());
   }
 
-  private static ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {
+  private ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {
     List<BucketLag> buckets = new ArrayList<>();
     reader
         .offsets()
@@ -157,6 +189,11 @@ public final class NamedReaders {
               buckets.add(
                   new BucketLag(bucket, offset, status == null ? null : status.endOffset()));
             });
-    return new ReaderLag(reader.name(), Timestamps.toInstant(reader.commitTimeMicros()), buckets);
+    return new ReaderLag(
+        reader.name(),
+        Strings.emptyToNull(reader.owner()),
+        Timestamps.toInstant(reader.commitTimeMicros()),
+        toPosition(reader),
+        buckets);
   }
 }

@@ -118,7 +118,7 @@ record StreamPlan(
     var finder = new OffsetFinder(table);
     if (start instanceof StreamStart.Committed committed) {
       return new NamedReaders(table)
-          .findOffsetsAsync(committed.readerName())
+          .resumeReader(committed.readerName())
           .thenCompose(
               offsets -> {
                 List<Integer> others =

@@ -33,6 +33,9 @@ public final class ReaderRpcs {
   /** Forgets a reader. */
   public record Deletion(TableReference table, String name, long baseVersion) {}
 
+  /** Gives a reader to the caller named {@code owner}. */
+  public record OwnerChange(TableReference table, String name, String owner, long baseVersion) {}
+
   /** The number of commits and deletions that were applied in the cluster. */
   public record RegistryVersion(long version) {}
 
@@ -42,9 +45,13 @@ public final class ReaderRpcs {
   /** Selects one reader of a table or, without a name, all of them. */
   public record Selection(TableReference table, @Nullable String name) {}
 
-  /** The next offsets of a reader and their epochs, by bucket. */
+  /**
+   * The next offsets of a reader and their epochs, by bucket. {@code owner} is empty if it has
+   * none.
+   */
   public record ReaderOffsets(
       String name,
+      String owner,
       Map<Integer, Long> offsets,
       Map<Integer, Integer> epochs,
       long commitTimeMicros) {}
@@ -64,13 +71,25 @@ public final class ReaderRpcs {
       RpcMethod.of(
           "readers.getVersion", Empty.class, RegistryVersion.class, Permission.AUTHENTICATED);
 
-  /** Needs the read permission. */
+  /**
+   * Needs the read permission. The first commit makes the caller the owner, who alone commits
+   * later.
+   */
   public static final RpcMethod<Commit, EditResult> COMMIT =
       RpcMethod.of("readers.commit", Commit.class, EditResult.class, Permission.AUTHENTICATED);
 
   /** Needs the read permission. */
   public static final RpcMethod<Selection, ReaderList> LIST =
       RpcMethod.of("readers.list", Selection.class, ReaderList.class, Permission.AUTHENTICATED);
+
+  /** Like {@link #LIST}, but refuses a caller that may not commit to the selected readers. */
+  public static final RpcMethod<Selection, ReaderList> RESUME =
+      RpcMethod.of("readers.resume", Selection.class, ReaderList.class, Permission.AUTHENTICATED);
+
+  /** Needs the admin permission on the table. */
+  public static final RpcMethod<OwnerChange, EditResult> SET_OWNER =
+      RpcMethod.of(
+          "readers.setOwner", OwnerChange.class, EditResult.class, Permission.AUTHENTICATED);
 
   /** Needs the admin permission on the table. */
   public static final RpcMethod<Deletion, EditResult> DELETE =

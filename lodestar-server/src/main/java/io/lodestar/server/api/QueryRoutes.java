@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import io.lodestar.client.Table;
 import io.lodestar.client.query.ChangeQuery;
+import io.lodestar.client.query.PositionThrottle;
 import io.lodestar.client.query.ResultSink;
 import io.lodestar.client.query.ScanQuery;
 import io.lodestar.core.json.JsonLinesWriter;
@@ -16,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +27,6 @@ final class QueryRoutes {
 
   /** A scan or stream buffers up to about 50 MiB, and a stream that keeps up almost nothing. */
   private static final int HEAP_BYTES_PER_QUERY = 192 << 20;
-
-  /** A position names every bucket, so it is not repeated after each few changes. */
-  private static final long POSITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int maxQueryCount;
   private final Semaphore freeQueries;
@@ -87,8 +84,7 @@ final class QueryRoutes {
   private static final class ResponseSink implements ResultSink {
     private final HttpCall call;
     private @Nullable JsonLinesWriter writer;
-    private @Nullable Supplier<String> unwrittenPosition;
-    private long nextPositionNanos = System.nanoTime();
+    private final PositionThrottle positions = new PositionThrottle();
 
     ResponseSink(HttpCall call) {
       this.call = call;
@@ -115,20 +111,17 @@ final class QueryRoutes {
     /** On an idle stream, the position lines also reveal a client that has gone. */
     @Override
     public void checkpoint(Supplier<String> position) {
-      unwrittenPosition = position;
-      flush(System.nanoTime() - nextPositionNanos >= 0);
+      flush(positions.offerPosition(position));
     }
 
     void finish() {
-      flush(true);
+      flush(positions.pollPosition());
     }
 
-    private void flush(boolean withPosition) {
+    private void flush(@Nullable String position) {
       try {
-        if (withPosition && unwrittenPosition != null) {
-          requireNonNull(writer).writeLine(Map.of("position", unwrittenPosition.get()));
-          unwrittenPosition = null;
-          nextPositionNanos = System.nanoTime() + POSITION_INTERVAL_NANOS;
+        if (position != null) {
+          requireNonNull(writer).writeLine(Map.of("position", position));
         }
         requireNonNull(writer).flush();
       } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.lodestar.server.stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
@@ -10,11 +11,11 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.stream.ReaderRpcs.EditResult;
 import io.lodestar.core.stream.ReaderRpcs.ReaderList;
-import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,8 @@ public final class ReaderRegistry implements ControllerModule {
                 new ReaderRpcs.RegistryVersion(readers.getVersion())));
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);
     newContext.registerLeaderRpc(ReaderRpcs.LIST, this::listReaders);
+    newContext.registerLeaderRpc(ReaderRpcs.RESUME, this::resumeReader);
+    newContext.registerLeaderRpc(ReaderRpcs.SET_OWNER, this::setOwner);
     newContext.registerLeaderRpc(ReaderRpcs.DELETE, this::deleteReader);
     newContext.registerLeaderRpc(
         ReaderRpcs.COMPUTE_LAGS,
@@ -87,11 +90,10 @@ public final class ReaderRegistry implements ControllerModule {
                   bucket);
             });
     long nowMicros = getContext().getEventLoop().getCurrentTimeMicros();
-    var reader = new ReaderOffsets(request.name(), request.offsets(), request.epochs(), nowMicros);
+    var committer = Committer.of(call.caller(), table.name());
     return getContext()
         .propose(
-            ReaderState.encodeCommit(
-                table.id(), table.bucketCount(), reader, request.baseVersion()),
+            ReaderState.encodeCommit(request, table.bucketCount(), committer, nowMicros),
             EditResult.class);
   }
 
@@ -103,6 +105,32 @@ public final class ReaderRegistry implements ControllerModule {
               TableInfo table = resolveTable(request.table(), call, Permission.READ);
               return new ReaderList(readers.listReaders(table.id(), request.name()));
             });
+  }
+
+  private CompletableFuture<ReaderList> resumeReader(
+      ReaderRpcs.Selection request, RpcContext call) {
+    return listReaders(request, call)
+        .thenApply(
+            list -> {
+              var committer =
+                  Committer.of(
+                      call.caller(), resolveTable(request.table(), call, Permission.READ).name());
+              list.readers()
+                  .forEach(reader -> committer.checkAccess(reader.name(), reader.owner()));
+              return list;
+            });
+  }
+
+  private CompletableFuture<EditResult> setOwner(ReaderRpcs.OwnerChange request, RpcContext call) {
+    resolveTable(request.table(), call, Permission.ADMIN);
+    ReaderRpcs.checkReaderName(request.name());
+    int ownerLength = request.owner().length();
+    checkArgument(
+        ownerLength >= 1 && ownerLength <= Limits.MAX_NAME_LENGTH,
+        "the owner's name has %s characters; expected 1..%s",
+        ownerLength,
+        Limits.MAX_NAME_LENGTH);
+    return getContext().propose(ReaderState.encodeOwnerChange(request), EditResult.class);
   }
 
   private CompletableFuture<EditResult> deleteReader(ReaderRpcs.Deletion request, RpcContext call) {
@@ -120,6 +148,7 @@ public final class ReaderRegistry implements ControllerModule {
             request, id -> requireNonNull(getContext().getMetadata().findTable(id)).info().name()));
   }
 
+  @CanIgnoreReturnValue
   private TableInfo resolveTable(TableReference reference, RpcContext call, Permission permission) {
     TableMetadata table = getContext().getMetadata().findTable(reference.id());
     if (table == null || !table.info().uuid().equals(reference.uuid())) {

@@ -30,16 +30,25 @@ final class ReaderState {
 
   private static final int FORMAT_VERSION = 3;
 
-  /** The version of release 0.2.0. Its offsets count as those of epoch 0. */
+  /**
+   * The version of release 0.2.0. Its readers have no owner, and their offsets count as those of
+   * epoch 0.
+   */
   private static final int LEGACY_FORMAT_VERSION = 2;
 
   private static final int COMMIT = 1;
   private static final int DELETE = 2;
+  private static final int SET_OWNER = 3;
   private static final long NO_OFFSET = -1;
   private static final int NO_EPOCH = -1;
 
   /** By bucket: the offset, its epoch, and the registry's version at its last change. */
-  private record Reader(long[] offsets, int[] epochs, long[] versions, long commitTimeMicros) {
+  private record Reader(
+      String owner, long[] offsets, int[] epochs, long[] versions, long commitTimeMicros) {
+    boolean hasChangedSince(long baseVersion) {
+      return Arrays.stream(versions).anyMatch(last -> last > baseVersion);
+    }
+
     long countLag(Map<Integer, Long> endOffsets) {
       return endOffsets.entrySet().stream()
           .filter(end -> offsets[end.getKey()] != NO_OFFSET)
@@ -94,6 +103,7 @@ final class ReaderState {
                 (name, reader) -> {
                   output.writeVarInt(tableId);
                   output.writeString(name);
+                  output.writeString(reader.owner());
                   output.writeVarInt(reader.offsets().length);
                   output.writeLong(reader.commitTimeMicros());
                   for (int bucket = 0; bucket < reader.offsets().length; bucket++) {
@@ -119,10 +129,16 @@ final class ReaderState {
     while (input.hasRemaining()) {
       var readers = readersByTable.computeIfAbsent(input.readVarInt(), _ -> new TreeMap<>());
       String name = input.readString();
+      String owner =
+          formatVersion == LEGACY_FORMAT_VERSION ? Committer.NO_OWNER : input.readString();
       int bucketCount = input.readCount();
       var reader =
           new Reader(
-              new long[bucketCount], new int[bucketCount], new long[bucketCount], input.readLong());
+              owner,
+              new long[bucketCount],
+              new int[bucketCount],
+              new long[bucketCount],
+              input.readLong());
       for (int bucket = 0; bucket < bucketCount; bucket++) {
         reader.offsets()[bucket] = input.readVarLong() + NO_OFFSET;
         reader.versions()[bucket] = input.readVarLong();
@@ -146,12 +162,20 @@ final class ReaderState {
     TreeMap<String, Reader> readers = readersByTable.computeIfAbsent(tableId, _ -> new TreeMap<>());
     Reader reader = readers.get(name);
     if (type == DELETE) {
-      if (reader != null && Arrays.stream(reader.versions()).anyMatch(last -> last > baseVersion)) {
+      if (reader != null && reader.hasChangedSince(baseVersion)) {
         return false;
       }
       readers.remove(name);
       lastDeletionVersion = ++version;
       return true;
+    }
+    if (type == SET_OWNER) {
+      return setOwner(readers, name, input.readString(), baseVersion);
+    }
+    Committer committer =
+        formatVersion == LEGACY_FORMAT_VERSION ? Committer.LEGACY : Committer.read(input);
+    if (reader != null) {
+      committer.checkAccess(name, reader.owner());
     }
     int bucketCount = input.readVarInt();
     long commitTimeMicros = input.readLong();
@@ -162,7 +186,7 @@ final class ReaderState {
       offsets.put(bucket, input.readVarLong());
       epochs.put(bucket, readEpoch(input, formatVersion));
     }
-    Reader target = reader != null ? reader : createReader(bucketCount);
+    Reader target = reader != null ? reader : createReader(committer.getOwnerName(), bucketCount);
     if (offsets.keySet().stream().anyMatch(bucket -> target.versions()[bucket] > baseVersion)) {
       return false;
     }
@@ -174,23 +198,60 @@ final class ReaderState {
         });
     epochs.forEach((bucket, epoch) -> target.epochs()[bucket] = epoch);
     readers.put(
-        name, new Reader(target.offsets(), target.epochs(), target.versions(), commitTimeMicros));
+        name,
+        new Reader(
+            target.owner(),
+            target.offsets(),
+            target.epochs(),
+            target.versions(),
+            commitTimeMicros));
     return true;
   }
 
-  static byte[] encodeCommit(int tableId, int bucketCount, ReaderOffsets reader, long baseVersion) {
-    ByteWriter output = startCommand(COMMIT, tableId, reader.name(), baseVersion);
+  private boolean setOwner(
+      Map<String, Reader> readers, String name, String owner, long baseVersion) {
+    Reader reader = readers.get(name);
+    if (reader == null) {
+      throw new RpcException(RpcError.NOT_FOUND, "reader '" + name + "' does not exist");
+    }
+    if (reader.hasChangedSince(baseVersion)) {
+      return false;
+    }
+    Arrays.fill(reader.versions(), ++version);
+    readers.put(
+        name,
+        new Reader(
+            owner,
+            reader.offsets(),
+            reader.epochs(),
+            reader.versions(),
+            reader.commitTimeMicros()));
+    return true;
+  }
+
+  static byte[] encodeCommit(
+      ReaderRpcs.Commit commit, int bucketCount, Committer committer, long nowMicros) {
+    ByteWriter output =
+        startCommand(COMMIT, commit.table().id(), commit.name(), commit.baseVersion());
+    committer.write(output);
     output.writeVarInt(bucketCount);
-    output.writeLong(reader.commitTimeMicros());
-    output.writeVarInt(reader.offsets().size());
-    reader
+    output.writeLong(nowMicros);
+    output.writeVarInt(commit.offsets().size());
+    commit
         .offsets()
         .forEach(
             (bucket, offset) -> {
               output.writeVarInt(bucket);
               output.writeVarLong(offset);
-              output.writeVarInt(reader.epochs().getOrDefault(bucket, NO_EPOCH) - NO_EPOCH);
+              output.writeVarInt(commit.epochs().getOrDefault(bucket, NO_EPOCH) - NO_EPOCH);
             });
+    return output.toByteArray();
+  }
+
+  static byte[] encodeOwnerChange(ReaderRpcs.OwnerChange change) {
+    ByteWriter output =
+        startCommand(SET_OWNER, change.table().id(), change.name(), change.baseVersion());
+    output.writeString(change.owner());
     return output.toByteArray();
   }
 
@@ -199,9 +260,10 @@ final class ReaderState {
   }
 
   /** A deleted reader leaves no record, so the last deletion may have been of this name. */
-  private Reader createReader(int bucketCount) {
+  private Reader createReader(String owner, int bucketCount) {
     checkCapacity(bucketCount);
-    var reader = new Reader(new long[bucketCount], new int[bucketCount], new long[bucketCount], 0);
+    var reader =
+        new Reader(owner, new long[bucketCount], new int[bucketCount], new long[bucketCount], 0);
     Arrays.fill(reader.offsets(), NO_OFFSET);
     Arrays.fill(reader.versions(), lastDeletionVersion);
     return reader;
@@ -237,7 +299,7 @@ final class ReaderState {
         }
       }
     }
-    return new ReaderOffsets(name, offsets, epochs, reader.commitTimeMicros());
+    return new ReaderOffsets(name, reader.owner(), offsets, epochs, reader.commitTimeMicros());
   }
 
   private static int readEpoch(ByteReader input, int formatVersion) {

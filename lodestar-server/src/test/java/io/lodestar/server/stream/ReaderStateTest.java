@@ -1,12 +1,20 @@
 package io.lodestar.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.stream.ReaderRpcs;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ReaderStateTest {
+  private static final TableReference TABLE = new TableReference(7, new UUID(1, 2));
+  private static final Committer OWNER = new Committer("pricing", false, false);
+  private static final Committer ADMIN = new Committer("admin", false, true);
+
   private ReaderState state = new ReaderState();
 
   @Test
@@ -26,6 +34,41 @@ class ReaderStateTest {
   }
 
   @Test
+  void onlyTheOwnerCommits() {
+    assertThat(commitOffset(OWNER, 0, 5, 0)).isTrue();
+    assertThatThrownBy(() -> commitOffset(ADMIN, 1, 9, 0))
+        .hasMessageContaining("belongs to 'pricing'");
+
+    assertThat(
+            applyAndRestart(
+                ReaderState.encodeOwnerChange(
+                    new ReaderRpcs.OwnerChange(TABLE, "job", "admin", 1))))
+        .isTrue();
+
+    assertThatThrownBy(() -> commitOffset(OWNER, 0, 6, 2))
+        .hasMessageContaining("belongs to 'admin'");
+    assertThat(state.listReaders(7, null))
+        .containsExactly(
+            new ReaderRpcs.ReaderOffsets("job", "admin", Map.of(0, 5L), Map.of(0, 4), 1));
+  }
+
+  @Test
+  void readerOfFormatVersion2IsInEpochZeroAndCannotBeClaimed() {
+    // Reader "job" of table 7, at offset 5 of the first of three buckets; then a commit of 1:9.
+    state.installSnapshot(
+        HexFormat.of().parseHex("02010007036a6f62030100000000000000060100000000"));
+    assertThat(applyAndRestart(HexFormat.of().parseHex("020107036a6f6201030100000000000000010109")))
+        .isTrue();
+
+    assertThatThrownBy(() -> commitOffset(OWNER, 0, 6, 2)).hasMessageContaining("has no owner");
+    assertThat(state.listReaders(7, null))
+        .containsExactly(
+            new ReaderRpcs.ReaderOffsets("job", "", Map.of(0, 5L, 1, 9L), Map.of(0, 0, 1, 0), 1));
+    assertThat(commitOffset(new Committer("job", false, false), 0, 6, 2)).isTrue();
+    assertThat(commitOffset(ADMIN, 0, 7, 3)).isTrue();
+  }
+
+  @Test
   void lateCopiesNeitherRecreateNorDeleteAReader() {
     assertThat(commitOffset(0, 5, 0)).isTrue();
     assertThat(deleteReader(1)).isTrue();
@@ -37,8 +80,13 @@ class ReaderStateTest {
   }
 
   private boolean commitOffset(int bucket, long offset, long baseVersion) {
-    var reader = new ReaderRpcs.ReaderOffsets("job", Map.of(bucket, offset), Map.of(bucket, 4), 1);
-    return applyAndRestart(ReaderState.encodeCommit(7, 3, reader, baseVersion));
+    return commitOffset(OWNER, bucket, offset, baseVersion);
+  }
+
+  private boolean commitOffset(Committer committer, int bucket, long offset, long baseVersion) {
+    var commit =
+        new ReaderRpcs.Commit(TABLE, "job", Map.of(bucket, offset), Map.of(bucket, 4), baseVersion);
+    return applyAndRestart(ReaderState.encodeCommit(commit, 3, committer, 1));
   }
 
   private boolean deleteReader(long baseVersion) {

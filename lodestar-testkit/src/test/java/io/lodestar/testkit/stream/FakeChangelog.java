@@ -20,6 +20,7 @@ import java.util.function.LongConsumer;
 /** A changelog of inserts, whose {@code id} column equals their offset. */
 final class FakeChangelog implements Changelog {
   TableInfo table;
+  long tieredOffset;
   Epoch epoch = new Epoch(0, 0);
   boolean leading = true;
   long timestampMicros = 1;
@@ -118,7 +119,7 @@ final class FakeChangelog implements Changelog {
 
   @Override
   public long getTieredOffset() {
-    return 0;
+    return tieredOffset;
   }
 
   @Override

@@ -44,6 +44,7 @@ abstract class StreamFixture {
   final Simulation simulation = new Simulation(Long.getLong("seed", 1));
   final List<FakeChangelog> changelogs = new ArrayList<>();
   EventLoop serverLoop;
+  RpcServer rpcServer;
   SimulatedProcess clientProcess;
   Table table;
   final TableInfo tableInfo;
@@ -86,7 +87,7 @@ abstract class StreamFixture {
   void startNode() throws IOException {
     SimulatedProcess node = simulation.startProcess("node");
     serverLoop = node.newEventLoop("shard");
-    var rpcServer = new RpcServer(serverLoop);
+    rpcServer = new RpcServer(serverLoop);
     var replicas = new TreeMap<Integer, List<Integer>>();
     var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
     rpcServer.registerImmediate(

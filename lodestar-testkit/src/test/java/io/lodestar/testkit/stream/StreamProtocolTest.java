@@ -7,12 +7,16 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.history.EpochHistory;
+import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Column;
 import io.lodestar.server.bucket.Epoch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +210,26 @@ class StreamProtocolTest extends StreamFixture {
     awaitCaughtUp(safe);
     assertThatThrownBy(() -> awaitCaughtUp(unsafe))
         .hasStackTraceContaining("may differ from those already read");
+  }
+
+  @Test
+  void deposedLeaderCannotSendAReaderIntoTheHistoryOfANewEpoch() {
+    commitRounds(1, 10);
+    changelogs.get(0).tieredOffset = 10;
+    var epochs =
+        EpochHistory.EMPTY.withStarts(new TreeMap<>(Map.of(0, new EpochHistory.Start(1, 1))));
+    var bucketPlan = new HistoryPlan.BucketPlan(0, 0, 10, false, List.of(), 2, 2, List.of());
+    rpcServer.registerImmediate(
+        HistoryRpcs.PLAN_CHANGES,
+        (_, _) -> new HistoryPlan(List.of(), List.of(bucketPlan), 1000, epochs));
+
+    Reader reader =
+        openReader(
+            StreamOptions.DEFAULT
+                .withStart(new StreamStart.AtOffsets(Map.of(0, 2L)))
+                .withPreferHistory(true));
+
+    assertThatThrownBy(reader::drainChanges).hasMessageContaining("from offset 1 on may differ");
   }
 
   @Test
