@@ -24,7 +24,10 @@ import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
+import io.lodestar.history.maintenance.CopyTask;
+import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
@@ -33,8 +36,9 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.AsOfReader;
+import io.lodestar.history.restore.HistoryCopier;
 import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.parquet.RowCursor;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -171,6 +175,26 @@ public final class TestTable {
     runTask(new CollectionTask(info.uuid(), commit.headName(), getHead().sequence()));
   }
 
+  /** Copies the history up to {@code maxTimestamp}, as a restore does. */
+  @CanIgnoreReturnValue
+  public TableInfo restoreCopy(long maxTimestamp) throws IOException {
+    var copy =
+        new TableInfo(
+            2, new UUID(random.nextLong(), 2), "copy", SCHEMA, info.bucketCount(), 3, Map.of());
+    RestorePoint point =
+        runTask(new FindRestorePointTask(info.uuid().toString(), maxTimestamp, null))
+            .restorePoint();
+    var copier = new HistoryCopier(reader.getStore(), point, copy.uuid(), options, nowMicros, 1);
+    while (!copier.isFinished()) {
+      List<MaintenanceTask.Result> results = new ArrayList<>();
+      for (CopyTask task : copier.planStep()) {
+        results.add(runTask(task));
+      }
+      copier.commitStep(results);
+    }
+    return copy;
+  }
+
   /** Runs {@code task} after a round trip through its wire form. */
   @CanIgnoreReturnValue
   public MaintenanceTask.Result runTask(MaintenanceTask task) throws IOException {
@@ -228,7 +252,7 @@ public final class TestTable {
       throws IOException {
     Map<Integer, Long> rows = new TreeMap<>();
     var row = new RowReader(info.schema());
-    try (AsOfReader cursor = index.openRows(info.schema(), Map.of(bucket, offset))) {
+    try (RowCursor cursor = index.openRows(info.schema(), Map.of(bucket, offset))) {
       while (cursor.next()) {
         cursor.readRow(row);
         assertThat(rows.put(row.getInt(0), row.getLong(1))).isNull();

@@ -50,6 +50,10 @@ public record BucketHistory(
     this(bucket, base, baseEndOffset, changes, endOffset, 0);
   }
 
+  public BucketHistory withStartVersion(long newStartVersion) {
+    return new BucketHistory(bucket, base, baseEndOffset, changes, endOffset, newStartVersion);
+  }
+
   /** Returns where the files end, and the changes from the hot log begin. */
   public long getColdEndOffset() {
     return getEndOffset(changes, baseEndOffset);

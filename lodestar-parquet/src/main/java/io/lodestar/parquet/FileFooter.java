@@ -3,6 +3,7 @@ package io.lodestar.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -159,6 +160,7 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
   }
 
   /** Returns the range that holds {@code slice}. */
+  @CanIgnoreReturnValue
   BucketRange getRange(FileSlice slice) throws CorruptFileException {
     BucketRange range = findRange(slice.bucket(), slice.startOffset());
     if (range == null || range.endOffset() < slice.endOffset()) {

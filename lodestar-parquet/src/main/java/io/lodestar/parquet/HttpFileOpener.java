@@ -1,6 +1,7 @@
 package io.lodestar.parquet;
 
 import com.google.common.base.Suppliers;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -96,13 +97,15 @@ public final class HttpFileOpener implements FileOpener {
           fileName + " is deleted or its URL has expired: HTTP status " + status);
     }
     if (status / 100 != 2 || body.getReceivedLength() != length) {
-      throw new IOException(
+      String problem =
           "HTTP status "
               + status
               + " with "
               + body.getReceivedLength()
               + " bytes; expected "
-              + length);
+              + length;
+      boolean isTruncated = status == 416 || (status == 206 && body.getReceivedLength() < length);
+      throw isTruncated ? new EOFException(problem) : new IOException(problem);
     }
   }
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.Closeable;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Callable;
@@ -21,7 +23,11 @@ final class OpenFile implements Closeable {
   /** Opens the file of {@code slice}. */
   OpenFile(FileOpener opener, FileSlice slice) throws IOException {
     this.slice = slice;
-    source = opener.open(slice.location(), slice.fileLength());
+    try {
+      source = opener.open(slice.location(), slice.fileLength());
+    } catch (IOException e) {
+      throw classifyFailure(e);
+    }
   }
 
   /** Waits for a read, and throws the exception that it failed with. */
@@ -81,6 +87,8 @@ final class OpenFile implements Closeable {
               throw new IOException(getName() + " is closed");
             }
             result.complete(read.call());
+          } catch (IOException e) {
+            result.completeExceptionally(classifyFailure(e));
           } catch (Throwable e) {
             result.completeExceptionally(e);
           }
@@ -92,5 +100,16 @@ final class OpenFile implements Closeable {
       executor.execute(task);
     }
     return result;
+  }
+
+  private IOException classifyFailure(IOException failure) {
+    if (failure instanceof FileNotFoundException) {
+      return new UnreadableFileException(
+          getName(), "missing file: " + failure.getMessage(), failure);
+    }
+    return failure instanceof EOFException || failure.getCause() instanceof EOFException
+        ? new UnreadableFileException(
+            getName(), getName() + " is shorter than its " + slice.fileLength() + " bytes", failure)
+        : failure;
   }
 }

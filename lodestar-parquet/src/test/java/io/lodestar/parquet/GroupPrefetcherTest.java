@@ -121,7 +121,8 @@ class GroupPrefetcherTest {
                   changeCount.addAndGet(reader.readBatch().changeCount());
                 }
               })
-          .isInstanceOf(FileNotFoundException.class);
+          .isExactlyInstanceOf(UnreadableFileException.class)
+          .hasCauseInstanceOf(FileNotFoundException.class);
     }
     assertThat(changeCount).hasValue(7 * 3 * 10);
   }

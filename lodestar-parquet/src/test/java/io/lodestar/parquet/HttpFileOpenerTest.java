@@ -65,7 +65,8 @@ class HttpFileOpenerTest {
   void reportsAnExpiredUrlWithoutRetryingOrRevealingItsSignature() {
     faults.add(Fault.EXPIRED);
     assertThatThrownBy(() -> readChanges(Duration.ofSeconds(30)))
-        .isInstanceOf(FileNotFoundException.class)
+        .isExactlyInstanceOf(UnreadableFileException.class)
+        .hasCauseInstanceOf(FileNotFoundException.class)
         .hasMessageContaining("403")
         .hasMessageNotContaining("secret");
   }

@@ -10,14 +10,17 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Looks at a table's objects directly, without any node and without a cache. */
 public record BlobInspector(BlobStore blobs, TableInfo table) {
@@ -35,6 +38,37 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
 
   TableStore openStore() {
     return new HistoryStore(blobs, 0).getTable(table.uuid());
+  }
+
+  /**
+   * Deletes, truncates and corrupts the newest bases of buckets 0, 1 and 2, and returns their
+   * names.
+   */
+  List<String> damageNewestBases() {
+    TableStore store = openStore();
+    var index =
+        new RangeIndex(store, store.readHead(store.readMarker(store.findLatestSequence()).head()));
+    List<String> names =
+        IntStream.range(0, 3)
+            .mapToObj(bucket -> index.findBase(bucket, Long.MAX_VALUE).files().getFirst().name())
+            .toList();
+    List<String> blobNames = Lists.transform(names, store::getBlobName);
+    blobs.delete(List.of(blobNames.get(0)));
+    blobs.write(blobNames.get(1), Arrays.copyOf(blobs.read(blobNames.get(1)), 100));
+    byte[] content = blobs.read(blobNames.get(2));
+    content[100] ^= 1;
+    blobs.write(blobNames.get(2), content);
+    return names;
+  }
+
+  void awaitReplacement(List<String> names) {
+    awaitMarker(
+        "the damaged files are replaced",
+        marker -> {
+          Set<String> reachable = new HashSet<>();
+          openStore().forEachReachable(marker.head(), reachable::add);
+          return Collections.disjoint(reachable, names);
+        });
   }
 
   /** Waits until the newest head satisfies {@code condition}. */

@@ -202,6 +202,26 @@ class HistoryMaintenanceIT {
   }
 
   @Test
+  void scanAndRestoreRecoverFromDamagedBases() {
+    try (ModelTable model = ModelTable.create(cluster, "damaged", Map.of())) {
+      model.writeRandomRows(1000);
+      model.awaitColdOnly();
+      BlobInspector inspector = BlobInspector.of(cluster, model);
+      inspector.awaitMaintenance();
+      List<String> damagedNames = inspector.damageNewestBases();
+      model.verifyScan(model.getEndOffsets());
+      inspector.awaitReplacement(damagedNames);
+
+      damagedNames = inspector.damageNewestBases();
+      model.getClient().getAdmin().restoreTable("damaged_copy", "damaged", null, 0);
+      try (ModelTable copy = model.openCopy(cluster, "damaged_copy", model.getEndOffsets())) {
+        copy.verifyViews();
+      }
+      inspector.awaitReplacement(damagedNames);
+    }
+  }
+
+  @Test
   void invalidRetentionIsRefused() {
     try (Lodestar client = Lodestar.connectToCluster(cluster.getServers())) {
       TableSpec spec =

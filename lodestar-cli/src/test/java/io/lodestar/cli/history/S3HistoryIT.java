@@ -43,7 +43,11 @@ class S3HistoryIT {
         model.awaitColdOnly();
       }
       model.verifyViews();
-      new BlobInspector(blobs, model.getTable().getInfo()).awaitMaintenance();
+      var inspector = new BlobInspector(blobs, model.getTable().getInfo());
+      inspector.awaitMaintenance();
+      List<String> damagedNames = inspector.damageNewestBases();
+      model.verifyScan(model.getEndOffsets());
+      inspector.awaitReplacement(damagedNames);
 
       var opener = new HttpFileOpener(Duration.ofMillis(500));
       var openCount = new AtomicInteger();

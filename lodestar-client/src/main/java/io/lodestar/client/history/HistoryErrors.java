@@ -7,6 +7,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.parquet.CorruptFileException;
+import io.lodestar.parquet.LostBaseException;
 import java.io.Closeable;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -42,7 +43,9 @@ final class HistoryErrors {
    */
   static boolean isRetriable(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
-    return cause instanceof IOException && !(cause instanceof CorruptFileException);
+    return cause instanceof IOException
+        && !(cause instanceof CorruptFileException)
+        && !(cause instanceof LostBaseException);
   }
 
   static LodestarException convertFailure(TableInfo table, Throwable failure) {

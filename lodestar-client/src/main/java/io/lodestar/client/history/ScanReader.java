@@ -19,7 +19,9 @@ import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.AsOfReader;
+import io.lodestar.parquet.BaseFallback;
 import io.lodestar.parquet.BucketHistory;
+import io.lodestar.parquet.LostBaseException;
 import io.lodestar.parquet.PlanSlices;
 import io.lodestar.parquet.RowSelection;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -55,6 +57,8 @@ public final class ScanReader implements AutoCloseable {
   /** The buckets of the plan that is being read. */
   private final IntArrayList plannedBuckets = new IntArrayList();
 
+  private final List<BucketHistory> histories = new ArrayList<>();
+  private final BaseFallback fallback = new BaseFallback();
   private @Nullable AsOfReader rows;
   private int bucket = -1;
   private int rangeIndex;
@@ -180,12 +184,15 @@ public final class ScanReader implements AutoCloseable {
     }
     var request =
         new HistoryRpcs.PlanRequest(
-            HistoryRpcs.TableReference.of(table.getInfo()), ranges, HistoryRpcs.MAX_SLICE_COUNT);
+            HistoryRpcs.TableReference.of(table.getInfo()),
+            ranges,
+            HistoryRpcs.MAX_SLICE_COUNT,
+            fallback.getUnreadableBases());
     HistoryPlan plan = client.await(() -> client.call(HistoryRpcs.PLAN_SCAN, request));
     TablePosition end =
         PositionVerifier.verifyInHistory(
             table.getInfo(), getRemainingSplit().getEndOffsets(), plan.epochs());
-    List<BucketHistory> histories = new ArrayList<>();
+    histories.clear();
     plannedBuckets.clear();
     for (HistoryPlan.BucketPlan bucketPlan : plan.buckets()) {
       OffsetRange range = ranges.get(histories.size());
@@ -232,8 +239,14 @@ public final class ScanReader implements AutoCloseable {
           }
         });
     closeRows();
+    if (fallback.recordFailure(cause, histories)) {
+      backoff.recordProgress();
+      return;
+    }
     if (!HistoryErrors.isRetriable(cause) || !backoff.recordFailure()) {
-      throw HistoryErrors.convertFailure(table.getInfo(), cause);
+      throw HistoryErrors.convertFailure(
+          table.getInfo(),
+          fallback.isUnrecoverable(cause, histories) ? new LostBaseException(cause) : cause);
     }
     client.await(
         () ->

@@ -4,6 +4,8 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,22 @@ public final class HistoryRpcs {
     }
   }
 
-  /** Asks for at most {@code maxSliceCount} changelog slices for each of {@code ranges}. */
-  public record PlanRequest(TableReference table, List<OffsetRange> ranges, int maxSliceCount) {}
+  /**
+   * Asks for at most {@code maxSliceCount} changelog slices for each of {@code ranges}.
+   *
+   * @param unreadableBases by bucket, the end offset of a base that the caller could not read. A
+   *     scan is planned from an older one, unless retention has left none, and the cluster repairs
+   *     the base.
+   */
+  public record PlanRequest(
+      TableReference table,
+      List<OffsetRange> ranges,
+      int maxSliceCount,
+      SortedMap<Integer, Long> unreadableBases) {
+    public PlanRequest(TableReference table, List<OffsetRange> ranges, int maxSliceCount) {
+      this(table, ranges, maxSliceCount, new TreeMap<>());
+    }
+  }
 
   /** Asks where the first change with a timestamp of at least {@code timestampMicros} is. */
   public record TimeRequest(TableReference table, List<Integer> buckets, long timestampMicros) {}

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.lodestar.parquet.RangeSource;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -181,7 +183,14 @@ public final class BlobStore implements AutoCloseable {
   /** Returns {@code name} as a source for the readers of Parquet files. */
   public RangeSource openSource(String name) {
     return RangeSource.withExecutor(
-        (position, array, offset, length) -> readRange(name, position, array, offset, length),
+        (position, array, offset, length) -> {
+          try {
+            readRange(name, position, array, offset, length);
+          } catch (RuntimeException e) {
+            checkLength(name, position + length);
+            throw e;
+          }
+        },
         readExecutor);
   }
 
@@ -230,5 +239,15 @@ public final class BlobStore implements AutoCloseable {
 
   private SeekableInputStream openStream(String name) {
     return io.newInputFile(getLocation(name)).newStream();
+  }
+
+  /** Tells a missing or truncated object from a failure of the store, which is unchecked. */
+  private void checkLength(String name, long minLength) throws IOException {
+    if (!exists(name)) {
+      throw new FileNotFoundException(getLocation(name));
+    }
+    if (io.newInputFile(getLocation(name)).getLength() < minLength) {
+      throw new EOFException(getLocation(name));
+    }
   }
 }

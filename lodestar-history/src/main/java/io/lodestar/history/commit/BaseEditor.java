@@ -79,6 +79,21 @@ final class BaseEditor {
     writePages(edits, true);
   }
 
+  /** Replaces the files of those of {@code replacements} that have not been removed meanwhile. */
+  void replaceBases(List<Base> replacements) {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    for (Base replacement : replacements) {
+      edits
+          .computeIfAbsent(replacement.bucket(), this::readBases)
+          .replaceAll(
+              base ->
+                  base.endOffset() == replacement.endOffset()
+                      ? base.withFiles(replacement.files()).withSequence(parent.sequence() + 1)
+                      : base);
+    }
+    writePages(edits, true);
+  }
+
   void expireBases(long cutoff) {
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
     for (int bucket = 0; bucket < summaries.size(); bucket++) {

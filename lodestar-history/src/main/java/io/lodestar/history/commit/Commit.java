@@ -57,6 +57,10 @@ public record Commit(String headName, Head head) {
             bases.addBases(add.bases());
             yield DataOperations.OVERWRITE;
           }
+          case HistoryUpdate.ReplaceBases replace -> {
+            bases.replaceBases(replace.bases());
+            yield DataOperations.REPLACE;
+          }
           case HistoryUpdate.ExpireHistory expire -> {
             bases.expireBases(expire.cutoff());
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
@@ -79,7 +83,7 @@ public record Commit(String headName, Head head) {
           iceberg.addSnapshot(
               changelogTable, operation, segments.getManifests(), context.nowMicros());
     }
-    if (update instanceof HistoryUpdate.AddBases) {
+    if (update instanceof HistoryUpdate.AddBases || update instanceof HistoryUpdate.ReplaceBases) {
       snapshotTable =
           iceberg.addSnapshot(snapshotTable, operation, bases.getManifests(), context.nowMicros());
     }

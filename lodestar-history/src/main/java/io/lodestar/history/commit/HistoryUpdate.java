@@ -17,10 +17,8 @@ public sealed interface HistoryUpdate {
         switch (this) {
           case AppendFiles append -> Lists.transform(append.files(), ChangelogFile::name);
           case ReplaceSegments replace -> Lists.transform(replace.files(), ChangelogFile::name);
-          case AddBases add ->
-              add.bases().stream()
-                  .flatMap(base -> base.files().stream().map(Base.BaseFile::name))
-                  .toList();
+          case AddBases add -> listFileNames(add.bases());
+          case ReplaceBases replace -> listFileNames(replace.bases());
           case ExpireHistory _, StartEpochs _ -> List.of();
         };
     return fileNames.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
@@ -46,6 +44,13 @@ public sealed interface HistoryUpdate {
   /** Adds {@code bases} and thins the older ones of their buckets. */
   record AddBases(List<Base> bases) implements HistoryUpdate {}
 
+  /** Gives the bases with the same buckets and end offsets the files of {@code bases}. */
+  record ReplaceBases(List<Base> bases) implements HistoryUpdate {}
+
   /** Removes what lies below each bucket's newest base that is older than {@code cutoff}. */
   record ExpireHistory(long cutoff) implements HistoryUpdate {}
+
+  private static List<String> listFileNames(List<Base> bases) {
+    return bases.stream().flatMap(base -> base.files().stream().map(Base.BaseFile::name)).toList();
+  }
 }

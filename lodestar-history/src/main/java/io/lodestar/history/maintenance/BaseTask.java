@@ -8,23 +8,27 @@ import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.ObjectNames;
-import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.BucketChunks;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.AsOfReader;
-import io.lodestar.parquet.BaseWriter;
-import io.lodestar.parquet.FileSummary;
+import io.lodestar.parquet.LostBaseException;
 import io.lodestar.parquet.RowCursor;
+import io.lodestar.parquet.UnreadableFileException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Writes a base at the tiered offset of each of {@code buckets}. */
+/**
+ * Writes a base at the tiered offset of each of {@code buckets}. A bucket with an unreadable file
+ * that cannot be avoided is left out, so that it does not hold up the others.
+ */
 public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long targetFileBytes)
     implements MaintenanceTask {
+  private static final Logger LOG = LoggerFactory.getLogger(BaseTask.class);
+
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
     RangeIndex index = reader.openIndex(table);
@@ -33,7 +37,20 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
     BucketChunks.processChunks(
         buckets,
         bucket -> BasePolicy.countInputRows(index.getHead(), bucket),
-        chunk -> tryWriteBases(index, chunk, names, bases));
+        chunk -> {
+          try {
+            return tryWriteBases(index, chunk, names, bases);
+          } catch (LostBaseException | UnreadableFileException e) {
+            if (chunk.size() == 1) {
+              LOG.error(
+                  "Bucket {} of table '{}' gets no new base: {}",
+                  chunk.getFirst(),
+                  table.name(),
+                  e.getMessage());
+            }
+            return chunk.size() == 1;
+          }
+        });
     return new Result(List.of(), bases);
   }
 
@@ -47,7 +64,7 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
       endOffsets.put(bucket, head.tiered().offsets()[bucket]);
       buffers.put(bucket, new RowBuffer(bucket));
     }
-    try (AsOfReader rows = index.openRows(head.table().schema(), endOffsets)) {
+    try (RowCursor rows = index.openRows(head.table().schema(), endOffsets)) {
       if (chunk.size() == 1) {
         bases.add(writeBase(index, chunk.getFirst(), rows, names));
         return true;
@@ -67,28 +84,12 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
 
   private Base writeBase(RangeIndex index, int bucket, RowCursor rows, ObjectNames names)
       throws IOException {
-    TableStore store = index.getStore();
+
     Frontier tiered = index.getHead().tiered();
     long endOffset = tiered.offsets()[bucket];
-    List<Base.BaseFile> files = new ArrayList<>();
-    for (boolean hasRow = rows.next(); hasRow; ) {
-      String name = names.newBaseName();
-      long startOffset = files.isEmpty() ? 0 : files.getLast().endOffset();
-      try (OutputStream output = store.getBlobStore().create(store.getBlobName(name));
-          var writer = new BaseWriter(index.getHead().table().schema(), output)) {
-        writer.beginBucket(bucket, startOffset);
-        do {
-          writer.append(rows);
-          hasRow = rows.next();
-        } while (hasRow && writer.getLength() < targetFileBytes);
-        long fileEndOffset = hasRow ? rows.getVersion() : endOffset;
-        writer.endBucket(fileEndOffset);
-        FileSummary summary = writer.finish();
-        files.add(
-            new Base.BaseFile(
-                name, summary.length(), summary.rowCount(), startOffset, fileEndOffset));
-      }
-    }
+    var output = new BaseFiles.Output(index.getStore(), names, targetFileBytes);
+    List<Base.BaseFile> files =
+        BaseFiles.writeFiles(index.getHead().table().schema(), bucket, endOffset, rows, output);
     return new Base(bucket, endOffset, tiered.timestamps()[bucket], 0, files);
   }
 }

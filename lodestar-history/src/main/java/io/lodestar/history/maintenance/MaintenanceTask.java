@@ -17,13 +17,20 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = CompactionTask.class, name = "compact"),
   @JsonSubTypes.Type(value = BaseTask.class, name = "writeBases"),
+  @JsonSubTypes.Type(value = RepairTask.class, name = "repairBases"),
   @JsonSubTypes.Type(value = CollectionTask.class, name = "collect"),
   @JsonSubTypes.Type(value = PurgeTask.class, name = "purge"),
   @JsonSubTypes.Type(value = FindRestorePointTask.class, name = "findRestorePoint"),
   @JsonSubTypes.Type(value = CopyTask.class, name = "copy")
 })
 public sealed interface MaintenanceTask
-    permits CompactionTask, BaseTask, CollectionTask, PurgeTask, FindRestorePointTask, CopyTask {
+    permits CompactionTask,
+        BaseTask,
+        RepairTask,
+        CollectionTask,
+        PurgeTask,
+        FindRestorePointTask,
+        CopyTask {
   /** The files that a task wrote, for the controller to commit. */
   record Result(List<ChangelogFile> files, List<Base> bases, @Nullable RestorePoint restorePoint) {
     public static final Result EMPTY = new Result(List.of(), List.of());

@@ -21,6 +21,10 @@ public record Base(
     return new Base(bucket, endOffset, timestamp, newSequence, files);
   }
 
+  public Base withFiles(List<BaseFile> newFiles) {
+    return new Base(bucket, endOffset, timestamp, sequence, newFiles);
+  }
+
   public long countRows() {
     return files.stream().mapToLong(BaseFile::rowCount).sum();
   }

@@ -15,9 +15,15 @@ public final class HistoryStore {
   private static final String NAME_DIRECTORY = "names";
 
   private final BlobStore blobs;
+  private final DamageListener damageListener;
   private final Cache<String, TableStore.CachedObject> cache;
 
   public HistoryStore(BlobStore blobs, long cacheBytes) {
+    this(blobs, cacheBytes, DamageListener.NONE);
+  }
+
+  public HistoryStore(BlobStore blobs, long cacheBytes, DamageListener damageListener) {
+    this.damageListener = damageListener;
     this.blobs = blobs;
     cache =
         CacheBuilder.newBuilder()
@@ -32,7 +38,7 @@ public final class HistoryStore {
   }
 
   public TableStore getTable(UUID tableUuid) {
-    return new TableStore(blobs, cache, tableUuid);
+    return new TableStore(blobs, cache, tableUuid, damageListener);
   }
 
   /** Lets {@link #findTables} find a table, without a listing of all its objects. */

@@ -10,11 +10,14 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.history.blob.BlobStore;
+import io.lodestar.parquet.FileOpener;
+import io.lodestar.parquet.FileSlice;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -36,8 +39,16 @@ public final class TableStore {
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
   private final String directory;
+  private final UUID tableUuid;
+  private final DamageListener damageListener;
 
-  TableStore(BlobStore blobs, Cache<String, CachedObject> cache, UUID tableUuid) {
+  TableStore(
+      BlobStore blobs,
+      Cache<String, CachedObject> cache,
+      UUID tableUuid,
+      DamageListener damageListener) {
+    this.tableUuid = tableUuid;
+    this.damageListener = damageListener;
     this.blobs = blobs;
     this.cache = cache;
     directory = "tables/" + tableUuid;
@@ -59,6 +70,31 @@ public final class TableStore {
 
   public String getLocation(String name) {
     return blobs.getLocation(getBlobName(name));
+  }
+
+  /** Returns an opener for the results of {@link #getLocation}. */
+  public FileOpener createOpener() {
+    int prefixLength = getLocation("").length();
+    return (location, _) -> blobs.openSource(getBlobName(location.substring(prefixLength)));
+  }
+
+  /** Returns the files of a base of {@code bucket} as slices, for {@link #createOpener}. */
+  public List<FileSlice> getSlices(int bucket, List<Base.BaseFile> files) {
+    return files.stream()
+        .map(
+            file ->
+                new FileSlice(
+                    getLocation(file.name()),
+                    file.length(),
+                    bucket,
+                    file.startOffset(),
+                    file.endOffset()))
+        .toList();
+  }
+
+  /** Asks for the repair of one base of each of some buckets, by its end offset. */
+  public void reportUnreadableBases(SortedMap<Integer, Long> endOffsets) {
+    damageListener.onUnreadableBases(tableUuid, endOffsets);
   }
 
   public Head readHead(String name) {
@@ -103,7 +139,7 @@ public final class TableStore {
         () -> {
           byte[] prefix = new byte[segment.frontierLength()];
           blobs.readRange(getBlobName(segment.index()), 0, prefix, 0, prefix.length);
-          return SegmentIndex.decodeFrontier(prefix, prefix.length);
+          return decodeIndex(segment, () -> SegmentIndex.decodeFrontier(prefix, prefix.length));
         },
         frontier -> 2 * Long.BYTES * frontier.offsets().length);
   }
@@ -198,7 +234,17 @@ public final class TableStore {
   }
 
   private SegmentIndex loadIndex(Segment segment) {
-    return SegmentIndex.decode(blobs.read(getBlobName(segment.index())), segment.frontierLength());
+    byte[] bytes = blobs.read(getBlobName(segment.index()));
+    return decodeIndex(segment, () -> SegmentIndex.decode(bytes, segment.frontierLength()));
+  }
+
+  private <T> T decodeIndex(Segment segment, Supplier<T> decoder) {
+    try {
+      return decoder.get();
+    } catch (MalformedDataException e) {
+      throw new MalformedDataException(
+          getLocation(segment.index()) + " is damaged: " + e.getMessage(), e);
+    }
   }
 
   private Iterable<String> list(String subdirectory) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -58,7 +59,18 @@ public final class Planner {
   }
 
   public HistoryPlan planScan(List<OffsetRange> ranges, int maxSliceCount) {
-    return planBuckets(ranges, range -> planRows(range.bucket(), range.endOffset(), maxSliceCount));
+    return planScan(ranges, maxSliceCount, Map.of());
+  }
+
+  /** Avoids {@code unreadableBases}, as {@link HistoryRpcs.PlanRequest} describes. */
+  public HistoryPlan planScan(
+      List<OffsetRange> ranges, int maxSliceCount, Map<Integer, Long> unreadableBases) {
+    if (!unreadableBases.isEmpty()) {
+      index.getStore().reportUnreadableBases(new TreeMap<>(unreadableBases));
+    }
+    return planBuckets(
+        ranges,
+        range -> planRows(range.bucket(), range.endOffset(), maxSliceCount, unreadableBases));
   }
 
   public HistoryPlan planTime(List<Integer> buckets, long timestamp) {
@@ -76,11 +88,12 @@ public final class Planner {
     return new HistoryPlan(files, buckets, lifetime.toMillis(), head.listEpochs());
   }
 
-  private BucketPlan planRows(int bucket, long endOffset, int maxSliceCount) {
+  private BucketPlan planRows(
+      int bucket, long endOffset, int maxSliceCount, Map<Integer, Long> unreadableBases) {
     if (endOffset < getEarliestOffset(bucket)) {
       return planExpired(bucket, endOffset);
     }
-    Base base = index.findBase(bucket, endOffset);
+    Base base = index.findReadableBase(bucket, endOffset, unreadableBases);
     if (base == null) {
       return planRange(new OffsetRange(bucket, 0, endOffset), List.of(), maxSliceCount);
     }

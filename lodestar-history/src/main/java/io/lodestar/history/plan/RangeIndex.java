@@ -13,11 +13,12 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.parquet.AsOfReader;
+import io.lodestar.parquet.BaseFallback;
 import io.lodestar.parquet.BucketHistory;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.RowCursor;
 import io.lodestar.parquet.SliceOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,15 @@ public final class RangeIndex {
     return found;
   }
 
+  /**
+   * Like {@link #findBase}, but older than the bucket's end offset in {@code unreadableBases},
+   * unless retention has left no alternative.
+   */
+  @Nullable Base findReadableBase(int bucket, long offset, Map<Integer, Long> unreadableBases) {
+    long maxOffset = Math.min(offset, unreadableBases.getOrDefault(bucket, Long.MAX_VALUE) - 1);
+    return findBase(bucket, Math.max(maxOffset, head.earliestOffsets()[bucket]));
+  }
+
   /** Returns the base at the bucket's earliest offset, or null if nothing has expired. */
   public @Nullable Base findEarliestBase(int bucket) {
     long earliestOffset = head.earliestOffsets()[bucket];
@@ -128,24 +138,30 @@ public final class RangeIndex {
   }
 
   /** Opens the rows of {@code bucket} that are live after its changes below {@code endOffset}. */
-  public AsOfReader openRows(Schema schema, int bucket, long endOffset) {
+  public RowCursor openRows(Schema schema, int bucket, long endOffset) {
     return openRows(schema, Map.of(bucket, endOffset));
   }
 
   /** Opens the rows of some buckets that are live after the changes below their end offsets. */
-  public AsOfReader openRows(Schema schema, Map<Integer, Long> endOffsets) {
-    List<BucketHistory> histories = new ArrayList<>();
-    endOffsets.forEach((bucket, endOffset) -> histories.add(findHistory(bucket, endOffset)));
-    return new AsOfReader(createOpener(), schema, histories);
+  public RowCursor openRows(Schema schema, Map<Integer, Long> endOffsets) {
+    return new RecoveringRowCursor(this, schema, endOffsets, new BaseFallback());
   }
 
-  /** Returns slices whose locations are object names, for {@link #createOpener}. */
+  /** Opens the rows of {@code base} without its files. It must be above the earliest offset. */
+  public RowCursor recomputeRows(Base base) {
+    var fallback = new BaseFallback();
+    fallback.excludeBase(base.bucket(), base.endOffset());
+    return new RecoveringRowCursor(
+        this, head.table().schema(), Map.of(base.bucket(), base.endOffset()), fallback);
+  }
+
+  /** Returns the slices of {@code range}, for {@link #createOpener}. */
   public List<FileSlice> findSlices(OffsetRange range) {
     return findEntries(range, Integer.MAX_VALUE).stream()
         .map(
             entry ->
                 new FileSlice(
-                    entry.fileName(),
+                    store.getLocation(entry.fileName()),
                     entry.fileLength(),
                     range.bucket(),
                     Math.max(entry.range().startOffset(), range.startOffset()),
@@ -153,20 +169,16 @@ public final class RangeIndex {
         .toList();
   }
 
-  /** Returns an opener for the names of this table's objects. */
+  /** Returns an opener for the slices of this index. */
   public FileOpener createOpener() {
-    return (name, _) -> store.getBlobStore().openSource(store.getBlobName(name));
+    return store.createOpener();
   }
 
-  private BucketHistory findHistory(int bucket, long endOffset) {
+  BucketHistory findHistory(int bucket, long endOffset, Map<Integer, Long> unreadableBases) {
     checkReadable(bucket, endOffset);
-    Base base = findBase(bucket, endOffset);
+    Base base = findReadableBase(bucket, endOffset, unreadableBases);
     long baseEndOffset = base == null ? 0 : base.endOffset();
-    List<FileSlice> baseSlices = new ArrayList<>();
-    for (Base.BaseFile file : base == null ? List.<Base.BaseFile>of() : base.files()) {
-      baseSlices.add(
-          new FileSlice(file.name(), file.length(), bucket, file.startOffset(), file.endOffset()));
-    }
+    List<FileSlice> baseSlices = base == null ? List.of() : store.getSlices(bucket, base.files());
     List<FileSlice> changes = findSlices(new OffsetRange(bucket, baseEndOffset, endOffset));
     return new BucketHistory(bucket, baseSlices, baseEndOffset, changes, endOffset);
   }

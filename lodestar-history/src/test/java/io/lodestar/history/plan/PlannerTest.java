@@ -106,7 +106,7 @@ class PlannerTest {
     HistoryPlan.PlannedFile file = plan.files().getFirst();
     var slice =
         new FileSlice(
-            file.location(),
+            table.store.getLocation(file.location()),
             file.length(),
             bucket.bucket(),
             bucket.startOffset(),

@@ -8,17 +8,12 @@ import io.lodestar.history.HistoryReader;
 import io.lodestar.history.Retention;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
-import io.lodestar.history.maintenance.CopyTask;
 import io.lodestar.history.maintenance.FindRestorePointTask;
-import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.PurgeTask;
-import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Frontier;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,8 +28,8 @@ class HistoryCopierTest {
     TestTable source = createSource(retention);
     // Within a file, between two of a bucket's batches.
     long time = source.nowMicros - TimeUnit.MINUTES.toMicros(30) - 8500;
-    TableInfo whole = copyTable(source, Long.MAX_VALUE);
-    TableInfo earlier = copyTable(source, time);
+    TableInfo whole = source.restoreCopy(Long.MAX_VALUE);
+    TableInfo earlier = source.restoreCopy(time);
     source.runTask(new PurgeTask("stock", source.info.uuid()));
 
     HistoryReader reader = TestTable.createReader(io.openStore());
@@ -54,7 +49,7 @@ class HistoryCopierTest {
   @Test
   void expiredTimeIsRefused() throws IOException {
     TestTable source = createSource("1h");
-    assertThatThrownBy(() -> copyTable(source, TestTable.START_MICROS))
+    assertThatThrownBy(() -> source.restoreCopy(TestTable.START_MICROS))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("retention has removed");
   }
@@ -82,26 +77,5 @@ class HistoryCopierTest {
     }
     source.collectGarbage();
     return source;
-  }
-
-  private static TableInfo copyTable(TestTable source, long maxTimestamp) throws IOException {
-    var copy =
-        new TableInfo(
-            2, new UUID(source.random.nextLong(), 2), "copy", TestTable.SCHEMA, 4, 3, Map.of());
-    RestorePoint point =
-        source
-            .runTask(new FindRestorePointTask(source.info.uuid().toString(), maxTimestamp, null))
-            .restorePoint();
-    var copier =
-        new HistoryCopier(
-            source.reader.getStore(), point, copy.uuid(), source.options, source.nowMicros, 1);
-    while (!copier.isFinished()) {
-      List<MaintenanceTask.Result> results = new ArrayList<>();
-      for (CopyTask task : copier.planStep()) {
-        results.add(source.runTask(task));
-      }
-      copier.commitStep(results);
-    }
-    return copy;
   }
 }

@@ -3,12 +3,14 @@ package io.lodestar.server.history;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerContext;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The history work of the controller's leader. None of its state is replicated: a successor starts
@@ -47,6 +49,14 @@ final class HistoryLeader {
 
   DropRetention getDropRetention() {
     return dropRetention;
+  }
+
+  /** Ignores a report about another cluster's table, which a restore can read. */
+  CompletableFuture<Empty> addDamageReport(BaseRepairer.Report report) {
+    tables.values().stream()
+        .filter(work -> work.publisher().getTable().uuid().equals(report.tableUuid()))
+        .forEach(work -> work.maintenance().getRepairer().addReport(report));
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   TableRestorer getRestorer() {

@@ -41,6 +41,8 @@ final class HistoryModule implements ControllerModule {
   public void start(ControllerContext context) {
     controller = context;
     context.registerLeaderRpc(
+        BaseRepairer.REPORT_BASES, (report, _) -> getLeader().addDamageReport(report));
+    context.registerLeaderRpc(
         TieringRpcs.BEGIN_FILE, (request, _) -> getPublisher(request.tableId()).beginFile(request));
     context.registerLeaderRpc(
         TieringRpcs.OFFER_FILE, (request, _) -> getPublisher(request.tableId()).offerFile(request));

@@ -12,6 +12,8 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerModule;
 import io.lodestar.server.node.NodeContext;
+import java.util.SortedMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +28,7 @@ public final class HistoryService {
   private static final int OFFER_THREAD_COUNT = 8;
   private static final int COMMIT_THREAD_COUNT = 4;
   private static final int MAX_ACTIVE_READ_COUNT = 1024;
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -58,7 +61,8 @@ public final class HistoryService {
     var store =
         new HistoryStore(
             blobs.requireIdentity(node.metadata().get().clusterId()),
-            HistoryStore.DEFAULT_CACHE_BYTES);
+            HistoryStore.DEFAULT_CACHE_BYTES,
+            this::reportUnreadableBases);
     reader =
         new HistoryReader(
             store,
@@ -146,6 +150,14 @@ public final class HistoryService {
 
   Executor getCommitExecutor() {
     return commitExecutor;
+  }
+
+  private void reportUnreadableBases(UUID tableUuid, SortedMap<Integer, Long> endOffsets) {
+    node.controller()
+        .callLeader(
+            BaseRepairer.REPORT_BASES,
+            new BaseRepairer.Report(tableUuid, endOffsets),
+            REPORT_TIMEOUT_NANOS);
   }
 
   private static RpcException convertReadFailure(Throwable failure) {

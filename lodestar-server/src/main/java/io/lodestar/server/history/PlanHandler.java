@@ -51,7 +51,9 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
-                planner -> planner.planScan(request.ranges(), request.maxSliceCount())));
+                planner ->
+                    planner.planScan(
+                        request.ranges(), request.maxSliceCount(), request.unreadableBases())));
     server.register(
         HistoryRpcs.PLAN_TIME,
         (request, context) ->

@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import com.google.common.collect.TreeMultiset;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
@@ -15,7 +16,9 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.server.concurrent.Backoff;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts one table's compaction, base writing and retention when they are due. */
@@ -27,6 +30,7 @@ final class TableMaintenance {
   private final Backoff baseBackoff;
   private final TreeMultiset<Long> jobStamps = TreeMultiset.create();
   private final BitSet busyBuckets = new BitSet();
+  private final BaseRepairer repairer;
   private int baseJobCount;
   private boolean compacting;
   private boolean expiring;
@@ -36,10 +40,15 @@ final class TableMaintenance {
     this.context = context;
     this.publisher = publisher;
     this.dispatcher = dispatcher;
+    repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
     compactionBackoff = new Backoff(context.getLoop(), "Compaction" + suffix, tickNanos);
     baseBackoff = new Backoff(context.getLoop(), "Writing bases" + suffix, tickNanos);
+  }
+
+  BaseRepairer getRepairer() {
+    return repairer;
   }
 
   /** Returns whether a job is in progress that started before commit {@code sequence}. */
@@ -58,6 +67,7 @@ final class TableMaintenance {
     if (!compacting && !expiring) {
       startCompactionOrExpiry(head, nowMicros);
     }
+    repairer.poll(head);
     if (!baseBackoff.isWaiting()) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.
       int maxJobCount = Math.ceilDiv(dispatcher.countWorkers(), 2) - baseJobCount;
@@ -132,16 +142,35 @@ final class TableMaintenance {
     baseJobCount++;
     jobStamps.add(stamp);
     buckets.forEach(busyBuckets::set);
+    Set<Integer> skippedBuckets = new HashSet<>();
     dispatcher
         .submitTask(
             new BaseTask(head.table(), stamp, buckets, context.getOptions().targetFileBytes()))
-        .thenCompose(result -> publisher.submitUpdate(new HistoryUpdate.AddBases(result.bases())))
+        .thenCompose(
+            result -> {
+              skippedBuckets.addAll(buckets);
+              result.bases().forEach(base -> skippedBuckets.remove(base.bucket()));
+              return result.bases().isEmpty()
+                  ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                  : publisher.submitUpdate(new HistoryUpdate.AddBases(result.bases()));
+            })
         .whenComplete(
             (_, failure) -> {
               baseJobCount--;
               jobStamps.remove(stamp);
-              buckets.forEach(busyBuckets::clear);
+              buckets.forEach(bucket -> releaseBucket(bucket, skippedBuckets.contains(bucket)));
               baseBackoff.recordOutcome(failure);
             });
+  }
+
+  /** A bucket that was skipped for an unreadable file would otherwise be due again at once. */
+  private void releaseBucket(int bucket, boolean wasSkipped) {
+    if (wasSkipped) {
+      context
+          .getLoop()
+          .schedule(context.getOptions().baseInterval().toNanos(), () -> busyBuckets.clear(bucket));
+    } else {
+      busyBuckets.clear(bucket);
+    }
   }
 }

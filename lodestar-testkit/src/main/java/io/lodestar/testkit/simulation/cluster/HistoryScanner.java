@@ -9,6 +9,7 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.parquet.AsOfReader;
+import io.lodestar.parquet.BaseFallback;
 import io.lodestar.parquet.BucketHistory;
 import io.lodestar.parquet.PlanSlices;
 import io.lodestar.testkit.simulation.Simulation;
@@ -33,6 +34,7 @@ final class HistoryScanner {
   private final Table table;
   private final ClientContext client;
   private final ClientHistory history;
+  private BaseFallback fallback = new BaseFallback();
 
   HistoryScanner(Simulation simulation, Table table, ClientHistory history) {
     this.simulation = simulation;
@@ -55,7 +57,8 @@ final class HistoryScanner {
         new HistoryRpcs.PlanRequest(
             HistoryRpcs.TableReference.of(table.getInfo()),
             List.of(new OffsetRange(bucket, 0, endOffset)),
-            HistoryRpcs.MAX_SLICE_COUNT);
+            HistoryRpcs.MAX_SLICE_COUNT,
+            fallback.getUnreadableBases());
     return client
         .call(HistoryRpcs.PLAN_SCAN, request)
         .thenApply(plan -> readPlan(plan, endOffset))
@@ -84,8 +87,10 @@ final class HistoryScanner {
         }
       }
     } catch (IOException e) {
+      fallback.recordFailure(e, List.of(files));
       return false;
     }
+    fallback = new BaseFallback();
     history.recordScan(new ScanRecord(bucketPlan.bucket(), endOffset, rows));
     return true;
   }

@@ -1,0 +1,179 @@
+package io.lodestar.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.maintenance.RepairTask;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.parquet.CorruptFileException;
+import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.FileVerifier;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DamagedHistoryTest {
+  enum Damage {
+    DELETED,
+    TRUNCATED,
+    BIT_FLIPPED
+  }
+
+  private final MemoryFileIO io = new MemoryFileIO();
+  private final TestTable table = new TestTable(io.openStore(), 3, 5, Map.of());
+
+  @BeforeEach
+  void writeHistory() throws IOException {
+    tierChanges();
+    addBases();
+    tierChanges();
+    addBases();
+    table.tierChanges();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readsAndNewBasesAvoidDamagedBases(Damage damage) throws IOException {
+    // With the last file damaged, a reader has already returned rows of the base.
+    table
+        .store
+        .readBasePage(table.getHead(), 0)
+        .bases()
+        .forEach(base -> damageFile(base.files().getLast().name(), damage));
+    table.verifyHistory(table.openIndex());
+    tierChanges();
+    assertThat(addBases()).hasSize(3);
+    table.verifyHistory(table.openIndex());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreRecomputesDamagedBase(Damage damage) throws IOException {
+    damageFile(getNewestBase(1).files().getLast().name(), damage);
+    RangeIndex copy = table.reader.openIndex(table.restoreCopy(Long.MAX_VALUE));
+    verifyBaseFiles(copy);
+    table.verifyHistory(copy);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoreNamesDamagedChangelogFile(Damage damage) {
+    String name =
+        table.store.readIndex(table.getHead().segments().getFirst()).getFileNames().getFirst();
+    damageFile(name, damage);
+    assertThatThrownBy(() -> table.restoreCopy(Long.MAX_VALUE))
+        .hasMessageContaining(table.store.getLocation(name));
+  }
+
+  @Test
+  void restoreDetectsDamagedCopy() {
+    io.setFaultInjector(
+        (operation, location) -> {
+          if (operation == MemoryFileIO.Operation.WRITE_RESPONSE && location.endsWith(".parquet")) {
+            io.getObjects().get(location)[10] ^= 1;
+          }
+          return false;
+        });
+    assertThatThrownBy(() -> table.restoreCopy(Long.MAX_VALUE))
+        .hasMessageContainingAll("cannot copy", "checksum");
+  }
+
+  @Test
+  void repairReplacesOnlyTheDamagedBase() throws IOException {
+    damageFile(getNewestBase(1).files().getFirst().name(), Damage.BIT_FLIPPED);
+    List<Base> repaired = repairNewestBases();
+    assertThat(repaired).extracting(Base::bucket).containsExactly(1);
+    table.commitUpdate(new HistoryUpdate.ReplaceBases(repaired));
+    table.collectGarbage();
+    verifyBaseFiles(table.openIndex());
+    table.verifyHistory(table.openIndex());
+  }
+
+  @Test
+  void baseWhoseChangesExpiredFailsWithItsName() throws IOException {
+    table.commitUpdate(new HistoryUpdate.ExpireHistory(Long.MAX_VALUE));
+    String name = getNewestBase(1).files().getFirst().name();
+    damageFile(name, Damage.DELETED);
+    String[] expectedParts = {table.store.getLocation(name), "cannot be recomputed"};
+
+    assertThatThrownBy(() -> table.verifyHistory(table.openIndex()))
+        .hasMessageContainingAll(expectedParts);
+    assertThatThrownBy(() -> table.restoreCopy(Long.MAX_VALUE))
+        .hasMessageContainingAll(expectedParts);
+    assertThatThrownBy(this::repairNewestBases).hasMessageContainingAll(expectedParts);
+    tierChanges();
+    assertThat(addBases()).extracting(Base::bucket).containsExactly(0, 2);
+  }
+
+  @Test
+  void verifierCoversEveryByte() {
+    FileSlice slice = table.store.getSlices(0, getNewestBase(0).files()).getFirst();
+    byte[] content = io.getObjects().get(slice.location());
+    for (int position = 0; position < content.length; position++) {
+      content[position] ^= 1;
+      assertThatThrownBy(
+              () -> FileVerifier.verifyFile(table.store.createOpener(), slice), "byte %d", position)
+          .isInstanceOf(CorruptFileException.class);
+      content[position] ^= 1;
+    }
+  }
+
+  private void tierChanges() throws IOException {
+    for (int round = 0; round < 15; round++) {
+      table.tierChanges();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private List<Base> addBases() throws IOException {
+    List<Base> bases =
+        table
+            .runTask(new BaseTask(table.info, table.getHead().sequence(), List.of(0, 1, 2), 0))
+            .bases();
+    table.commitUpdate(new HistoryUpdate.AddBases(bases));
+    return bases;
+  }
+
+  private List<Base> repairNewestBases() throws IOException {
+    var endOffsets =
+        ImmutableSortedMap.of(0, getNewestBase(0).endOffset(), 1, getNewestBase(1).endOffset());
+    return table
+        .runTask(new RepairTask(table.info, table.getHead().sequence(), endOffsets))
+        .bases();
+  }
+
+  private Base getNewestBase(int bucket) {
+    Base base = table.openIndex().findBase(bucket, Long.MAX_VALUE);
+    assertThat(base.files()).hasSizeGreaterThan(1);
+    return base;
+  }
+
+  private void damageFile(String name, Damage damage) {
+    String location = table.store.getLocation(name);
+    byte[] content = io.getObjects().get(location);
+    switch (damage) {
+      case DELETED -> io.getObjects().remove(location);
+      case TRUNCATED -> io.getObjects().put(location, Arrays.copyOf(content, content.length / 2));
+      case BIT_FLIPPED -> content[100] ^= 1;
+    }
+  }
+
+  private static void verifyBaseFiles(RangeIndex index) throws IOException {
+    for (Base base : index.getStore().readBasePage(index.getHead(), 0).bases()) {
+      for (FileSlice slice : index.getStore().getSlices(base.bucket(), base.files())) {
+        FileVerifier.verifyFile(index.createOpener(), slice);
+      }
+    }
+  }
+}
