@@ -180,7 +180,8 @@ final class SimulatedConnection implements Connection {
 
   private void addPacket(byte @Nullable [] frame) {
     long lostFrameCount = network.getLostFrameCount();
-    packets.add(new Packet(network.drawArrivalNanos(), frame));
+    long delayNanos = frame == null ? 0 : process.getHost().frameDelayNanos.applyAsLong(frame);
+    packets.add(new Packet(network.drawArrivalNanos() + delayNanos, frame));
     if (network.getLostFrameCount() > lostFrameCount) {
       recoveryEndNanos = packets.getLast().arrivalNanos;
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** A machine: what outlives the processes on it. */
@@ -17,6 +18,7 @@ public final class SimulatedHost {
   final Set<String> blockedTargets = new HashSet<>();
 
   boolean powered;
+  ToLongFunction<byte[]> frameDelayNanos = _ -> 0;
   long clockOffsetMicros;
   private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
 
@@ -32,6 +34,14 @@ public final class SimulatedHost {
   /** Makes each blocking task take between a quarter of {@code latency} and all of it. */
   public void setIoLatency(Duration latency) {
     maxIoNanos = Math.max(MIN_IO_NANOS, latency.toNanos());
+  }
+
+  /**
+   * Delays each frame that this host sends, and those behind it, by what {@code delayNanos} returns
+   * for it.
+   */
+  public void setFrameDelay(ToLongFunction<byte[]> delayNanos) {
+    frameDelayNanos = delayNanos;
   }
 
   public void resetIoLatency() {

@@ -97,6 +97,16 @@ public final class SimulatedNetwork {
 
   public void heal() {
     hosts.values().forEach(host -> host.blockedTargets.clear());
+    resumeDeliveries();
+  }
+
+  /** Ends one {@link #block}. */
+  public void unblock(String sourceHost, String targetHost) {
+    getHost(sourceHost).blockedTargets.remove(targetHost);
+    resumeDeliveries();
+  }
+
+  private void resumeDeliveries() {
     for (SimulatedConnection connection : blockedConnections) {
       connection.scheduleDelivery(simulation.getNanoTime() + random.nextLong(RETRANSMISSION_NANOS));
     }

@@ -106,11 +106,18 @@ public final class SimulatedCluster {
 
   /** Starts a production client on a host of its own. */
   public SimulatedClient startClient(Duration requestTimeout) {
+    return startClient(requestTimeout, nodes.getFirst());
+  }
+
+  /** Starts a client that asks {@code firstNode} before the other nodes. */
+  public SimulatedClient startClient(Duration requestTimeout, SimulatedNode firstNode) {
+    List<Address> addresses = new ArrayList<>(listAddresses(nodes.size()));
+    Collections.rotate(addresses, 1 - firstNode.getId());
     String host = "client" + ++clientCount;
     SimulatedProcess process = simulation.startProcess(host);
     Lodestar client =
         Lodestar.connectToCluster(
-            ClientConfig.of(listAddresses(nodes.size())).withRequestTimeout(requestTimeout),
+            ClientConfig.of(addresses).withRequestTimeout(requestTimeout),
             process,
             process.newEventLoop("client"));
     client.getContext().setFileOpener(this::openBlob);

@@ -10,6 +10,7 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -66,6 +67,7 @@ public final class RandomRun {
             && replicaCount == 3
             && nodeCount > 3;
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
+    boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
     boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
     boolean losesMajority =
         !movesDuringLoss
@@ -121,11 +123,15 @@ public final class RandomRun {
       faults =
           new FaultSchedule(
               cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
-      simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20)));
+      Optional<NameReuse> nameReuse =
+          reusesName ? Optional.of(new NameReuse(cluster)) : Optional.empty();
+      simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20) + (reusesName ? 15 : 0)));
+      nameReuse.ifPresent(NameReuse::stop);
       faults.stop();
       simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
       load.stop();
       workload.verify();
+      nameReuse.ifPresent(NameReuse::verify);
     } catch (RuntimeException | AssertionError e) {
       logger.info("Replicas at the failure:{}", cluster.describeReplicas());
       throw e;

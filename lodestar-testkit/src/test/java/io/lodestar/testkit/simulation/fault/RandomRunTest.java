@@ -40,6 +40,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithReusedTableNameKeepThePromises() {
+    LongStream.range(40, 48).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
