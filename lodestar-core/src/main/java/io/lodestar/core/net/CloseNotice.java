@@ -3,6 +3,7 @@ package io.lodestar.core.net;
 import com.google.common.base.Ascii;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -21,23 +22,42 @@ final class CloseNotice extends IOException {
     this.permanent = permanent;
   }
 
-  static CloseNotice decode(byte[] body) {
+  static CloseNotice decode(byte[] body) throws DamagedFrameException {
     var reader = new ByteReader(body);
     boolean permanent = reader.readBoolean();
-    return new CloseNotice(reader.readString(), permanent);
+    String reason = reader.readString();
+    if (!reader.hasRemaining()) {
+      return new CloseNotice(reason + " (the server runs release 0.2.0 or earlier)", permanent);
+    }
+    if (Checksums.computeCrc32c(body, 0, reader.getPosition()) != reader.readInt()) {
+      throw new DamagedFrameException("a close notice");
+    }
+    return new CloseNotice(reason, permanent);
   }
 
   boolean isPermanent() {
     return permanent;
   }
 
-  /** Returns the notice with its negative length prefix. */
+  /** Returns the notice as the answer to a handshake, with its negative length prefix. */
   ByteBuf encode() {
-    var frame = new ByteWriter();
-    frame.reserve(Integer.BYTES);
-    frame.writeBoolean(permanent);
-    frame.writeString(Ascii.truncate(String.valueOf(getMessage()), MAX_MESSAGE_CHARS, "..."));
-    frame.setInt(0, Integer.BYTES - frame.getLength());
-    return Unpooled.wrappedBuffer(frame.toByteArray());
+    byte[] body = encodeBody();
+    return Unpooled.buffer().writeIntLE(-body.length).writeBytes(body);
+  }
+
+  /** Returns the notice as a frame of an established connection. */
+  ByteBuf encodeFrame() {
+    byte[] body = encodeBody();
+    ByteBuf frame = Unpooled.buffer();
+    FrameDecoder.writeFrame(frame, body, 0, -body.length);
+    return frame;
+  }
+
+  private byte[] encodeBody() {
+    var body = new ByteWriter();
+    body.writeBoolean(permanent);
+    body.writeString(Ascii.truncate(String.valueOf(getMessage()), MAX_MESSAGE_CHARS, "..."));
+    body.writeInt(Checksums.computeCrc32c(body.getArray(), 0, body.getLength()));
+    return body.toByteArray();
   }
 }

@@ -1,20 +1,28 @@
 package io.lodestar.core.net;
 
+import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a byte stream into frames, copying each byte once. A frame is a little-endian int32 length
- * and that many bytes. A negative length marks a {@link CloseNotice}.
+ * Splits a byte stream into frames, copying each byte once. A frame is a header and a body. The
+ * header is three little-endian int32: the length of the body, the complement of that, and the
+ * CRC-32C of the body. A negative length marks a {@link CloseNotice}.
  */
 final class FrameDecoder {
+  static final int HEADER_BYTES = 3 * Integer.BYTES;
+
   private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   private final int maxFrameBytes;
   private final IntPredicate reserveMemory;
-  private int header;
+  private final boolean isHandshake;
+  private final ByteBuffer headerBytes;
+  private int signedLength;
   private int headerLength;
   private byte @Nullable [] frame;
   private int filledLength;
@@ -23,25 +31,52 @@ final class FrameDecoder {
    * {@code reserveMemory} admits the length of a frame that must be held while the rest arrives.
    */
   FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory) {
+    this(maxFrameBytes, reserveMemory, /* isHandshake= */ false);
+  }
+
+  private FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory, boolean isHandshake) {
+    this.isHandshake = isHandshake;
+    headerBytes =
+        ByteBuffer.allocate(isHandshake ? Integer.BYTES : HEADER_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
     this.maxFrameBytes = maxFrameBytes;
     this.reserveMemory = reserveMemory;
   }
 
+  /** A handshake's header is only the length, so that every protocol version can read a refusal. */
+  static FrameDecoder forHandshake() {
+    return new FrameDecoder(Hello.MAX_BYTES, length -> true, /* isHandshake= */ true);
+  }
+
+  /**
+   * Appends a frame with the {@code Math.abs(signedLength)} bytes at {@code offset} as its body.
+   */
+  static void writeFrame(ByteBuf output, byte[] body, int offset, int signedLength) {
+    int length = Math.abs(signedLength);
+    output
+        .writeIntLE(signedLength)
+        .writeIntLE(~signedLength)
+        .writeIntLE(Checksums.computeCrc32c(body, offset, length))
+        .writeBytes(body, offset, length);
+  }
+
   /** Returns the next frame, or null once {@code input} is consumed or memory was refused. */
-  byte @Nullable [] decode(ByteBuf input) throws CloseNotice {
+  byte @Nullable [] decode(ByteBuf input) throws CloseNotice, DamagedFrameException {
     if (frame == null) {
       if (!readHeader(input)) {
         return null;
       }
-      if (header == 0 || header > maxFrameBytes || header < -CloseNotice.MAX_BYTES) {
+      if (signedLength == 0
+          || signedLength > maxFrameBytes
+          || signedLength < -CloseNotice.MAX_BYTES) {
         throw new MalformedDataException(
-            "frame length " + header + " is outside 1.." + maxFrameBytes);
+            "frame length " + signedLength + " is outside 1.." + maxFrameBytes);
       }
-      if (header > Math.max(MAX_UNRESERVED_BYTES, input.readableBytes())
-          && !reserveMemory.test(header)) {
+      if (signedLength > Math.max(MAX_UNRESERVED_BYTES, input.readableBytes())
+          && !reserveMemory.test(signedLength)) {
         return null;
       }
-      frame = new byte[Math.abs(header)];
+      frame = new byte[Math.abs(signedLength)];
     }
     int count = Math.min(input.readableBytes(), frame.length - filledLength);
     input.readBytes(frame, filledLength, count);
@@ -49,10 +84,15 @@ final class FrameDecoder {
     if (filledLength < frame.length) {
       return null;
     }
+    if (!isHandshake
+        && Checksums.computeCrc32c(frame, 0, frame.length)
+            != headerBytes.getInt(2 * Integer.BYTES)) {
+      throw new DamagedFrameException("a frame of " + frame.length + " bytes");
+    }
     byte[] complete = frame;
-    boolean isCloseNotice = header < 0;
+    boolean isCloseNotice = signedLength < 0;
     frame = null;
-    header = 0;
+    signedLength = 0;
     headerLength = 0;
     filledLength = 0;
     if (isCloseNotice) {
@@ -61,10 +101,18 @@ final class FrameDecoder {
     return complete;
   }
 
-  private boolean readHeader(ByteBuf input) {
-    while (headerLength < Integer.BYTES && input.isReadable()) {
-      header |= input.readUnsignedByte() << (Byte.SIZE * headerLength++);
+  private boolean readHeader(ByteBuf input) throws DamagedFrameException {
+    int count = Math.min(input.readableBytes(), headerBytes.capacity() - headerLength);
+    input.readBytes(headerBytes.array(), headerLength, count);
+    headerLength += count;
+    if (headerLength < headerBytes.capacity()) {
+      return false;
     }
-    return headerLength == Integer.BYTES;
+    signedLength = headerBytes.getInt(0);
+    // With a damaged length, the decoder could wait forever for the end of the body.
+    if (!isHandshake && headerBytes.getInt(Integer.BYTES) != ~signedLength) {
+      throw new DamagedFrameException("the length of a frame");
+    }
+    return true;
   }
 }

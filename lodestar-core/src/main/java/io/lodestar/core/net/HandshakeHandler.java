@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 abstract class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private static final int TIMEOUT_SECONDS = 10;
 
-  private final FrameDecoder decoder = new FrameDecoder(Hello.MAX_BYTES, length -> true);
+  private final FrameDecoder decoder = FrameDecoder.forHandshake();
   private @Nullable ScheduledFuture<?> timer;
   private boolean finished;
 
@@ -47,7 +47,7 @@ abstract class HandshakeHandler extends ChannelInboundHandlerAdapter {
         finished = true;
         context.pipeline().remove(this);
       }
-    } catch (CloseNotice | MalformedDataException e) {
+    } catch (CloseNotice | DamagedFrameException | MalformedDataException e) {
       fail(context, e);
     } finally {
       input.release();

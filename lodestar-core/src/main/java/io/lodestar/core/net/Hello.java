@@ -2,6 +2,7 @@ package io.lodestar.core.net;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -21,17 +22,30 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
   /** The ASCII bytes {@code LODE}. */
   private static final int MAGIC = 0x45444f4c;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  static Hello decode(byte[] frame) {
+  /** The length of the magic and the version. */
+  private static final int PREFIX_BYTES = 5;
+
+  static Hello decode(byte[] frame) throws CloseNotice, DamagedFrameException {
     var reader = new ByteReader(frame);
     if (reader.readInt() != MAGIC) {
       throw new MalformedDataException("the first frame is not a Lodestar handshake");
     }
     int version = reader.readVarInt();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "protocol version " + version + " is not supported; expected " + VERSION);
+    int end = frame.length - Integer.BYTES;
+    boolean checksumMatches =
+        end >= PREFIX_BYTES
+            && computeChecksum(frame, 0, end) == Unpooled.wrappedBuffer(frame).getIntLE(end);
+    if (version != VERSION && !checksumMatches) {
+      throw new CloseNotice(
+          String.format(
+              "protocol version %d is not supported; expected %d. Upgrade all nodes and clients to the same release",
+              version, VERSION),
+          true);
+    }
+    if (version != VERSION || !checksumMatches) {
+      throw new DamagedFrameException("the handshake");
     }
     int endpoint = reader.readInt();
     boolean node = reader.readBoolean();
@@ -53,8 +67,17 @@ record Hello(int endpoint, boolean node, @Nullable UUID clusterId, String token)
       frame.writeLong(clusterId.getLeastSignificantBits());
     }
     frame.writeString(token);
+    frame.writeInt(computeChecksum(frame.getArray(), Integer.BYTES, frame.getLength()));
     frame.setInt(0, frame.getLength() - Integer.BYTES);
     return Unpooled.wrappedBuffer(frame.toByteArray());
+  }
+
+  /**
+   * Covers this side's version, not the frame's, which tells a damaged version from another one.
+   */
+  static int computeChecksum(byte[] array, int start, int end) {
+    return Checksums.computeCrc32c(array, start + PREFIX_BYTES, end - start - PREFIX_BYTES)
+        ^ VERSION;
   }
 
   @Override

@@ -64,8 +64,9 @@ final class InboundHandshake extends HandshakeHandler {
     LOG.debug("Refused the connection from {}: {}", channel.remoteAddress(), cause.toString());
     if (cause instanceof CloseNotice notice) {
       channel.writeAndFlush(notice.encode()).addListener(ChannelFutureListener.CLOSE);
-    } else if (cause instanceof MalformedDataException) {
-      handleFailure(channel, new CloseNotice("invalid handshake: " + cause.getMessage(), true));
+    } else if (cause instanceof MalformedDataException || cause instanceof DamagedFrameException) {
+      // A damaged length or magic is malformed too, so a retry may help.
+      handleFailure(channel, new CloseNotice("invalid handshake: " + cause.getMessage(), false));
     } else {
       channel.close();
     }

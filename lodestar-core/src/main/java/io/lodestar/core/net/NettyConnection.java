@@ -209,9 +209,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
     } catch (CloseNotice notice) {
       abort(notice);
+    } catch (DamagedFrameException e) {
+      LOG.warn("Closing {}: {}", channel, e.getMessage());
+      abort(e);
     } catch (MalformedDataException e) {
       LOG.warn("Closing {} after a malformed frame: {}", channel, e.getMessage());
-      closeAfter(new CloseNotice("malformed frame: " + e.getMessage(), false).encode(), e);
+      closeAfter(new CloseNotice("malformed frame: " + e.getMessage(), false).encodeFrame(), e);
     } catch (Throwable e) {
       loop.reportFailure(e);
       abort(e);

@@ -47,7 +47,8 @@ final class OutboundHandshake extends HandshakeHandler {
       if (link instanceof CloseNotice notice) {
         return new HandshakeException(String.valueOf(notice.getMessage()), notice.isPermanent());
       } else if (link instanceof MalformedDataException) {
-        return new HandshakeException("not a Lodestar server: " + link.getMessage(), true);
+        return new HandshakeException(
+            "not a Lodestar server, or a damaged handshake: " + link.getMessage(), false);
       } else if (link instanceof NotSslRecordException) {
         return new HandshakeException("credentials were given, but the server has no TLS", true);
       } else if (link instanceof SSLHandshakeException

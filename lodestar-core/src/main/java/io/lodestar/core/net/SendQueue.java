@@ -27,7 +27,7 @@ final class SendQueue {
   }
 
   void add(byte[] frame, int offset, int length) {
-    int framedLength = Integer.BYTES + length;
+    int framedLength = FrameDecoder.HEADER_BYTES + length;
     ByteBuf chunk = unflushedChunks.peekLast();
     if (chunk == null || chunk.writableBytes() < framedLength) {
       // A chunk that stays queued behind a slow reader should be about as large as its contents.
@@ -35,7 +35,7 @@ final class SendQueue {
       chunk = ByteBufAllocator.DEFAULT.directBuffer(Math.max(framedLength, capacity));
       unflushedChunks.add(chunk);
     }
-    chunk.writeIntLE(length).writeBytes(frame, offset, length);
+    FrameDecoder.writeFrame(chunk, frame, offset, length);
     count(framedLength);
   }
 

@@ -5,19 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The transport's own frames, which are decoded before the sender is authenticated. */
 class HandshakeFuzzTest {
   private static final int ROUND_COUNT = 50_000;
 
+  private interface Decoder {
+    void decode(byte[] frame) throws IOException;
+  }
+
   @Test
   void damagedHelloIsDecodedOrMalformed() {
-    fuzzDecoder(new Hello(3, true, new UUID(1, 2), "token").encode(), Hello::decode);
+    fuzzDecoder(
+        new Hello(3, true, new UUID(1, 2), "token").encode(),
+        frame -> {
+          // A matching checksum lets the damage reach the fields.
+          int end = frame.length - Integer.BYTES;
+          if (end > Integer.BYTES) {
+            Unpooled.wrappedBuffer(frame).setIntLE(end, Hello.computeChecksum(frame, 0, end));
+          }
+          Hello.decode(frame);
+        });
   }
 
   @Test
@@ -25,7 +39,7 @@ class HandshakeFuzzTest {
     fuzzDecoder(new CloseNotice("reason", true).encode(), CloseNotice::decode);
   }
 
-  private static void fuzzDecoder(ByteBuf prefixedFrame, Consumer<byte[]> decoder) {
+  private static void fuzzDecoder(ByteBuf prefixedFrame, Decoder decoder) {
     byte[] valid = ByteBufUtil.getBytes(prefixedFrame.skipBytes(Integer.BYTES));
     var random = new SplittableRandom(1);
     int malformedCount = 0;
@@ -35,8 +49,8 @@ class HandshakeFuzzTest {
         frame[random.nextInt(frame.length)] = (byte) (random.nextBoolean() ? -1 : random.nextInt());
       }
       try {
-        decoder.accept(Arrays.copyOf(frame, random.nextInt(2 * frame.length)));
-      } catch (MalformedDataException expected) {
+        decoder.decode(Arrays.copyOf(frame, random.nextInt(2 * frame.length)));
+      } catch (MalformedDataException | IOException expected) {
         malformedCount++;
       }
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
@@ -20,6 +21,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -32,6 +34,8 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyEnvironmentTest {
@@ -154,7 +158,9 @@ class NettyEnvironmentTest {
       byte[] hello = ByteBufUtil.getBytes(new Hello(0, false, null, "").encode());
       socket.getOutputStream().write(hello);
       assertThat(socket.getInputStream().readNBytes(hello.length)).isEqualTo(hello);
-      socket.getOutputStream().write(new byte[] {1, 0, (byte) 0x80, 0});
+      socket
+          .getOutputStream()
+          .write(new byte[] {1, 0, (byte) 0x80, 0, -2, -1, 0x7f, -1, 0, 0, 0, 0});
       assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
           .contains("frame length 8388609 is outside 1..8388608");
     }
@@ -163,6 +169,55 @@ class NettyEnvironmentTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
           .contains("invalid handshake");
     }
+  }
+
+  @Test
+  void refusesProtocolVersion1InBothDirections() throws Exception {
+    listen((connection, frame) -> {});
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(HexFormat.of().parseHex("0c0000004c4f44450100000000000000"));
+      var notice = new ByteReader(socket.getInputStream().readAllBytes());
+      assertThat(-notice.readInt()).isEqualTo(notice.getRemaining());
+      assertThat(notice.readBoolean()).as("permanent").isTrue();
+      assertThat(notice.readString()).contains("protocol version 1 is not supported; expected 2");
+    }
+    assertThat(CloseNotice.decode(new byte[] {1, 2, 'n', 'o'}))
+        .hasMessage("no (the server runs release 0.2.0 or earlier)");
+  }
+
+  /** Damages each byte of an exchange in turn, from the handshake to the end of the frame. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedByteClosesTheConnectionWithARetriableCause(boolean damagesResponse) throws Exception {
+    byte[] expected = {1, 2, 3, 4};
+    List<byte[]> requests = new CopyOnWriteArrayList<>();
+    listen(
+        (connection, frame) -> {
+          requests.add(frame);
+          connection.send(frame, 0, frame.length);
+        });
+    int helloLength = new Hello(0, false, null, "").encode().readableBytes();
+    // The server admits only two clients, and any number of nodes.
+    client.setClusterId(new UUID(1, 1));
+    helloLength += damagesResponse ? 0 : 2 * Long.BYTES;
+    // In the first two bytes, damage lengthens the handshake, which then runs into its timeout.
+    for (int index = 2;
+        index < helloLength + FrameDecoder.HEADER_BYTES + expected.length;
+        index++) {
+      try (var proxy = new DamagingProxy(address, damagesResponse, index)) {
+        var peer = connect(proxy.getAddress(), 0);
+        peer.send(expected);
+
+        Throwable cause = peer.closeCause.get();
+        assertThat(
+                cause instanceof MalformedDataException
+                    || (cause instanceof HandshakeException refusal && refusal.isPermanent()))
+            .as("byte %s is fatal: %s", index, cause)
+            .isFalse();
+        assertThat(peer.frames).isEmpty();
+      }
+    }
+    assertThat(requests).hasSize(damagesResponse ? FrameDecoder.HEADER_BYTES + expected.length : 0);
   }
 
   @Test
@@ -256,10 +311,14 @@ class NettyEnvironmentTest {
   }
 
   private Peer connect(int endpoint) throws Exception {
+    return connect(address, endpoint);
+  }
+
+  private Peer connect(Address target, int endpoint) throws Exception {
     var peer = new Peer();
     peer.connection =
         CompletableFuture.supplyAsync(
-                () -> client.getNetwork().connect(clientLoop, address, endpoint, peer), clientLoop)
+                () -> client.getNetwork().connect(clientLoop, target, endpoint, peer), clientLoop)
             .get();
     return peer;
   }
