@@ -74,12 +74,7 @@ final class LossDuringMoves {
       crashes.stop();
       operator.awaitSurvivors();
     }
-    cluster.pollUntil(
-        "every group has three replicas again",
-        () -> {
-          operator.repairCluster(3);
-          return cluster.isFullyReplicated(3);
-        });
+    operator.restoreReplication(3);
     workload.restartAdminClient();
   }
 }

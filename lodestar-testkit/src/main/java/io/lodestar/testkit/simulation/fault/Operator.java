@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows "Declare a node lost" in {@code docs/runbook.md}. It knows which machines are destroyed,
+ * Follows "Confirm a disk" and "Declare a node lost" in {@code docs/runbook.md}. It knows which machines are destroyed,
  * and learns everything else from the status, as {@code lodestar node list} shows it.
  */
 final class Operator {
@@ -66,6 +66,32 @@ final class Operator {
     for (int nodeCount = usableNodes.size(); nodeCount < replicaCount; nodeCount++) {
       cluster.addNode();
     }
+  }
+
+  /** Repeats {@link #repairCluster} until every group has {@code replicaCount} replicas. */
+  void restoreReplication(int replicaCount) {
+    cluster.pollUntil(
+        "every group has " + replicaCount + " replicas again",
+        () -> {
+          repairCluster(replicaCount);
+          return cluster.isFullyReplicated(replicaCount);
+        });
+  }
+
+  /** Confirms the disks that the status suggests, until it has no warning. */
+  void confirmDisks() {
+    cluster.pollUntil(
+        "confirmed disks end the outage",
+        () -> {
+          List<String> warnings = fetchStatus().warnings();
+          for (SimulatedNode node : cluster.getNodes()) {
+            if (warnings.toString().contains("confirm-disk " + node.getId() + "'")) {
+              logger.info("Confirming the disk of {}", node);
+              workload.await("the disk is confirmed", client.getAdmin().confirmDiskAsync(node.getId()));
+            }
+          }
+          return warnings.isEmpty();
+        });
   }
 
   private void declareLost(SimulatedNode node) {

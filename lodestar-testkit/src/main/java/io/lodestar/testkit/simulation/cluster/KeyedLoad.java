@@ -1,0 +1,178 @@
+package io.lodestar.testkit.simulation.cluster;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Set;
+import io.lodestar.client.stream.OffsetFinder;
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Field;
+import io.lodestar.client.Guard;
+import io.lodestar.client.NumericField;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.client.stream.Change;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.IdempotencyChecker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Repeats writes under their idempotency keys, from several clients, in a table of its own. Two
+ * keys race for each row, and the odd one needs the row to exist, so some original results are
+ * failed guards that a second evaluation would pass.
+ */
+public final class KeyedLoad {
+  /** The cluster's {@code session.timeout}. */
+  public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(50);
+
+  /** Leaves time for an attempt that a fault delays. */
+  private static final Duration MAX_IDLE_TIME = SESSION_TIMEOUT.minusSeconds(20);
+
+  private static final String TABLE_NAME = "keyed";
+  private static final List<Integer> BUCKETS = List.of(0, 1);
+  private static final NumericField<Long> ID = Field.ofLong("id");
+  private static final NumericField<Long> KEY = Field.ofLong("write_key");
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final IdempotencyChecker checker = new IdempotencyChecker();
+  private final List<Table> tables = new ArrayList<>();
+
+  /** By key: the start of the first attempt, or of the last that the bucket logged. */
+  private final List<Long> lastUseNanos = new ArrayList<>();
+
+  private int pendingCount;
+  private boolean stopped;
+
+  /** Creates the table and starts the load. */
+  public KeyedLoad(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom().split();
+    var spec = TableSpec.of(TABLE_NAME, ID, KEY).withPrimaryKey(ID).withBucketCount(BUCKETS.size());
+    await(cluster.startClient(SimulatedCluster.TIMEOUT).client().createTableAsync(spec));
+    cluster.awaitHealthy();
+    tables.add(openTable(Duration.ofMillis(700)));
+    tables.add(openTable(Duration.ofSeconds(8)));
+    submitAttempts();
+  }
+
+  public IdempotencyChecker getChecker() {
+    return checker;
+  }
+
+  /** Ends the load, repeats every key once more, and compares the results with the changelog. */
+  public void verify() {
+    stopped = true;
+    Table table = openTable(Duration.ofSeconds(15));
+    for (int key = 0; key < lastUseNanos.size(); key++) {
+      submitAttempt(table, key);
+    }
+    cluster.pollUntil("all keyed writes have completed", () -> pendingCount == 0);
+    checker.checkChanges(readChanges(table));
+  }
+
+  /** Fails unless new keys are evaluated. */
+  public void verifyNewKeys() {
+    Table table = openTable(SimulatedCluster.TIMEOUT);
+    for (int remaining = 16; remaining > 0; remaining--) {
+      int key = addKey();
+      await(table.writeAsync(createWrite(key), Integer.toString(key)));
+    }
+  }
+
+  private int addKey() {
+    lastUseNanos.add(simulation.getNanoTime());
+    return checker.addKey(simulation.getNanoTime());
+  }
+
+  private void submitAttempts() {
+    if (stopped) {
+      return;
+    }
+    int newKey = addKey();
+    int recentKey = Math.max(0, newKey - random.nextInt(8));
+    for (int key : List.of(newKey, recentKey, random.nextInt(newKey + 1))) {
+      submitAttempt(tables.get(random.nextInt(tables.size())), key);
+    }
+    simulation.schedule(Duration.ofMillis(random.nextInt(160)), this::submitAttempts);
+  }
+
+  private void submitAttempt(Table table, int key) {
+    long startNanos = simulation.getNanoTime();
+    if (startNanos - lastUseNanos.get(key) > MAX_IDLE_TIME.toNanos()) {
+      return;
+    }
+    pendingCount++;
+    table
+        .writeAsync(createWrite(key), Integer.toString(key))
+        .whenComplete(
+            (result, failure) -> {
+              pendingCount--;
+              if (failure == null) {
+                checker.recordResult(key, result, startNanos, simulation.getNanoTime());
+              } else if (isLostKeyRefusal(failure)) {
+                checker.recordLostKeyRefusal(key);
+              } else {
+                return;
+              }
+              lastUseNanos.set(key, Math.max(lastUseNanos.get(key), startNanos));
+            });
+  }
+
+  /** Tells the bucket's explicit unknown outcome from a timeout. Other errors fail the run. */
+  private boolean isLostKeyRefusal(Throwable failure) {
+    RecordingClient.checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
+    return unwrapFailure(failure).toString().contains("outcome of this idempotency key is unknown");
+  }
+
+  private static Write createWrite(int key) {
+    Write write = Write.update(Row.of(ID, (key + 1L) / 2), KEY.setValue((long) key));
+    return key % 2 == 0 ? write : write.withGuard(Guard.rowExists());
+  }
+
+  private Map<Integer, List<WriteResult>> readChanges(Table table) {
+    long[] remainingCount = {0};
+    await(new OffsetFinder(table.getContext()).findEndOffsets(BUCKETS))
+        .forEach((_, endOffset) -> remainingCount[0] += endOffset);
+    Map<Integer, List<WriteResult>> changesByKey = new HashMap<>();
+    try (ChangeStream stream =
+        await(table.openStreamAsync(StreamOptions.DEFAULT.withStart(StreamStart.EARLIEST)))) {
+      cluster.pollUntil(
+          "the changes of the keyed writes are read",
+          () -> {
+            for (Change change = stream.nextChange(Duration.ZERO); change != null; change = stream.nextChange(Duration.ZERO)) {
+              int key = requireNonNull(requireNonNull(change.after()).getValue(KEY)).intValue();
+              changesByKey.computeIfAbsent(key, _ -> new ArrayList<>())
+                  .add(new WriteResult.Applied(change.bucket(), change.offset()));
+              remainingCount[0]--;
+            }
+            return remainingCount[0] <= 0;
+          });
+    }
+    return changesByKey;
+  }
+
+  private Table openTable(Duration requestTimeout) {
+    return await(cluster.startClient(requestTimeout).client().openTableAsync(TABLE_NAME));
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("a call for the keyed table completes", SimulatedCluster.TIMEOUT, future);
+  }
+}
