@@ -113,7 +113,8 @@ public final class Table {
   /**
    * Applies a write at most once per bucket and key, whichever client or process repeats it. A
    * repetition gets the original result, until the key has been unused for the server's session
-   * timeout. A different write with that key is rejected. Such a write is not ordered with this
+   * timeout. It gets an {@link OutcomeUnknownException} if the result may have been lost with a
+   * node. A different write with that key is rejected. Such a write is not ordered with this
    * client's other incomplete writes.
    */
   public CompletableFuture<WriteResult> writeAsync(Write write, String idempotencyKey) {

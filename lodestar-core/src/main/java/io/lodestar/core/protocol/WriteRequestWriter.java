@@ -29,7 +29,8 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <p>A write with an idempotency key has a session of its own, whose id is a hash of the key. Its
  * {@code fingerprint} comes from {@link WriteFingerprints}. A run whose fingerprint differs from
- * its session's gets {@link Refusal#INVALID}.
+ * its session's gets {@link Refusal#INVALID}. A key that lost entries may have held gets {@link
+ * Refusal#OUTCOME_UNKNOWN}.
  *
  * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
  * echo {@code tag}, which the server does not interpret.

@@ -50,7 +50,8 @@ paths:
           description: >
             Identifies one write of this caller. A repetition, on any node, has no effect and gets
             the original result; a different write gets status 400. The key is remembered by the row's bucket
-            until it has been unused for the server's session.timeout.
+            until it has been unused for the server's session.timeout. A key whose result may have been
+            lost with a node gets status 504, and is not applied again.
           schema: {type: string, minLength: 1, maxLength: 255}
       requestBody:
         required: true

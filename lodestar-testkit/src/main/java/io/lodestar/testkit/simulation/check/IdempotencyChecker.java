@@ -63,7 +63,8 @@ public final class IdempotencyChecker {
     }
     for (int key : refusedKeys) {
       if (loss.equals(NO_LOSS) && !(allowsUnknownKeys && keys.get(key).attempts().isEmpty())) {
-        throw new PromiseViolation("P5: key %d became unknown although nothing was lost: %s", key, keys.get(key));
+        throw new PromiseViolation(
+            "P5: key %d became unknown although nothing was lost: %s", key, keys.get(key));
       }
     }
   }
@@ -84,9 +85,11 @@ public final class IdempotencyChecker {
       if (!attempt.result().equals(original.result()) && !mayBeInBothLogs) {
         throw new PromiseViolation("P5: key %d got %s after %s", key, attempt, original);
       }
-      List<WriteResult> expected = attempt.result().isApplied() ? List.of(attempt.result()) : List.of();
+      List<WriteResult> expected =
+          attempt.result().isApplied() ? List.of(attempt.result()) : List.of();
       if (attempt.startNanos() > loss.lossNanos() && !changes.equals(expected)) {
-        throw new PromiseViolation("P5: key %d got %s, but made the changes %s", key, attempt, changes);
+        throw new PromiseViolation(
+            "P5: key %d got %s, but made the changes %s", key, attempt, changes);
       }
     }
   }

@@ -1,11 +1,9 @@
 package io.lodestar.testkit.simulation.cluster;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Set;
-import io.lodestar.client.stream.OffsetFinder;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Field;
 import io.lodestar.client.Guard;
@@ -17,6 +15,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.testkit.simulation.Simulation;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -136,7 +136,8 @@ public final class KeyedLoad {
 
   /** Tells the bucket's explicit unknown outcome from a timeout. Other errors fail the run. */
   private boolean isLostKeyRefusal(Throwable failure) {
-    RecordingClient.checkFailure(simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
+    RecordingClient.checkFailure(
+        simulation, failure, Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN));
     return unwrapFailure(failure).toString().contains("outcome of this idempotency key is unknown");
   }
 
@@ -155,9 +156,12 @@ public final class KeyedLoad {
       cluster.pollUntil(
           "the changes of the keyed writes are read",
           () -> {
-            for (Change change = stream.nextChange(Duration.ZERO); change != null; change = stream.nextChange(Duration.ZERO)) {
+            for (Change change = stream.nextChange(Duration.ZERO);
+                change != null;
+                change = stream.nextChange(Duration.ZERO)) {
               int key = requireNonNull(requireNonNull(change.after()).getValue(KEY)).intValue();
-              changesByKey.computeIfAbsent(key, _ -> new ArrayList<>())
+              changesByKey
+                  .computeIfAbsent(key, _ -> new ArrayList<>())
                   .add(new WriteResult.Applied(change.bucket(), change.offset()));
               remainingCount[0]--;
             }
@@ -173,6 +177,7 @@ public final class KeyedLoad {
 
   @CanIgnoreReturnValue
   private <T> T await(CompletableFuture<T> future) {
-    return simulation.await("a call for the keyed table completes", SimulatedCluster.TIMEOUT, future);
+    return simulation.await(
+        "a call for the keyed table completes", SimulatedCluster.TIMEOUT, future);
   }
 }

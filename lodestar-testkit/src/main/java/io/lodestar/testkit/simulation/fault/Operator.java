@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows "Confirm a disk" and "Declare a node lost" in {@code docs/runbook.md}. It knows which machines are destroyed,
- * and learns everything else from the status, as {@code lodestar node list} shows it.
+ * Follows "Confirm a disk" and "Declare a node lost" in {@code docs/runbook.md}. It knows which
+ * machines are destroyed, and learns everything else from the status, as {@code lodestar node list}
+ * shows it.
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
@@ -87,7 +88,8 @@ final class Operator {
           for (SimulatedNode node : cluster.getNodes()) {
             if (warnings.toString().contains("confirm-disk " + node.getId() + "'")) {
               logger.info("Confirming the disk of {}", node);
-              workload.await("the disk is confirmed", client.getAdmin().confirmDiskAsync(node.getId()));
+              workload.await(
+                  "the disk is confirmed", client.getAdmin().confirmDiskAsync(node.getId()));
             }
           }
           return warnings.isEmpty();

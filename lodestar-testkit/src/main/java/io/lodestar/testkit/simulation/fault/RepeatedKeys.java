@@ -28,9 +28,19 @@ final class RepeatedKeys {
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(2);
   private static final List<FaultKind> EXTRA_FAULTS =
       List.of(
-          FaultKind.PAUSE, FaultKind.POWER_LOSS, FaultKind.CLUSTER_POWER_LOSS, FaultKind.NODE_PARTITION,
-          FaultKind.CLIENT_PARTITION, FaultKind.CONNECTION_RESET, FaultKind.CLOCK_JUMP, FaultKind.WIPED_DISK,
-          FaultKind.RESTORED_DISK, FaultKind.DAMAGED_FILE, FaultKind.BLOB_OUTAGE, FaultKind.DRAIN, FaultKind.NEW_NODE,
+          FaultKind.PAUSE,
+          FaultKind.POWER_LOSS,
+          FaultKind.CLUSTER_POWER_LOSS,
+          FaultKind.NODE_PARTITION,
+          FaultKind.CLIENT_PARTITION,
+          FaultKind.CONNECTION_RESET,
+          FaultKind.CLOCK_JUMP,
+          FaultKind.WIPED_DISK,
+          FaultKind.RESTORED_DISK,
+          FaultKind.DAMAGED_FILE,
+          FaultKind.BLOB_OUTAGE,
+          FaultKind.DRAIN,
+          FaultKind.NEW_NODE,
           FaultKind.LEADERSHIP_TRANSFER);
 
   private final SimulatedCluster cluster;
@@ -99,8 +109,14 @@ final class RepeatedKeys {
     long partitionNanos = simulation.getNanoTime();
     cluster.partitionFromNodes(nodes.get(2));
     simulation.runFor(Duration.ofMillis(random.nextInt(7000)));
-    keyedLoad.getChecker().recordDataLoss(
-        new IdempotencyChecker.DataLoss(partitionNanos, partitionNanos + STEP_DOWN_TIMEOUT.toNanos(), simulation.getNanoTime()));
-    MajorityLoss.destroyNodes(cluster, nodes.subList(0, 2), nodes.get(2), workload, load, endedFaults);
+    keyedLoad
+        .getChecker()
+        .recordDataLoss(
+            new IdempotencyChecker.DataLoss(
+                partitionNanos,
+                partitionNanos + STEP_DOWN_TIMEOUT.toNanos(),
+                simulation.getNanoTime()));
+    MajorityLoss.destroyNodes(
+        cluster, nodes.subList(0, 2), nodes.get(2), workload, load, endedFaults);
   }
 }
