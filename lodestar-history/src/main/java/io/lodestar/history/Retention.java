@@ -15,9 +15,27 @@ public record Retention(long micros) {
 
   private static final Duration MIN_DURATION = Duration.ofSeconds(1);
 
+  /**
+   * The limit up to which changes may be removed. It has two conditions, so that no wall clock
+   * alone can expire anything.
+   */
+  public record Cutoff(long timestampMicros, long clusterAgeMicros) {
+    /** Returns whether a base with these values is older than the retention. */
+    public boolean isAfter(long baseTimestampMicros, long baseClusterAgeMicros) {
+      return baseTimestampMicros < timestampMicros && baseClusterAgeMicros < clusterAgeMicros;
+    }
+
+    public Cutoff limitTo(Cutoff max) {
+      return new Cutoff(
+          Math.min(timestampMicros, max.timestampMicros),
+          Math.min(clusterAgeMicros, max.clusterAgeMicros));
+    }
+  }
+
   public static Retention of(TableInfo table) {
     String text = table.options().get(OPTION);
-    return text == null ? FOREVER : parse(text);
+    // Release 0.2.0 stored values such as 6M, of which neither meaning is safe to assume.
+    return text == null || Units.isAmbiguousDuration(text) ? FOREVER : parse(text);
   }
 
   /** Parses a duration such as {@code 30d}, or {@code forever}. */
@@ -31,9 +49,8 @@ public record Retention(long micros) {
     return new Retention(TimeUnit.MICROSECONDS.convert(duration));
   }
 
-  /** Returns the timestamp below which changes may be removed. */
-  public long getCutoff(long nowMicros) {
-    return micros >= nowMicros ? Long.MIN_VALUE : nowMicros - micros;
+  public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {
+    return new Cutoff(Math.max(0, nowMicros) - micros, clusterAgeMicros - micros);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +103,10 @@ class DamagedHistoryTest {
 
   @Test
   void baseWhoseChangesExpiredFailsWithItsName() throws IOException {
-    table.commitUpdate(new HistoryUpdate.ExpireHistory(Long.MAX_VALUE));
+    table.info = table.info.withOptions(Map.of(Retention.OPTION, "1s"));
+    table.nowMicros += TimeUnit.HOURS.toMicros(1);
+    table.commitUpdate(
+        new HistoryUpdate.ExpireHistory(new Retention.Cutoff(Long.MAX_VALUE, Long.MAX_VALUE)));
     String name = getNewestBase(1).files().getFirst().name();
     damageFile(name, Damage.DELETED);
     String[] expectedParts = {table.store.getLocation(name), "cannot be recomputed"};

@@ -130,7 +130,7 @@ class HistoryLifecycleTest {
     table.verifyHistory(table.openIndex());
     verifyIcebergTables(table);
 
-    long cutoff = Retention.of(table.info).getCutoff(table.nowMicros);
+    long cutoff = table.nowMicros - Retention.of(table.info).micros();
     for (int bucket = 0; bucket < 4; bucket++) {
       int earliest = (int) table.getHead().earliestOffsets()[bucket];
       assertThat(table.changes.get(bucket).get(earliest - 1).timestamp()).isLessThan(cutoff);
@@ -140,12 +140,33 @@ class HistoryLifecycleTest {
     assertOnlyReachableObjectsRemain(table);
   }
 
+  /** Only release 0.2.0 could store the ambiguous value. */
+  @ParameterizedTest
+  @ValueSource(strings = {"30d", "6M"})
+  void queuedExpiryRespectsLongerOrAmbiguousRetention(String retention) throws IOException {
+    var table = new TestTable(io.openStore(), 4, 7, Map.of(Retention.OPTION, retention));
+    for (int round = 0; round < 3; round++) {
+      table.tierChanges();
+      table.nowMicros += TimeUnit.HOURS.toMicros(2);
+      table.runMaintenance();
+    }
+    table.commitUpdate(
+        new HistoryUpdate.ExpireHistory(
+            Retention.parse("6m").getCutoff(table.nowMicros, table.nowMicros)));
+
+    assertThat(table.getHead().basePages()).isNotEmpty();
+    assertThat(table.getHead().earliestOffsets()).containsOnly(0);
+  }
+
   @Test
   void idleTableKeepsItsRowsAfterAllChangesExpire() throws IOException {
     var table = new TestTable(io.openStore(), 4, 7, Map.of(Retention.OPTION, "1h"));
     for (int round = 0; round < 10; round++) {
       table.tierChanges();
     }
+    table.nowMicros += TimeUnit.HOURS.toMicros(2);
+    table.runMaintenance();
+    assertThat(table.getHead().earliestOffsets()).as("with new bases").containsOnly(0);
     table.nowMicros += TimeUnit.HOURS.toMicros(2);
     table.runMaintenance();
     table.collectGarbage();

@@ -125,7 +125,7 @@ final class SimulatedHistory {
                 offsets[bucket] * part / FILES_PER_BASE,
                 offsets[bucket] * (part + 1) / FILES_PER_BASE));
       }
-      bases.add(new Base(bucket, offsets[bucket], head.tiered().timestamps()[bucket], 0, files));
+      bases.add(Base.of(bucket, offsets[bucket], head.tiered().timestamps()[bucket], files));
     }
     commitUpdate(new HistoryUpdate.AddBases(bases));
   }
@@ -156,6 +156,7 @@ final class SimulatedHistory {
             HistoryOptions.DEFAULT.baseMinChanges(),
             table,
             Set.of(),
+            nowMicros,
             nowMicros,
             random.nextLong());
     commit = Commit.write(commit.head(), update, context);

@@ -140,7 +140,13 @@ public final class TestTable {
   public void commitUpdate(HistoryUpdate update) {
     var context =
         new Commit.Context(
-            store, options.baseMinChanges(), info, pinnedIndexes, nowMicros, random.nextLong());
+            store,
+            options.baseMinChanges(),
+            info,
+            pinnedIndexes,
+            nowMicros,
+            nowMicros,
+            random.nextLong());
     commit = Commit.write(getHead(), update, context);
     store.writeMarker(commit.createMarker());
   }
@@ -167,7 +173,8 @@ public final class TestTable {
       commitUpdate(new HistoryUpdate.AddBases(runTask(task).bases()));
     }
     if (!Retention.of(info).equals(Retention.FOREVER)) {
-      commitUpdate(new HistoryUpdate.ExpireHistory(Retention.of(info).getCutoff(nowMicros)));
+      commitUpdate(
+          new HistoryUpdate.ExpireHistory(Retention.of(info).getCutoff(nowMicros, nowMicros)));
     }
   }
 
@@ -182,9 +189,10 @@ public final class TestTable {
         new TableInfo(
             2, new UUID(random.nextLong(), 2), "copy", SCHEMA, info.bucketCount(), 3, Map.of());
     RestorePoint point =
-        runTask(new FindRestorePointTask(info.uuid().toString(), maxTimestamp, null))
+        runTask(new FindRestorePointTask(info.uuid().toString(), maxTimestamp, null, nowMicros))
             .restorePoint();
-    var copier = new HistoryCopier(reader.getStore(), point, copy.uuid(), options, nowMicros, 1);
+    var copier =
+        new HistoryCopier(reader.getStore(), point, copy.uuid(), options, nowMicros, nowMicros, 1);
     while (!copier.isFinished()) {
       List<MaintenanceTask.Result> results = new ArrayList<>();
       for (CopyTask task : copier.planStep()) {

@@ -88,7 +88,9 @@ public final class OffsetFinder {
               if (answers.values().stream().anyMatch(a -> a.outcome() == Outcome.IN_FUTURE)) {
                 throw new LodestarException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "time " + Timestamps.toInstant(timestampMicros) + " is in the future");
+                    "time "
+                        + Timestamps.toInstant(timestampMicros)
+                        + " is in the future by the cluster's clocks");
               }
               return searchHistory(answers, timestampMicros + 1);
             });
@@ -101,8 +103,19 @@ public final class OffsetFinder {
         .thenApply(
             answers -> {
               for (int bucket : buckets) {
-                if (!answers.containsKey(bucket)) {
+                BucketOffsets answer = answers.get(bucket);
+                if (answer == null) {
                   throw newNoLeaderException(table, bucket, timeout.toMillis());
+                }
+                if (answer.outcome() == Outcome.UNVERIFIED) {
+                  throw new LodestarException(
+                      ErrorCode.UNAVAILABLE,
+                      String.format(
+                          "time %s cannot be resolved: for %d ms, node %d could not verify the timestamps of bucket %d against a majority of clocks",
+                          Timestamps.toInstant(timestampMicros),
+                          timeout.toMillis(),
+                          answer.leaderId(),
+                          bucket));
                 }
               }
               return answers;

@@ -120,6 +120,10 @@ final class OffsetQuery {
     for (BucketOffsets answer : response.buckets()) {
       switch (answer.outcome()) {
         case FOUND, IN_HISTORY, IN_FUTURE -> answers.put(answer.bucket(), answer);
+        case UNVERIFIED -> {
+          answers.put(answer.bucket(), answer);
+          remaining.add(answer.bucket());
+        }
         case NOT_LEADER, UNKNOWN_BUCKET -> {
           if (answer.outcome() == StreamRpcs.Outcome.UNKNOWN_BUCKET) {
             table.requestRoutingRefresh();

@@ -6,6 +6,9 @@ import io.lodestar.core.security.Permission;
 
 /** The calls that read a node's clocks. */
 public final class ClockRpcs {
+  /** The greatest error of the cluster time, while a majority of clocks is right. */
+  public static final long MAX_SKEW_MICROS = 1_000_000;
+
   /** Names the calling node. */
   public record ClockRequest(int nodeId) {}
 

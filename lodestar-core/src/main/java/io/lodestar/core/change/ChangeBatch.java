@@ -5,6 +5,8 @@ import io.lodestar.core.row.Projection;
 /**
  * Consecutive changes of one bucket with one timestamp, normally those of one log entry. They are
  * encoded in {@code array[arrayOffset, arrayOffset + byteCount)}, which is never modified.
+ *
+ * @param logChecksum the running checksum of that entry, or 0 if they were not read from a log
  */
 public record ChangeBatch(
     int bucket,
@@ -14,7 +16,30 @@ public record ChangeBatch(
     byte[] array,
     int arrayOffset,
     int byteCount,
-    Projection projection) {
+    Projection projection,
+    long logChecksum) {
+  /** Creates a batch that was not read from a log. */
+  public ChangeBatch(
+      int bucket,
+      long baseOffset,
+      long timestampMicros,
+      int changeCount,
+      byte[] array,
+      int arrayOffset,
+      int byteCount,
+      Projection projection) {
+    this(
+        bucket,
+        baseOffset,
+        timestampMicros,
+        changeCount,
+        array,
+        arrayOffset,
+        byteCount,
+        projection,
+        0);
+  }
+
   /** Creates a batch that has all columns. */
   public ChangeBatch(
       int bucket,
@@ -51,6 +76,14 @@ public record ChangeBatch(
     int start = reader.skipTo(from);
     int end = reader.skipTo(to);
     return new ChangeBatch(
-        bucket, from, timestampMicros, (int) (to - from), array, start, end - start, projection);
+        bucket,
+        from,
+        timestampMicros,
+        (int) (to - from),
+        array,
+        start,
+        end - start,
+        projection,
+        logChecksum);
   }
 }

@@ -13,6 +13,7 @@ import io.lodestar.history.metadata.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -71,7 +72,7 @@ final class BaseEditor {
       }
       if (base.endOffset() > summaries.get(bucket).endOffset()) {
         List<Base> bases = edits.computeIfAbsent(bucket, this::readBases);
-        bases.add(base.withSequence(parent.sequence() + 1));
+        bases.add(base.withCommit(parent.sequence() + 1, context.clusterAgeMicros()));
         pruneBases(bases, earliestOffsets[bucket]);
         summaries.set(bucket, summarizeBases(bases, context.nowMicros()));
       }
@@ -88,19 +89,26 @@ final class BaseEditor {
           .replaceAll(
               base ->
                   base.endOffset() == replacement.endOffset()
-                      ? base.withFiles(replacement.files()).withSequence(parent.sequence() + 1)
+                      ? base.withFiles(replacement.files())
+                          .withCommit(parent.sequence() + 1, base.clusterAgeMicros())
                       : base);
     }
     writePages(edits, true);
   }
 
-  void expireBases(long cutoff) {
+  void expireBases(Retention.Cutoff maxCutoff) {
+    // The retention may have been extended since the update was queued.
+    Retention.Cutoff cutoff =
+        Retention.of(context.table())
+            .getCutoff(context.nowMicros(), context.clusterAgeMicros())
+            .limitTo(maxCutoff);
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
     for (int bucket = 0; bucket < summaries.size(); bucket++) {
       BaseSummary summary = summaries.get(bucket);
-      if (summary.nextExpiryTimestamp() < cutoff) {
+      if (summary.hasExpiredBase(cutoff)) {
         List<Base> bases = readBases(bucket);
-        while (bases.size() > 1 && bases.get(1).timestamp() < cutoff) {
+        while (bases.size() > 1
+            && cutoff.isAfter(bases.get(1).timestamp(), bases.get(1).clusterAgeMicros())) {
           bases.removeFirst();
         }
         earliestOffsets[bucket] = bases.getFirst().endOffset();
@@ -143,18 +151,17 @@ final class BaseEditor {
 
   private BaseSummary summarizeBases(List<Base> bases, long createdMicros) {
     Base newest = bases.getLast();
-    long nextExpiryTimestamp =
+    Optional<Base> nextExpiring =
         bases.stream()
             .filter(base -> base.endOffset() > earliestOffsets[base.bucket()])
-            .mapToLong(Base::timestamp)
-            .findFirst()
-            .orElse(Long.MAX_VALUE);
+            .findFirst();
     return new BaseSummary(
         newest.endOffset(),
         newest.timestamp(),
         newest.countRows(),
         createdMicros,
-        nextExpiryTimestamp);
+        nextExpiring.map(Base::timestamp).orElse(Long.MAX_VALUE),
+        nextExpiring.map(Base::clusterAgeMicros).orElse(0L));
   }
 
   private List<Base> readBases(int bucket) {

@@ -24,6 +24,7 @@ public record Commit(String headName, Head head) {
    * @param baseMinChanges see {@link HistoryOptions}
    * @param table the current definition
    * @param pinnedIndexes the segments that a compaction is rewriting, which must not be merged
+   * @param clusterAgeMicros the monotonic age that the controller accumulates
    * @param seed a random number, for object names
    */
   public record Context(
@@ -32,6 +33,7 @@ public record Commit(String headName, Head head) {
       TableInfo table,
       Set<String> pinnedIndexes,
       long nowMicros,
+      long clusterAgeMicros,
       long seed) {}
 
   /** Applies {@code update} to {@code parent} and writes the result. Blocks. */

@@ -2,6 +2,7 @@ package io.lodestar.history.commit;
 
 import com.google.common.collect.Lists;
 import io.lodestar.core.history.EpochHistory;
+import io.lodestar.history.Retention;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
@@ -48,7 +49,7 @@ public sealed interface HistoryUpdate {
   record ReplaceBases(List<Base> bases) implements HistoryUpdate {}
 
   /** Removes what lies below each bucket's newest base that is older than {@code cutoff}. */
-  record ExpireHistory(long cutoff) implements HistoryUpdate {}
+  record ExpireHistory(Retention.Cutoff cutoff) implements HistoryUpdate {}
 
   private static List<String> listFileNames(List<Base> bases) {
     return bases.stream().flatMap(base -> base.files().stream().map(Base.BaseFile::name)).toList();

@@ -69,7 +69,8 @@ public final class BasePolicy {
       Head head, int bucket, HistoryOptions options, Retention retention, long nowMicros) {
     BaseSummary base = head.baseSummaries().get(bucket);
     long changeCount = countNewChanges(head, bucket);
-    long ageMicros = nowMicros - base.createdMicros();
+    // A base from a time when the clocks were ahead must not delay the next one.
+    long ageMicros = Math.abs(nowMicros - base.createdMicros());
     long intervalCount = Math.max(1, base.rowCount() / ROWS_PER_INTERVAL);
     // Buckets grow at the same rate, and with one threshold would all become due at once.
     double staggerFactor = 1 + MAX_STAGGER * bucket / head.baseSummaries().size();

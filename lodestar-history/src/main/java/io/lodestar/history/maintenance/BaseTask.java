@@ -90,6 +90,6 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
     var output = new BaseFiles.Output(index.getStore(), names, targetFileBytes);
     List<Base.BaseFile> files =
         BaseFiles.writeFiles(index.getHead().table().schema(), bucket, endOffset, rows, output);
-    return new Base(bucket, endOffset, tiered.timestamps()[bucket], 0, files);
+    return Base.of(bucket, endOffset, tiered.timestamps()[bucket], files);
   }
 }

@@ -75,7 +75,9 @@ public final class CompactionPolicy {
         Math.min(
             TimeUnit.MICROSECONDS.convert(options.compactionInterval()),
             Retention.of(head.table()).getGranularityMicros());
-    if (!window.isEmpty() && nowMicros - window.getFirst().createdMicros() >= maxAgeMicros) {
+    // A segment from a time when the clocks were ahead must not delay compaction.
+    if (!window.isEmpty()
+        && Math.abs(nowMicros - window.getFirst().createdMicros()) >= maxAgeMicros) {
       return window;
     }
     return head.segments().stream()

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.history.HistoryReader;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +34,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source a table's UUID, or a name that one table in the blob store has
  * @param maxTimestamp the greatest timestamp of the changes to restore
- * @param minEndOffsets by bucket, the offsets that the result must reach, or null
+ * @param minEndOffsets by bucket, the offsets that the result must reach, or null. The leaders that
+ *     gave them have also checked that the time is reliable.
+ * @param nowMicros the cluster time, or a lower bound of it
  */
 public record FindRestorePointTask(
-    String source, long maxTimestamp, long @Nullable [] minEndOffsets) implements MaintenanceTask {
+    String source, long maxTimestamp, long @Nullable [] minEndOffsets, long nowMicros)
+    implements MaintenanceTask {
   /** Returns the UUID that {@code source} gives, or null if it is a name. */
   public static @Nullable UUID parseUuid(String source) {
     return source.contains("-") ? UUID.fromString(source) : null;
@@ -47,6 +53,9 @@ public record FindRestorePointTask(
     var index = new RangeIndex(reader.getStore().getTable(table.uuid()), commit.head());
     long[] endOffsets = new long[table.bucketCount()];
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
+      if (minEndOffsets == null && maxTimestamp != Long.MAX_VALUE) {
+        checkTimeReliable(index, bucket);
+      }
       endOffsets[bucket] = findEndOffset(index, bucket);
       long minEndOffset = minEndOffsets == null ? 0 : minEndOffsets[bucket];
       checkState(
@@ -78,6 +87,24 @@ public record FindRestorePointTask(
         source,
         Lists.transform(candidates, candidate -> describeCandidate(candidate.head())));
     return candidates.getFirst();
+  }
+
+  private void checkTimeReliable(RangeIndex index, int bucket) {
+    Frontier tiered = index.getHead().tiered();
+    UnreliableTimes times = tiered.getLog(bucket).unreliableTimes();
+    UnreliableTimes.Range regression = times.regression();
+    // The leader may not have tiered anything since it noticed future timestamps.
+    long noticedMicros = regression == null ? nowMicros : regression.endMicros();
+    if (tiered.timestamps()[bucket] > noticedMicros + ClockRpcs.MAX_SKEW_MICROS) {
+      times =
+          times.withRegression(
+              new UnreliableTimes.Range(
+                  index.findFloorTimestamp(bucket, noticedMicros), noticedMicros));
+    }
+    Optional<UnreliableTimes.Range> range = times.findRange(maxTimestamp);
+    if (range.isPresent()) {
+      throw new IllegalArgumentException(range.get().describeRefusal(bucket, maxTimestamp));
+    }
   }
 
   private long findEndOffset(RangeIndex index, int bucket) throws IOException {

@@ -9,20 +9,32 @@ import java.util.List;
  * @param timestamp the timestamp of the last of those changes
  * @param sequence the commit that added the base, or 0 before that
  * @param files none if no row is live
+ * @param clusterAgeMicros the cluster's monotonic age at that commit. A base of format version 1
+ *     has 0, which is the age at the upgrade.
  */
 public record Base(
-    int bucket, long endOffset, long timestamp, long sequence, List<BaseFile> files) {
+    int bucket,
+    long endOffset,
+    long timestamp,
+    long sequence,
+    List<BaseFile> files,
+    long clusterAgeMicros) {
   /** A Parquet file with the rows whose versions are in {@code [startOffset, endOffset)}. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record BaseFile(
       String name, long length, long rowCount, long startOffset, long endOffset) {}
 
-  public Base withSequence(long newSequence) {
-    return new Base(bucket, endOffset, timestamp, newSequence, files);
+  /** Returns a base that is not committed yet. */
+  public static Base of(int bucket, long endOffset, long timestamp, List<BaseFile> files) {
+    return new Base(bucket, endOffset, timestamp, 0, files, 0);
+  }
+
+  public Base withCommit(long newSequence, long newClusterAgeMicros) {
+    return new Base(bucket, endOffset, timestamp, newSequence, files, newClusterAgeMicros);
   }
 
   public Base withFiles(List<BaseFile> newFiles) {
-    return new Base(bucket, endOffset, timestamp, sequence, newFiles);
+    return new Base(bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros);
   }
 
   public long countRows() {

@@ -1,20 +1,31 @@
 package io.lodestar.history.metadata;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.lodestar.history.Retention;
 
 /**
  * What scheduling and the current-rows view need to know of a bucket's bases, without reading a
- * page. All fields but the last describe the newest base.
+ * page. All fields but the last two describe the newest base.
  *
  * @param createdMicros when it was committed
  * @param nextExpiryTimestamp the timestamp of the oldest base above the earliest offset, or {@link
  *     Long#MAX_VALUE}
+ * @param nextExpiryAgeMicros the {@link Base#clusterAgeMicros} of that base
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record BaseSummary(
-    long endOffset, long timestamp, long rowCount, long createdMicros, long nextExpiryTimestamp) {
+    long endOffset,
+    long timestamp,
+    long rowCount,
+    long createdMicros,
+    long nextExpiryTimestamp,
+    long nextExpiryAgeMicros) {
   /** Returns the summary of a bucket without bases, whose state at offset 0 is known. */
   public static BaseSummary createEmpty(long createdMicros) {
-    return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE);
+    return new BaseSummary(0, 0, 0, createdMicros, Long.MAX_VALUE, 0);
+  }
+
+  public boolean hasExpiredBase(Retention.Cutoff cutoff) {
+    return cutoff.isAfter(nextExpiryTimestamp, nextExpiryAgeMicros);
   }
 }

@@ -2,7 +2,10 @@ package io.lodestar.history.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,12 +14,19 @@ import java.util.concurrent.TimeUnit;
  *
  * @param sequence the commit that added the file, or 0 before that
  * @param ranges at most one for each bucket, in bucket order
+ * @param logs by bucket, from tiering until the commit
  */
-public record ChangelogFile(String name, long length, long sequence, List<FileRange> ranges) {
+public record ChangelogFile(
+    String name,
+    long length,
+    long sequence,
+    List<FileRange> ranges,
+    SortedMap<Integer, LogSummary> logs) {
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
   public ChangelogFile {
     checkArgument(!ranges.isEmpty(), "file %s has no ranges", name);
+    logs = Objects.requireNonNullElse(logs, Collections.emptySortedMap());
     int day = getDay(ranges.getFirst().minTimestamp());
     int previousBucket = -1;
     for (FileRange range : ranges) {
@@ -30,6 +40,10 @@ public record ChangelogFile(String name, long length, long sequence, List<FileRa
     }
   }
 
+  public ChangelogFile(String name, long length, long sequence, List<FileRange> ranges) {
+    this(name, length, sequence, ranges, Collections.emptySortedMap());
+  }
+
   /** Returns the days from 1970-01-01 to {@code timestampMicros}. */
   public static int getDay(long timestampMicros) {
     return (int) Math.floorDiv(timestampMicros, MICROS_PER_DAY);
@@ -37,6 +51,10 @@ public record ChangelogFile(String name, long length, long sequence, List<FileRa
 
   public ChangelogFile withSequence(long newSequence) {
     return new ChangelogFile(name, length, newSequence, ranges);
+  }
+
+  public ChangelogFile withLogs(SortedMap<Integer, LogSummary> newLogs) {
+    return new ChangelogFile(name, length, sequence, ranges, newLogs);
   }
 
   public long countChanges() {

@@ -2,24 +2,43 @@ package io.lodestar.history.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A position in every bucket of a table. The arrays are indexed by bucket and never modified.
  *
  * @param offsets exclusive end offsets
  * @param timestamps the timestamp of the change before each offset, or 0
+ * @param logs by bucket; only the end of history has them, and not in format version 1
  */
-public record Frontier(long[] offsets, long[] timestamps) {
+public record Frontier(long[] offsets, long[] timestamps, SortedMap<Integer, LogSummary> logs) {
+  public Frontier {
+    logs = Objects.requireNonNullElse(logs, Collections.emptySortedMap());
+  }
+
+  public Frontier(long[] offsets, long[] timestamps) {
+    this(offsets, timestamps, Collections.emptySortedMap());
+  }
+
   public static Frontier createEmpty(int bucketCount) {
     return new Frontier(new long[bucketCount], new long[bucketCount]);
+  }
+
+  public LogSummary getLog(int bucket) {
+    return logs.getOrDefault(bucket, LogSummary.EMPTY);
   }
 
   /** Returns the position after {@code files}, whose ranges must continue this one in order. */
   public Frontier advance(List<ChangelogFile> files) {
     long[] newOffsets = offsets.clone();
     long[] newTimestamps = timestamps.clone();
+    SortedMap<Integer, LogSummary> newLogs = new TreeMap<>(logs);
     for (ChangelogFile file : files) {
+      newLogs.putAll(file.logs());
       for (FileRange range : file.ranges()) {
         checkArgument(
             range.startOffset() == newOffsets[range.bucket()],
@@ -31,6 +50,6 @@ public record Frontier(long[] offsets, long[] timestamps) {
         newTimestamps[range.bucket()] = range.maxTimestamp();
       }
     }
-    return new Frontier(newOffsets, newTimestamps);
+    return new Frontier(newOffsets, newTimestamps, newLogs);
   }
 }

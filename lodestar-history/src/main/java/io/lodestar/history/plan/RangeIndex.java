@@ -90,6 +90,26 @@ public final class RangeIndex {
         .orElse(null);
   }
 
+  /**
+   * Returns the timestamp of the bucket's last change up to {@code maxTimestamp}, or of an earlier
+   * one in the same file, or 0 if there is none.
+   */
+  public long findFloorTimestamp(int bucket, long maxTimestamp) {
+    SegmentIndex.Entry next = findEntryByTime(bucket, maxTimestamp + 1);
+    if (next != null && next.range().minTimestamp() <= maxTimestamp) {
+      return next.range().minTimestamp();
+    }
+    long endOffset = next == null ? head.tiered().offsets()[bucket] : next.range().startOffset();
+    if (endOffset > head.earliestOffsets()[bucket]) {
+      return findEntries(new OffsetRange(bucket, endOffset - 1, endOffset), 1)
+          .getFirst()
+          .range()
+          .maxTimestamp();
+    }
+    Base base = findEarliestBase(bucket);
+    return base != null && base.timestamp() <= maxTimestamp ? base.timestamp() : 0;
+  }
+
   /** Returns the newest base whose end offset is at most {@code offset}, or null. */
   public @Nullable Base findBase(int bucket, long offset) {
     Base found = null;

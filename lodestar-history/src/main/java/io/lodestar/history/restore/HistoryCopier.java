@@ -15,6 +15,7 @@ import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
@@ -22,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -58,6 +61,7 @@ public final class HistoryCopier {
       UUID targetUuid,
       HistoryOptions options,
       long nowMicros,
+      long clusterAgeMicros,
       long seed) {
     this.point = point;
     this.targetUuid = targetUuid;
@@ -80,7 +84,13 @@ public final class HistoryCopier {
     contexts =
         nameSeed ->
             new Commit.Context(
-                target, options.baseMinChanges(), table, Set.of(), nowMicros, nameSeed);
+                target,
+                options.baseMinChanges(),
+                table,
+                Set.of(),
+                nowMicros,
+                clusterAgeMicros,
+                nameSeed);
     head = Head.createEmpty(table, source.getHead().earliestOffsets(), findStart(), nowMicros);
     commitUpdate(new HistoryUpdate.AppendFiles(List.of()));
   }
@@ -150,7 +160,10 @@ public final class HistoryCopier {
       timestamps[bucket] =
           base != null && base.endOffset() == offsets[bucket] ? base.timestamp() : 0;
     }
-    return new Frontier(offsets, timestamps);
+    // The copy has the same timestamps, but starts a log of its own.
+    SortedMap<Integer, LogSummary> logs = new TreeMap<>(source.getHead().tiered().logs());
+    logs.replaceAll((_, log) -> new LogSummary(0, log.unreliableTimes()));
+    return new Frontier(offsets, timestamps, logs);
   }
 
   private void commitUpdate(HistoryUpdate update) {

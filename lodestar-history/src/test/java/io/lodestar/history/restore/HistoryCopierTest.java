@@ -62,7 +62,10 @@ class HistoryCopierTest {
       table.tierChanges();
       table.reader.getStore().registerName("stock", table.info.uuid());
     }
-    assertThatThrownBy(() -> first.runTask(new FindRestorePointTask("stock", Long.MAX_VALUE, null)))
+    assertThatThrownBy(
+            () ->
+                first.runTask(
+                    new FindRestorePointTask("stock", Long.MAX_VALUE, null, first.nowMicros)))
         .hasMessageContainingAll(
             "several tables are named 'stock'",
             first.info.uuid().toString(),

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
@@ -9,12 +10,15 @@ import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +56,7 @@ public final class Bucket implements StateMachine, Changelog {
   private final BucketRows rows;
   private final Lookups lookups;
   private final KeyAnnouncer announcer;
+  private final HistoryLagMeter lagMeter;
   private TableInfo table;
   private LogState state;
   private HotLog hotLog;
@@ -95,6 +100,7 @@ public final class Bucket implements StateMachine, Changelog {
     rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
     lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
     announcer = new KeyAnnouncer(table.schema(), index);
+    lagMeter = new HistoryLagMeter(context, this);
     adoptLoggedSchema();
     rows.updateReadiness();
     adoptLoggedFence();
@@ -211,6 +217,26 @@ public final class Bucket implements StateMachine, Changelog {
     return isPinned;
   }
 
+  public HistoryLagMeter getLagMeter() {
+    return lagMeter;
+  }
+
+  /**
+   * As the leader, logs changes to the unreliable times.
+   *
+   * @param historySearch searches history for {@link Timestamper#searchRegressionStart}
+   */
+  public void checkClocks(LongFunction<CompletableFuture<Long>> historySearch) {
+
+    if (leader != null && !dropped) {
+      Timestamper timestamper = leader.getTimestamper();
+      timestamper.searchRegressionStart(micros -> hotLog.findFloorTimestamp(micros, historySearch));
+      if (timestamper.needsEntry()) {
+        leader.commitTimestamp(_ -> {});
+      }
+    }
+  }
+
   public boolean isClosed() {
     return closed;
   }
@@ -253,7 +279,8 @@ public final class Bucket implements StateMachine, Changelog {
       return;
     }
     Epoch oldEpoch = state.getEpoch();
-    boolean keepsLog = state.apply(index, payload, context.loop().getNanoTime());
+    long nowNanos = context.loop().getNanoTime();
+    boolean keepsLog = state.apply(index, payload, nowNanos);
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
       enterEpoch(keepsLog);
       return;
@@ -269,6 +296,7 @@ public final class Bucket implements StateMachine, Changelog {
       leader.onApplied();
     }
     if (batch.changeCount() > 0) {
+      lagMeter.recordChanges(batch.baseOffset(), nowNanos);
       context.listener().onChanges(this, batch);
     }
   }
@@ -391,6 +419,16 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   @Override
+  public UnreliableTimes getUnreliableTimes() {
+    return state.getUnreliableTimes();
+  }
+
+  @Override
+  public boolean canResolveTimes() {
+    return leader != null && leader.getTimestamper().isComplete(state.getUnreliableTimes());
+  }
+
+  @Override
   public long getTieredOffset() {
     return hotLog.getTieredOffset();
   }
@@ -408,6 +446,7 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public void advanceTieredOffset(long offset) {
     hotLog.advanceTieredOffset(offset);
+    lagMeter.discardTieredSamples();
   }
 
   @Override
@@ -443,7 +482,12 @@ public final class Bucket implements StateMachine, Changelog {
     } else if (getLastTimestampMicros() > timestampMicros) {
       callback.accept(getLastTimestampMicros());
     } else {
-      leader.commitTimestamp(callback);
+      ClusterClock.Reading now = context.clock().readTime();
+      if (now.verified() || now.micros() > timestampMicros) {
+        leader.commitTimestamp(callback);
+      } else {
+        callback.accept(UNVERIFIED);
+      }
     }
   }
 
@@ -464,6 +508,7 @@ public final class Bucket implements StateMachine, Changelog {
     } else {
       epochStarter = null;
       leader = new Leader(context, replica, state, rows, table, bucket);
+      lagMeter.markLeadershipStart();
       proposeMissingFence();
       context.listener().onLeadershipChange(this);
     }

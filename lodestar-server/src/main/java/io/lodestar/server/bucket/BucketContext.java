@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.storage.index.ShardIndex;
 
 /**
@@ -11,6 +12,7 @@ import io.lodestar.storage.index.ShardIndex;
  */
 public record BucketContext(
     EventLoop loop,
+    ClusterClock clock,
     ShardIndex index,
     ChangelogListener listener,
     IndexRecovery indexRecovery,

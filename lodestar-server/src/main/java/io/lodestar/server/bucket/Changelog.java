@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,9 @@ public interface Changelog {
 
   /** The result of {@link #findOffset} when the change may be below the hot start offset. */
   long BELOW_HOT_LOG = -2;
+
+  /** The result of {@link #advanceTimestamp} when no majority of clocks confirms the time. */
+  long UNVERIFIED = -3;
 
   /** Returns the table, with a schema that decodes every change up to {@link #getEndOffset}. */
   TableInfo getTable();
@@ -49,6 +53,12 @@ public interface Changelog {
 
   /** Returns the timestamp of the last applied entry. No later change has an earlier one. */
   long getLastTimestampMicros();
+
+  /** Returns the times that the timestamps of the applied changes cannot resolve. */
+  UnreliableTimes getUnreliableTimes();
+
+  /** Returns whether this replica leads, and has checked those times against the cluster time. */
+  boolean canResolveTimes();
 
   /** Returns the greatest value passed to {@link #advanceTieredOffset}, or the hot start offset. */
   long getTieredOffset();
@@ -85,7 +95,7 @@ public interface Changelog {
    * Makes sure that an entry with the current time is committed if the last one is not after {@code
    * timestampMicros}, then gives {@link #getLastTimestampMicros} or {@link #NOT_LEADER}. A result
    * above {@code timestampMicros} means that the changes up to that time are final; any other means
-   * that the time is still in the future.
+   * that the time is still in the future. A leader that cannot tell gives {@link #UNVERIFIED}.
    */
   void advanceTimestamp(long timestampMicros, LongConsumer callback);
 }

@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.row.Projection;
 import java.util.zip.CRC32C;
 
 /**
@@ -24,11 +25,12 @@ import java.util.zip.CRC32C;
  *      EXPIRY   long id
  *      SCHEMA   string of column definitions
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
- *               (from version 2); alone in its entry. Unless keepsLog is set, the bucket
- *               continues at historyEndOffset.
+ *               and the unreliable times of history (both from version 2); alone in its
+ *               entry. Unless keepsLog is set, the bucket continues at historyEndOffset.
  *      FENCE    no field. The table was dropped, and no write follows.
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
+ *      UNRELIABLE_TIMES  all of the bucket's unreliable times
  * </pre>
  */
 final class Entries {
@@ -44,6 +46,7 @@ final class Entries {
   static final int FENCE = 6;
   static final int COMMIT = 7;
   static final int LOST_SESSION_EXPIRY = 8;
+  static final int UNRELIABLE_TIMES = 9;
 
   private static final int VERSION_OFFSET = 8;
   private static final int TIMESTAMP_OFFSET = 9;
@@ -122,7 +125,9 @@ final class Entries {
         getChangeCount(payload),
         payload,
         HEADER_LENGTH,
-        getChangesLength(payload));
+        getChangesLength(payload),
+        Projection.ALL,
+        getChecksum(payload));
   }
 
   static ByteReader getRecords(byte[] payload) {

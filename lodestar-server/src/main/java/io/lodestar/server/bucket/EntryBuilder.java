@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
@@ -32,6 +33,15 @@ final class EntryBuilder {
   /** Returns the offset of the next change. */
   long getEndOffset() {
     return baseOffset + changeCount;
+  }
+
+  boolean hasChanges() {
+    return changeCount > 0;
+  }
+
+  /** Returns the timestamp of the previous entry. */
+  long getLastTimestampMicros() {
+    return timestampMicros;
   }
 
   int getLength() {
@@ -86,11 +96,18 @@ final class EntryBuilder {
     records.writeVarLong(committedIndex);
   }
 
-  void addEpoch(Epoch epoch, boolean keepsLog, boolean mayLackEntries) {
+  void addEpoch(
+      Epoch epoch, boolean keepsLog, boolean mayLackEntries, UnreliableTimes historyTimes) {
     records.writeByte(Entries.EPOCH);
     epoch.write(records);
     records.writeBoolean(keepsLog);
     records.writeBoolean(mayLackEntries);
+    historyTimes.write(records);
+  }
+
+  void addUnreliableTimes(UnreliableTimes times) {
+    records.writeByte(Entries.UNRELIABLE_TIMES);
+    times.write(records);
   }
 
   void addFence() {

@@ -57,11 +57,7 @@ final class EpochStarter {
               compareWithHistory(end);
             }
           } else {
-            ChangeBatch last = batches.getFirst();
-            proposeEpoch(
-                end,
-                last.getEndOffset() == end.offset()
-                    && last.timestampMicros() == end.timestampMicros());
+            proposeEpoch(end, isLastEntry(batches.getFirst(), end));
           }
         });
   }
@@ -76,12 +72,23 @@ final class EpochStarter {
     return raftEpoch > 0 && !isComplete;
   }
 
+  /** History of format version 1 has no checksum; its terms never share a timestamp. */
+  private static boolean isLastEntry(ChangeBatch entry, HistoryFence.HistoryEnd end) {
+    return entry.getEndOffset() == end.offset()
+        && entry.timestampMicros() == end.timestampMicros()
+        && (end.log().checksum() == 0 || entry.logChecksum() == end.log().checksum());
+  }
+
   private void proposeEpoch(HistoryFence.HistoryEnd end, boolean keepsLog) {
     if (!cancelled) {
       EntryBuilder entry = new EntryBuilder(position);
-      entry.addEpoch(new Epoch(number, end.offset()), keepsLog, mayLackEntries(keepsLog));
+      entry.addEpoch(
+          new Epoch(number, end.offset()),
+          keepsLog,
+          mayLackEntries(keepsLog),
+          end.log().unreliableTimes());
       replica.propose(
-          entry.seal(Math.max(context.loop().getCurrentTimeMicros(), end.timestampMicros())));
+          entry.seal(Math.max(context.clock().readTime().micros(), end.timestampMicros())));
     }
   }
 }

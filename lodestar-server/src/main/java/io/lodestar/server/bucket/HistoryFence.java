@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.metadata.LogSummary;
 import java.util.function.Consumer;
 
 /** Tells a bucket that starts a new {@link Epoch} where its history ends. */
@@ -14,7 +15,7 @@ public interface HistoryFence {
    * The exclusive end of a bucket's history, and the timestamp of its last change (0 if it has
    * none).
    */
-  record HistoryEnd(long offset, long timestampMicros) {}
+  record HistoryEnd(long offset, long timestampMicros, LogSummary log) {}
 
   /**
    * Stops the acceptance of ranges from earlier epochs, waits until the accepted ones are

@@ -6,8 +6,10 @@ import io.lodestar.server.replication.Replica;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /** Reads a replica's applied changes back from its log, and decides where that log may be cut. */
 final class HotLog {
@@ -89,6 +91,15 @@ final class HotLog {
     } else {
       searchFrom(floor.endOffset(), timestampMicros, callback);
     }
+  }
+
+  /** Returns a logged timestamp that is at most {@code maxMicros} and near the last such one. */
+  CompletableFuture<Long> findFloorTimestamp(
+      long maxMicros, LongFunction<CompletableFuture<Long>> historySearch) {
+    long floorMicros = index.findFloor(LogPosition::timestampMicros, maxMicros).timestampMicros();
+    return floorMicros <= maxMicros
+        ? CompletableFuture.completedFuture(floorMicros)
+        : historySearch.apply(maxMicros);
   }
 
   /** Returns the last position at or before {@code maxIndex} below which every change is tiered. */

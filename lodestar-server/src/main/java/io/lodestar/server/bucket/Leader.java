@@ -104,6 +104,7 @@ final class Leader {
   private final LogState state;
   private final Overlay overlay = new Overlay();
   private final EntryBuilder entry;
+  private final Timestamper timestamper;
   private final Proposer proposer;
   private final SessionOverlay sessions;
   private final RowLoader loader;
@@ -130,7 +131,8 @@ final class Leader {
     this.replica = replica;
     this.state = state;
     entry = new EntryBuilder(state.getPosition());
-    proposer = new Proposer(replica, context.loop(), entry, overlay, state.getPosition());
+    timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
+    proposer = new Proposer(replica, timestamper, entry, overlay);
     sessions = new SessionOverlay(state.getSessions());
     loader = new RowLoader(rows, overlay, table, bucket, this::drainQueue);
     evaluator = new Evaluator(table.schema(), overlay, loader, entry);
@@ -172,6 +174,10 @@ final class Leader {
     awaitEntry(
         () -> callback.accept(state.getPosition().timestampMicros()),
         () -> callback.accept(Changelog.NOT_LEADER));
+  }
+
+  Timestamper getTimestamper() {
+    return timestamper;
   }
 
   void seal() {

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,6 +29,7 @@ final class LogState {
   private List<Column> columns;
   private Epoch epoch;
   private boolean fenced;
+  private UnreliableTimes unreliableTimes = UnreliableTimes.NONE;
 
   /**
    * The last entry that {@link #sessions} reflects. After a log reset it is ahead of {@link
@@ -70,6 +72,10 @@ final class LogState {
     return fenced;
   }
 
+  UnreliableTimes getUnreliableTimes() {
+    return unreliableTimes;
+  }
+
   SessionTable getSessions() {
     return sessions;
   }
@@ -106,6 +112,7 @@ final class LogState {
     output.writeVarLong(sessionIndex);
     sessions.write(output);
     output.writeBoolean(fenced);
+    unreliableTimes.write(output);
   }
 
   static LogState read(ByteReader input) {
@@ -118,6 +125,7 @@ final class LogState {
             input.readVarLong(),
             SessionTable.read(input, version));
     state.fenced = version >= 3 && input.readBoolean();
+    state.unreliableTimes = version >= 3 ? UnreliableTimes.read(input) : UnreliableTimes.NONE;
     return state;
   }
 
@@ -167,8 +175,11 @@ final class LogState {
       if (entryVersion == 1) {
         // The entries that follow it may open the session of an idempotency key again.
         sessions.expireAll(position.timestampMicros(), _ -> true);
-      } else if (record.readBoolean()) {
-        sessions.recordLoss(position, keepsLog, nowNanos);
+      } else {
+        if (record.readBoolean()) {
+          sessions.recordLoss(position, keepsLog, nowNanos);
+        }
+        unreliableTimes = unreliableTimes.addAll(UnreliableTimes.read(record));
       }
       sessionIndex = position.index();
     }
@@ -229,6 +240,7 @@ final class LogState {
               .addResult(status, offset, status == WriteStatus.REJECTED ? input.readString() : "");
         }
         case Entries.FENCE -> fenced = true;
+        case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);
         case Entries.EXPIRY -> sessions.expire(input.readLong());
         case Entries.COMMIT -> sessions.setCommittedIndex(input.readVarLong());
         case Entries.LOST_SESSION_EXPIRY -> sessions.expireLostSessions();

@@ -2,7 +2,6 @@ package io.lodestar.server.bucket;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -30,17 +29,11 @@ final class Proposer {
   private record Proposal(long index, int waiterCount) {}
 
   private final Replica replica;
-  private final EventLoop loop;
+  private final Timestamper timestamper;
   private final EntryBuilder entry;
   private final Overlay overlay;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-
-  /**
-   * After a clock has been ahead, entries repeat their predecessor's timestamp. This differs
-   * between terms, so that {@link EpochStarter} can still tell an uncommitted tail from history.
-   */
-  private final long minTimestampMicros;
 
   private int unsealedWaiterCount;
   private boolean sealRequested;
@@ -48,11 +41,9 @@ final class Proposer {
   @SuppressWarnings("unused") // Keeps the compiler from removing the reads.
   private long prefetchSum;
 
-  Proposer(
-      Replica replica, EventLoop loop, EntryBuilder entry, Overlay overlay, LogPosition start) {
-    minTimestampMicros = start.timestampMicros() + replica.getTerm();
+  Proposer(Replica replica, Timestamper timestamper, EntryBuilder entry, Overlay overlay) {
     this.replica = replica;
-    this.loop = loop;
+    this.timestamper = timestamper;
     this.entry = entry;
     this.overlay = overlay;
   }
@@ -80,7 +71,7 @@ final class Proposer {
     if (entry.getLength() == 0 && unsealedWaiterCount == 0) {
       return;
     }
-    byte[] payload = entry.seal(Math.max(minTimestampMicros, loop.getCurrentTimeMicros()));
+    byte[] payload = timestamper.sealEntry();
     overlay.relocate(payload);
     proposals.addLast(new Proposal(replica.propose(payload), unsealedWaiterCount));
     unsealedWaiterCount = 0;

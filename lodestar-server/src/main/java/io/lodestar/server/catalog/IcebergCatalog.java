@@ -245,7 +245,7 @@ public final class IcebergCatalog implements HttpHandler {
   }
 
   private long getNowMillis() {
-    return node.controlLoop().getCurrentTimeMicros() / 1000;
+    return node.clock().readTime().micros() / 1000;
   }
 
   private static void checkNamespace(String namespace) {

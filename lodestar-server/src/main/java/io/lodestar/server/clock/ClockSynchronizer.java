@@ -141,7 +141,7 @@ public final class ClockSynchronizer {
   private void setAgreedOffset(long offsetMicros) {
     clock.setAgreedOffset(offsetMicros);
     long errorMicros = clock.findWallClockErrorMicros().orElseThrow();
-    boolean isWrong = Math.abs(errorMicros) > ClusterClock.MAX_SKEW_MICROS;
+    boolean isWrong = Math.abs(errorMicros) > ClockRpcs.MAX_SKEW_MICROS;
     if (isWrong && !wallClockWrong) {
       LOG.warn(
           "The wall clock differs from the cluster time by {}, and is ignored",

@@ -1,5 +1,6 @@
 package io.lodestar.server.clock;
 
+import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -8,14 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's estimate of the cluster time: its monotonic clock plus an offset that {@link
  * ClockSynchronizer} takes from a majority of wall clocks. It may be read on any thread.
+ *
+ * <p>The maximum skew of 1 s covers a right clock's own error (50 ms), the spread of agreeing
+ * clocks (250), half a round trip (200), {@link #TOLERANCE_MICROS} (250) and a drift of 200 ppm
+ * during {@link #HOLDOVER_MICROS} (240).
  */
 public final class ClusterClock {
-  /**
-   * The greatest error of a verified reading. It covers a right clock's own error (50 ms), the
-   * spread of agreeing clocks (250), half a round trip (200), {@link #TOLERANCE_MICROS} (250) and a
-   * drift of 200 ppm during {@link #HOLDOVER_MICROS} (240).
-   */
-  public static final long MAX_SKEW_MICROS = TimeUnit.SECONDS.toMicros(1);
 
   /** A wall clock this close to the estimate is used instead, because NTP is more precise. */
   private static final long TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
@@ -33,7 +32,7 @@ public final class ClusterClock {
 
   private final EventLoop loop;
   private volatile @Nullable Estimate estimate;
-  private volatile Step lastForwardStep = new Step(0, 0);
+  private volatile Step lastStep = new Step(0, 0);
   private OptionalLong agreedOffsetMicros = OptionalLong.empty();
 
   public ClusterClock(EventLoop loop) {
@@ -68,8 +67,9 @@ public final class ClusterClock {
 
   /** Returns whether the cluster time last jumped ahead from before {@code timeMicros} to it. */
   public boolean hasSteppedOver(long timeMicros) {
-    Step step = lastForwardStep;
-    return step.fromMicros() < timeMicros && timeMicros <= step.toMicros() + MAX_SKEW_MICROS;
+    Step step = lastStep;
+    return step.fromMicros() < timeMicros
+        && timeMicros <= step.toMicros() + ClockRpcs.MAX_SKEW_MICROS;
   }
 
   long getMonotonicMicros() {
@@ -83,8 +83,8 @@ public final class ClusterClock {
   void setAgreedOffset(long offsetMicros) {
     long monotonicMicros = getMonotonicMicros();
     long previousMicros = agreedOffsetMicros.orElse(offsetMicros);
-    if (offsetMicros > previousMicros + MAX_SKEW_MICROS) {
-      lastForwardStep = new Step(monotonicMicros + previousMicros, monotonicMicros + offsetMicros);
+    if (Math.abs(offsetMicros - previousMicros) > ClockRpcs.MAX_SKEW_MICROS) {
+      lastStep = new Step(monotonicMicros + previousMicros, monotonicMicros + offsetMicros);
     }
     agreedOffsetMicros = OptionalLong.of(offsetMicros);
     estimate = new Estimate(offsetMicros, getWallOffsetMicros(), monotonicMicros + HOLDOVER_MICROS);

@@ -46,6 +46,11 @@ final class LeaderContext {
     return controller.getEventLoop();
   }
 
+  /** Returns the cluster time, or a lower bound of it. */
+  long getTimeMicros() {
+    return service.getNode().clock().readTime().micros();
+  }
+
   HistoryOptions getOptions() {
     return service.getOptions();
   }

@@ -63,7 +63,7 @@ final class TableMaintenance {
       return;
     }
     Head head = commit.head();
-    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    long nowMicros = context.getTimeMicros();
     if (!compacting && !expiring) {
       startCompactionOrExpiry(head, nowMicros);
     }
@@ -83,9 +83,11 @@ final class TableMaintenance {
             ? List.of()
             : CompactionPolicy.selectSegments(head, context.getOptions(), nowMicros);
     // The head's definition can be older, and with it a retention that was since extended.
-    long cutoff = Retention.of(publisher.getTable()).getCutoff(nowMicros);
+    Retention.Cutoff cutoff =
+        Retention.of(publisher.getTable())
+            .getCutoff(nowMicros, context.getController().getAgeMicros());
     boolean isExpiryDue =
-        head.baseSummaries().stream().anyMatch(base -> base.nextExpiryTimestamp() < cutoff);
+        head.baseSummaries().stream().anyMatch(base -> base.hasExpiredBase(cutoff));
     if (isExpiryDue && (segments.isEmpty() || !expiredLast)) {
       expiring = true;
       expiredLast = true;

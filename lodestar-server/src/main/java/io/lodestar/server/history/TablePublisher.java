@@ -182,7 +182,7 @@ final class TablePublisher {
                 throw new RpcException(RpcError.UNAVAILABLE, request + " awaits its commit marker");
               }
               return new HistoryFence.HistoryEnd(
-                  tiered.offsets()[bucket], tiered.timestamps()[bucket]);
+                  tiered.offsets()[bucket], tiered.timestamps()[bucket], tiered.getLog(bucket));
             });
   }
 
@@ -245,7 +245,7 @@ final class TablePublisher {
   private CompletableFuture<?> recover() {
     Marker published = state.getPublished();
     TableInfo definition = table;
-    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    long nowMicros = context.getTimeMicros();
     return context
         .claimStore()
         .thenCompose(_ -> context.runBlocking(() -> findNewerMarker(published)))
@@ -324,7 +324,8 @@ final class TablePublisher {
             context.getOptions().baseMinChanges(),
             table,
             Set.copyOf(pinnedIndexes),
-            context.getLoop().getCurrentTimeMicros(),
+            context.getTimeMicros(),
+            context.getController().getAgeMicros(),
             context.getLoop().getRandom().nextLong());
     return context
         .runBlocking(() -> Commit.write(parent, update, commitContext))

@@ -12,6 +12,8 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.units.Units;
+import io.lodestar.history.Retention;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -115,11 +117,7 @@ final class TableRestorer {
         new UUID(
             request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
     long[] endOffsets = request.endOffsets();
-    var search =
-        new FindRestorePointTask(
-            liveSource == null ? request.source() : liveSource.uuid().toString(),
-            request.maxTimestampMicros(),
-            endOffsets);
+    String source = liveSource == null ? request.source() : liveSource.uuid().toString();
     CompletableFuture<Empty> tiered =
         liveSource == null
             ? drops.awaitDrops(request)
@@ -127,7 +125,11 @@ final class TableRestorer {
                 ? CompletableFuture.completedFuture(Empty.INSTANCE)
                 : tiering.awaitTiered(liveSource, endOffsets);
     return tiered
-        .thenCompose(_ -> dispatcher.submitTask(search))
+        .thenCompose(
+            _ ->
+                dispatcher.submitTask(
+                    new FindRestorePointTask(
+                        source, request.maxTimestampMicros(), endOffsets, context.getTimeMicros())))
         .thenApply(result -> requireNonNull(result.restorePoint()))
         .thenCompose(
             point ->
@@ -137,11 +139,14 @@ final class TableRestorer {
 
   private CompletableFuture<Empty> copyHistory(RestorePoint point, UUID uuid) {
     HistoryStore store = context.getService().getReader().getStore();
-    long nowMicros = context.getLoop().getCurrentTimeMicros();
+    long nowMicros = context.getTimeMicros();
+    long ageMicros = context.getController().getAgeMicros();
     long seed = context.getLoop().getRandom().nextLong();
     return context
         .runBlocking(
-            () -> new HistoryCopier(store, point, uuid, context.getOptions(), nowMicros, seed))
+            () ->
+                new HistoryCopier(
+                    store, point, uuid, context.getOptions(), nowMicros, ageMicros, seed))
         .thenCompose(this::runCopySteps)
         .whenComplete(
             (_, failure) -> {
@@ -171,6 +176,9 @@ final class TableRestorer {
   private CompletableFuture<TableInfo> createTable(
       RestoreTable request, TableInfo source, UUID uuid) {
     Map<String, String> options = new TreeMap<>(source.options());
+    // A stored ambiguous retention has no effect, and a new table may not have one.
+    options.computeIfPresent(
+        Retention.OPTION, (_, text) -> Units.isAmbiguousDuration(text) ? null : text);
     options.put(HistoryFence.RESTORED_OPTION, source.uuid().toString());
     var creation =
         new AdminRpcs.CreateTable(

@@ -9,20 +9,14 @@ import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.monitoring.ShardSample.LeaderSample;
 import io.lodestar.server.shard.Shard;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Samples one shard on its loop. It does nothing between requests. */
 final class ShardSampler {
-  /** The timestamp of the change at a bucket's tiered offset. */
-  private record OldestChange(long offset, long timestampMicros) {}
 
   private final Shard shard;
-  private final Map<Long, OldestChange> oldestChanges = new HashMap<>();
 
   ShardSampler(Shard shard) {
     this.shard = shard;
@@ -48,48 +42,19 @@ final class ShardSampler {
   }
 
   private CompletableFuture<List<LeaderSample>> sampleLeaders() {
-    oldestChanges.keySet().removeIf(groupId -> shard.findBucket(groupId) == null);
+
     return Futures.collectAll(
         shard.getBuckets().stream().filter(Bucket::isLeader).map(this::sampleLeader).toList());
   }
 
   private CompletableFuture<LeaderSample> sampleLeader(Bucket bucket) {
-    long nowMicros = shard.getLoop().getCurrentTimeMicros();
-    return findOldestTimestamp(bucket, nowMicros)
+    return bucket
+        .getLagMeter()
+        .measureLagMillis()
         .thenApply(
-            timestampMicros ->
+            lagMillis ->
                 new LeaderSample(
-                    bucket.getTable().id(),
-                    bucket.getBucket(),
-                    bucket.getEndOffset(),
-                    Math.max(0, TimeUnit.MICROSECONDS.toMillis(nowMicros - timestampMicros))));
-  }
-
-  /** Reads the log, not a timer, so that a restart or a new leader does not reset the lag. */
-  private CompletableFuture<Long> findOldestTimestamp(Bucket bucket, long nowMicros) {
-    long offset = bucket.getTieredOffset();
-    OldestChange known = oldestChanges.get(bucket.getGroupId());
-    if (offset >= bucket.getEndOffset()) {
-      return completedFuture(nowMicros);
-    }
-    if (known != null && known.offset() == offset) {
-      return completedFuture(known.timestampMicros());
-    }
-    var result = new CompletableFuture<Long>();
-    bucket.readChanges(
-        offset,
-        1,
-        batches -> {
-          if (batches.isEmpty()) {
-            result.complete(nowMicros);
-          } else {
-            oldestChanges.put(
-                bucket.getGroupId(),
-                new OldestChange(offset, batches.getFirst().timestampMicros()));
-            result.complete(batches.getFirst().timestampMicros());
-          }
-        });
-    return result;
+                    bucket.getTable().id(), bucket.getBucket(), bucket.getEndOffset(), lagMillis));
   }
 
   private ShardSample createSample(List<LeaderSample> leaders) {

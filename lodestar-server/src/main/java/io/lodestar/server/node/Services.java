@@ -56,6 +56,7 @@ final class Services {
     var shard =
         new Shard(
             storage.loop(),
+            node.clock(),
             node.self(),
             storage.shardIndex(),
             storage.log().wal(),
@@ -66,6 +67,8 @@ final class Services {
             storage.options());
     shard.addChangelogListener(shardTiering);
     new ColumnRestorer(node, shard).scheduleCheck();
+    new ClockChecker(shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()))
+        .scheduleCheck();
     streams.attachShard(shard);
     rebuilds.attachShard(shard);
     AuditService.attachShard(

@@ -25,6 +25,7 @@ import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.RequestBudget;
 import io.lodestar.server.bucket.RequestMetrics;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.index.ShardIndex;
@@ -73,6 +74,7 @@ public final class Shard {
    */
   public Shard(
       EventLoop loop,
+      ClusterClock clock,
       NodeInfo self,
       int shardIndex,
       Wal wal,
@@ -92,6 +94,7 @@ public final class Shard {
     context =
         new BucketContext(
             loop,
+            clock,
             index,
             listeners,
             indexRecovery,

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Permission;
@@ -64,7 +66,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
               endOffset -> {
                 if (endOffset == Changelog.NOT_LEADER) {
                   reply.accept(endOffset);
-                } else {
+                } else if (!refuseTime(changelog, timestampMicros, answer)) {
                   changelog.findOffset(Math.max(Long.MIN_VALUE + 1, timestampMicros), reply);
                 }
               });
@@ -74,13 +76,33 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
               lastTimestampMicros -> {
                 if (lastTimestampMicros == Changelog.NOT_LEADER) {
                   reply.accept(Changelog.NOT_LEADER);
+                } else if (lastTimestampMicros == Changelog.UNVERIFIED) {
+                  answer.complete(describe(changelog, Outcome.UNVERIFIED, 0));
                 } else if (lastTimestampMicros <= timestampMicros) {
                   answer.complete(describe(changelog, Outcome.IN_FUTURE, 0));
-                } else {
+                } else if (!refuseTime(changelog, timestampMicros, answer)) {
                   changelog.findOffset(timestampMicros + 1, reply);
                 }
               });
     }
+  }
+
+  /** Completes {@code answer} and returns true, unless the timestamps resolve the time rightly. */
+  private static boolean refuseTime(
+      Changelog changelog, long timeMicros, CompletableFuture<BucketOffsets> answer) {
+    if (!changelog.canResolveTimes()) {
+      answer.complete(describe(changelog, Outcome.UNVERIFIED, 0));
+    } else {
+      changelog
+          .getUnreliableTimes()
+          .findRange(timeMicros)
+          .map(range -> range.describeRefusal(changelog.getBucket(), timeMicros))
+          .ifPresent(
+              message ->
+                  answer.completeExceptionally(
+                      new RpcException(RpcError.FAILED_PRECONDITION, message)));
+    }
+    return answer.isDone();
   }
 
   private static BucketOffsets describeOffset(Changelog changelog, long offset) {

@@ -1,5 +1,6 @@
 package io.lodestar.server.tiering;
 
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.schema.Schema;
 
@@ -15,7 +16,8 @@ record Backlog(
     Schema schema,
     int epoch,
     long endOffset,
-    long estimatedBytes) {
+    long estimatedBytes,
+    UnreliableTimes unreliableTimes) {
   int getBucket() {
     return GroupIds.getBucket(groupId);
   }

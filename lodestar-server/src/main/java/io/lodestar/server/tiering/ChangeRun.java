@@ -10,5 +10,5 @@ sealed interface ChangeRun {
   record Batches(List<ChangeBatch> batches) implements ChangeRun {}
 
   /** Changes of one day, whose row-wise size was {@code inputBytes}. */
-  record Encoded(EncodedChanges changes, long inputBytes) implements ChangeRun {}
+  record Encoded(EncodedChanges changes, long inputBytes, long logChecksum) implements ChangeRun {}
 }

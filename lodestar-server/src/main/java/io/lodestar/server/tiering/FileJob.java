@@ -6,12 +6,15 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.TableStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ final class FileJob {
   private final ArrayDeque<CompletableFuture<ChangeRun>> firstReads = new ArrayDeque<>();
   private final List<Backlog> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
+  private final SortedMap<Integer, LogSummary> logs = new TreeMap<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private @Nullable Schema schema;
   private @Nullable ChangelogFileWriter writer;
@@ -96,7 +100,8 @@ final class FileJob {
       return;
     }
     inputs.forEach(input -> remaining.add(input.backlog()));
-    var outcome = new Result(writer == null ? null : writer.finish(), written, remaining);
+    var outcome =
+        new Result(writer == null ? null : writer.finish().withLogs(logs), written, remaining);
     context.loop().execute(() -> result.complete(outcome));
   }
 
@@ -149,7 +154,7 @@ final class FileJob {
   private long appendBatches(List<ChangeBatch> batches) throws IOException {
     long endOffset = inputs.element().backlog().endOffset();
     for (ChangeBatch batch : batches) {
-      if (!admitChanges(batch.timestampMicros(), batch.byteCount())) {
+      if (!admitChanges(batch.timestampMicros(), batch.byteCount(), batch.logChecksum())) {
         return BUCKET_ENDED;
       }
       requireNonNull(writer).append(batch);
@@ -161,7 +166,7 @@ final class FileJob {
   }
 
   private long appendEncoded(ChangeRun.Encoded run) throws IOException {
-    if (!admitChanges(run.changes().getMinTimestampMicros(), run.inputBytes())) {
+    if (!admitChanges(run.changes().getMinTimestampMicros(), run.inputBytes(), run.logChecksum())) {
       return BUCKET_ENDED;
     }
     requireNonNull(writer).append(run.changes());
@@ -169,7 +174,7 @@ final class FileJob {
   }
 
   /** Accounts for changes of the current bucket, or returns false if they need another file. */
-  private boolean admitChanges(long timestampMicros, long inputBytes) {
+  private boolean admitChanges(long timestampMicros, long inputBytes, long logChecksum) {
     Backlog backlog = inputs.element().backlog();
     if (writer == null) {
       writer = new ChangelogFileWriter(store, getSchema(), name);
@@ -179,6 +184,7 @@ final class FileJob {
       return false;
     }
     byteCount += inputBytes;
+    logs.put(backlog.getBucket(), new LogSummary(logChecksum, backlog.unreliableTimes()));
     if (written.isEmpty() || written.getLast().groupId() != backlog.groupId()) {
       written.add(backlog);
     }

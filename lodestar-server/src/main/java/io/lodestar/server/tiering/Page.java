@@ -25,6 +25,7 @@ final class Page {
   private List<ChangeBatch> batches = new ArrayList<>();
   private @Nullable EncodedChanges encoded;
   private long endOffset;
+  private long logChecksum;
   private long inputBytes;
   private long retainedBytes;
   private boolean sealed;
@@ -48,6 +49,11 @@ final class Page {
 
   long getEndOffset() {
     return endOffset;
+  }
+
+  /** Returns the running checksum of the last entry. */
+  long getLogChecksum() {
+    return logChecksum;
   }
 
   long getCreatedNanos() {
@@ -93,6 +99,7 @@ final class Page {
   void addBatch(ChangeBatch batch) {
     batches.add(batch);
     endOffset = batch.getEndOffset();
+    logChecksum = batch.logChecksum();
     inputBytes += batch.byteCount();
     retainedBytes += getRetainedBytes(batch);
   }

@@ -202,6 +202,13 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
       endOffset = partial.getStartOffset();
       byteCount = Math.max(0, byteCount - partial.getInputBytes());
     }
-    return new Backlog(this, groupId, changelog.getTable().schema(), epoch, endOffset, byteCount);
+    return new Backlog(
+        this,
+        groupId,
+        changelog.getTable().schema(),
+        epoch,
+        endOffset,
+        byteCount,
+        changelog.getUnreliableTimes());
   }
 }

@@ -94,7 +94,7 @@ final class TieringBuffer {
       releasePage(page);
       if (encoded != null) {
         if (page.getStartOffset() == offset && encoded.getSchema().equals(schema)) {
-          return new ChangeRun.Encoded(encoded, page.getInputBytes());
+          return new ChangeRun.Encoded(encoded, page.getInputBytes(), page.getLogChecksum());
         }
       } else if (page.getEndOffset() > offset) {
         return splitBatches(pages, page, batches, offset, endOffset);

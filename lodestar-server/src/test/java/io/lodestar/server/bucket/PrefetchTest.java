@@ -12,6 +12,7 @@ import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.BucketIndex.ProbeResult;
@@ -56,6 +57,7 @@ class PrefetchTest {
     var context =
         new BucketContext(
             loop,
+            new ClusterClock(loop),
             createStub(ShardIndex.class),
             createStub(ChangelogListener.class),
             createStub(IndexRecovery.class),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRun;
@@ -109,7 +110,7 @@ class SessionEpochTest {
 
   private byte[] sealEpoch(long historyEndOffset, boolean keepsLog) {
     var entry = new EntryBuilder(state.getPosition());
-    entry.addEpoch(new Epoch(1, historyEndOffset), keepsLog, true);
+    entry.addEpoch(new Epoch(1, historyEndOffset), keepsLog, true, UnreliableTimes.NONE);
     return entry.seal(NOW_MICROS);
   }
 

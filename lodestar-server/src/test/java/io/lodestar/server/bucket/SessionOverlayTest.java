@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
@@ -61,7 +62,7 @@ class SessionOverlayTest {
   @Test
   void newEpochExpiresKnownAndLostSessions() {
     commitWrite(newRun(1, 500, 0, 0));
-    entry.addEpoch(new Epoch(1, 40), false, true);
+    entry.addEpoch(new Epoch(1, 40), false, true, UnreliableTimes.NONE);
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
     assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);

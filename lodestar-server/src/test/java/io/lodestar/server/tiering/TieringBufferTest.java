@@ -62,7 +62,7 @@ class TieringBufferTest {
                     .isLessThanOrEqualTo(limit);
                 yield batches.getLast().getEndOffset();
               }
-              case ChangeRun.Encoded(EncodedChanges changes, long _) -> {
+              case ChangeRun.Encoded(EncodedChanges changes, long _, _) -> {
                 encodedCount++;
                 assertThat(changes.getStartOffset()).isEqualTo(offset);
                 assertThat(ChangelogFile.getDay(changes.getMaxTimestampMicros()))

@@ -161,7 +161,7 @@ public final class SimulatedProcess implements Environment {
 
     @Override
     public long getCurrentTimeMicros() {
-      return START_TIME_MICROS + simulation.getNanoTime() / 1000 + host.clockOffsetMicros;
+      return simulation.getTrueTimeMicros() + host.clockOffsetMicros;
     }
 
     @Override

@@ -84,6 +84,11 @@ public final class Simulation {
     return nowNanos;
   }
 
+  /** Returns what a right wall clock shows. */
+  public long getTrueTimeMicros() {
+    return SimulatedProcess.START_TIME_MICROS + nowNanos / 1000;
+  }
+
   /** Returns a hash of the times of all events so far, which two runs of one seed share. */
   public long getFingerprint() {
     return fingerprint;

@@ -3,6 +3,7 @@ package io.lodestar.testkit.stream;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowBuilder;
@@ -115,6 +116,16 @@ final class FakeChangelog implements Changelog {
   @Override
   public long getLastTimestampMicros() {
     return timestampMicros;
+  }
+
+  @Override
+  public UnreliableTimes getUnreliableTimes() {
+    return UnreliableTimes.NONE;
+  }
+
+  @Override
+  public boolean canResolveTimes() {
+    return isLeader();
   }
 
   @Override

@@ -113,7 +113,7 @@ class LostNodeScenarioTest {
     replaceNodesAndVerify(scenario);
   }
 
-  /** After a clock has been ahead, later entries cannot take their timestamps from a clock. */
+  /** After all clocks have been ahead, the entries of both branches have the same timestamp. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void uncommittedTailGivesWayToHistoryOfTheSameLength(boolean clockWasAhead) {
@@ -122,9 +122,11 @@ class LostNodeScenarioTest {
     scenario.runMillis(1000);
     SimulatedNode survivor = scenario.awaitLeader();
     if (clockWasAhead) {
-      survivor.getHost().setClockOffset(Duration.ofHours(1));
-      scenario.measureWrite();
-      survivor.getHost().setClockOffset(Duration.ZERO);
+      for (Duration offset : List.of(Duration.ofHours(1), Duration.ZERO)) {
+        scenario.cluster.getNodes().forEach(node -> node.getHost().setClockOffset(offset));
+        scenario.runMillis(3000);
+        scenario.measureWrite();
+      }
     }
     scenario.cluster.partitionFromNodes(survivor);
     scenario.client.write(Scenario.setStock(KEY, 1));
