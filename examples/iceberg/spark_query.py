@@ -1,11 +1,15 @@
 """Runs each line of standard input as a Spark SQL query. An empty line ends each result.
 
+The result of a query that fails is one row with the field _error.
+
 Usage: python spark_query.py CATALOG_URI ICEBERG_SPARK_RUNTIME_JAR
 """
 
 import sys
 
 from json_lines import print_rows
+from py4j.protocol import Py4JJavaError  # type: ignore[import-untyped]
+from pyspark.errors import PySparkException
 from pyspark.sql import SparkSession
 
 uri, iceberg_jar = sys.argv[1:]
@@ -25,6 +29,12 @@ spark = (
     .config("spark.sql.catalog.lodestar.cache-enabled", "false")
     .getOrCreate()
 )
+exit_code = 0
 for query in sys.stdin:
-    print_rows(row.asDict() for row in spark.sql(query).collect())
+    try:
+        print_rows(row.asDict() for row in spark.sql(query).collect())
+    except (Py4JJavaError, PySparkException) as error:
+        print_rows([{"_error": str(error)}])
+        exit_code = 1
     print(flush=True)
+sys.exit(exit_code)

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.CommitConflictException;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.PurgeTask;
@@ -57,6 +58,15 @@ class HistoryLifecycleTest {
     assertThat(table.getHead().baseSummaries()).allMatch(base -> base.endOffset() > 0);
     assertThat(table.getHead().earliestOffsets()).containsOnly(0);
     assertOnlyReachableObjectsRemain(table);
+  }
+
+  @Test
+  void viewOfUntieredChangesIsRefused() throws IOException {
+    var table = new TestTable(new MemoryFileIO().openStore(), 1, 1, Map.of());
+    table.tierChanges();
+    long[] endOffsets = {table.getHead().tiered().offsets()[0] + 1};
+    assertThatThrownBy(() -> RowsView.ofOlderRows(table.openIndex(), endOffsets, table.nowMicros))
+        .hasMessageContaining("not tiered yet");
   }
 
   @Test

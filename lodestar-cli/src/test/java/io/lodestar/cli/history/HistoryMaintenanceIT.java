@@ -169,14 +169,26 @@ class HistoryMaintenanceIT {
       String root = "http://" + cluster.getNode(1).getHttpAddress() + "/iceberg/v1/namespaces/";
       Map<String, String> expectedBodies =
           Map.of(
-              "GET default/tables", "open_snapshot",
-              "GET default/tables/open_changelog", "lodestar.end-offsets",
-              "GET default/views/open", "LEFT ANTI JOIN",
-              "GET default/tables/open", "NoSuchTableException",
-              "GET default/tables/open_changelog@999999", "NoSuchTableException",
-              "GET default/views/open_changelog", "NoSuchViewException",
-              "GET other/tables", "NoSuchNamespaceException",
-              "DELETE default/tables/open_changelog", "read-only");
+              "GET default/tables",
+              "open_snapshot",
+              "GET default/tables/open_changelog",
+              "lodestar.end-offsets",
+              "GET default/views/open",
+              "LEFT ANTI JOIN",
+              "GET default/views/open@yesterday",
+              "invalid time 'yesterday'",
+              "GET default/views/open@2200-01-01",
+              "in the future",
+              "GET default/tables/open",
+              "NoSuchTableException",
+              "GET default/tables/open_changelog@999999",
+              "NoSuchTableException",
+              "GET default/views/open_changelog",
+              "NoSuchViewException",
+              "GET other/tables",
+              "NoSuchNamespaceException",
+              "DELETE default/tables/open_changelog",
+              "read-only");
       for (Map.Entry<String, String> expected : expectedBodies.entrySet()) {
         String[] parts = expected.getKey().split(" ", 2);
         HttpRequest request =

@@ -37,6 +37,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,6 +104,7 @@ class IcebergReadersIT {
 
         writeRandomRows(300, inspector);
         verifyView(spark);
+        Instant beforeBases = Instant.now();
 
         writeRandomRows(2000, inspector);
         verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
@@ -111,6 +113,8 @@ class IcebergReadersIT {
             head -> head.baseSummaries().stream().allMatch(base -> base.endOffset() > 0));
         verifyView(spark);
 
+        writeRandomRows(50, inspector);
+        Instant afterBases = Instant.now();
         client.getAdmin().addColumn("stock", Column.parse("note STRING"));
         table.refreshInfo();
         writeRandomRows(200, inspector);
@@ -128,6 +132,30 @@ class IcebergReadersIT {
         assertThat(scanWithPyIceberg("stock_changelog", "_bucket == 1 and _offset < 10"))
             .hasSize(10);
         assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(2);
+        verifyAggregates(spark, "stock_snapshot");
+        verifyAggregates(spark, "stock_changelog");
+        verifyOlderRows(spark, beforeBases);
+        verifyOlderRows(spark, afterBases);
+        assertSparkFails(
+            spark,
+            "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'",
+            "stock");
+
+        client.getAdmin().setTableOptions("stock", Map.of("retention", "1s"));
+        inspector.awaitHead("all changes have expired", head -> head.segments().isEmpty());
+        client.getAdmin().setTableOptions("stock", Map.of("retention", "forever"));
+        writeRandomRows(20, inspector);
+        Instant afterExpiry = Instant.now();
+        writeRandomRows(2500, inspector);
+        inspector.awaitHead(
+            "a bucket has a newer base",
+            head -> head.baseSummaries().getFirst().endOffset() > head.earliestOffsets()[0]);
+        verifyOlderRows(spark, afterExpiry);
+        verifyRows(
+            readRows(startScript("pyiceberg_rows.py", "stock@" + afterExpiry)),
+            table.newScan().asOfTime(afterExpiry));
+        verifyRows(readRows(startScript("pyiceberg_rows.py", "stock")), table.newScan());
+        assertSparkFails(spark, formatAsOfQuery(beforeBases), "retention has removed");
       } finally {
         spark.descendants().forEach(ProcessHandle::destroyForcibly);
         spark.destroyForcibly().waitFor();
@@ -178,6 +206,31 @@ class IcebergReadersIT {
 
   private void verifyView(Process spark) throws IOException {
     verifyRows(querySpark(spark, "SELECT * FROM lodestar.default.stock"), table.newScan());
+  }
+
+  private void verifyOlderRows(Process spark, Instant time) throws IOException {
+    verifyRows(querySpark(spark, formatAsOfQuery(time)), table.newScan().asOfTime(time));
+  }
+
+  private static String formatAsOfQuery(Instant time) {
+    return "SELECT * FROM lodestar.default.`stock@" + time + "`";
+  }
+
+  /** Spark answers the first query from statistics if it can. The filter makes it read the data. */
+  private void verifyAggregates(Process spark, String tableName) throws IOException {
+    for (String column : List.of("_bucket", "_offset", "_timestamp", "price", "note")) {
+      String query =
+          "SELECT min(%1$s), max(%1$s), count(%2$s) FROM lodestar.default.%3$s"
+              .formatted(column, column.startsWith("_") ? "*" : column, tableName);
+      assertThat(querySpark(spark, query))
+          .isEqualTo(querySpark(spark, query + " WHERE abs(_offset) >= 0"));
+    }
+  }
+
+  private void assertSparkFails(Process spark, String query, String message) throws IOException {
+    assertThat(submitQuery(spark, query))
+        .singleElement()
+        .satisfies(row -> assertThat(row.path("_error").asText()).contains(message));
   }
 
   private void verifySnapshot(List<JsonNode> rows, BlobInspector inspector) {
@@ -231,6 +284,12 @@ class IcebergReadersIT {
   }
 
   private List<JsonNode> querySpark(Process spark, String query) throws IOException {
+    List<JsonNode> rows = submitQuery(spark, query);
+    assertThat(rows).noneMatch(row -> row.has("_error"));
+    return rows;
+  }
+
+  private List<JsonNode> submitQuery(Process spark, String query) throws IOException {
     spark.outputWriter(StandardCharsets.UTF_8).append(query).append('\n').flush();
     return readRows(spark);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.history.Retention;
 import io.lodestar.history.iceberg.IcebergWriter;
+import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.BaseSummary;
@@ -12,7 +13,6 @@ import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,13 +52,6 @@ final class BaseEditor {
 
   List<BaseSummary> getSummaries() {
     return summaries;
-  }
-
-  List<Manifest> getManifests() {
-    return pages.values().stream()
-        .map(BasePage.Reference::manifest)
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   /** Adds those of {@code newBases} that are newer than their bucket's newest base. */
@@ -117,6 +110,16 @@ final class BaseEditor {
       }
     }
     writePages(edits, false);
+  }
+
+  /** Writes every page again, with new manifests. It must precede the other edits. */
+  void rewritePages() {
+    SortedMap<Integer, List<Base>> edits = new TreeMap<>();
+    for (int number : pages.keySet()) {
+      int bucket = number * BasePage.BUCKET_COUNT;
+      edits.put(bucket, readBases(bucket));
+    }
+    writePages(edits, true);
   }
 
   /** Removes redundant bases, but never the newest nor the one at {@code earliestOffset}. */
@@ -183,10 +186,13 @@ final class BaseEditor {
       }
       Manifest manifest =
           newestBasesChanged
-              ? iceberg.writeBaseManifest(newestBases)
+              ? iceberg.writeBaseManifest(TableKind.SNAPSHOT, newestBases)
               : requireNonNull(pages.get(number)).manifest();
       String name = context.store().writeBasePage(new BasePage(allBases), names);
-      pages.put(number, new BasePage.Reference(name, manifest));
+      pages.put(
+          number,
+          new BasePage.Reference(
+              name, manifest, iceberg.writeBaseManifest(TableKind.BASES, allBases)));
     }
   }
 }

@@ -6,7 +6,6 @@ import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.iceberg.IcebergWriter;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.IcebergState;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
@@ -44,6 +43,9 @@ public record Commit(String headName, Head head) {
     var iceberg = new IcebergWriter(context.store(), table.schema(), sequence, names);
     var segments = new SegmentEditor(parent, context, names, iceberg);
     var bases = new BaseEditor(parent, context, names, iceberg);
+    if (parent.needsIcebergUpgrade()) {
+      bases.rewritePages();
+    }
     EpochHistory epochs = parent.epochs();
     String operation =
         switch (update) {
@@ -74,21 +76,6 @@ public record Commit(String headName, Head head) {
           }
         };
 
-    IcebergState changelogTable = parent.changelogTable();
-    IcebergState snapshotTable = parent.snapshotTable();
-    if (!table.schema().equals(parent.table().schema())) {
-      changelogTable = new IcebergState(null, changelogTable.snapshots());
-      snapshotTable = new IcebergState(null, snapshotTable.snapshots());
-    }
-    if (!segments.getSegments().equals(parent.segments())) {
-      changelogTable =
-          iceberg.addSnapshot(
-              changelogTable, operation, segments.getManifests(), context.nowMicros());
-    }
-    if (update instanceof HistoryUpdate.AddBases || update instanceof HistoryUpdate.ReplaceBases) {
-      snapshotTable =
-          iceberg.addSnapshot(snapshotTable, operation, bases.getManifests(), context.nowMicros());
-    }
     var draft =
         new Head(
             sequence,
@@ -98,13 +85,16 @@ public record Commit(String headName, Head head) {
             segments.getSegments(),
             bases.getPages(),
             bases.getSummaries(),
-            changelogTable,
-            snapshotTable,
+            parent.changelogTable(),
+            parent.snapshotTable(),
+            parent.basesTable(),
             epochs);
+    CommitInvariants.checkSuccessor(parent, draft);
     Head head =
         draft.withIcebergTables(
-            iceberg.writeMetadataIfAbsent(draft, TableKind.CHANGELOG),
-            iceberg.writeMetadataIfAbsent(draft, TableKind.SNAPSHOT));
+            iceberg.writeTable(TableKind.CHANGELOG, parent, draft, operation, context.nowMicros()),
+            iceberg.writeTable(TableKind.SNAPSHOT, parent, draft, operation, context.nowMicros()),
+            iceberg.writeTable(TableKind.BASES, parent, draft, operation, context.nowMicros()));
     return new Commit(context.store().writeHead(head, names), head);
   }
 

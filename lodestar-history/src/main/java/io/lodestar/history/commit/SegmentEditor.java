@@ -7,7 +7,6 @@ import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
@@ -50,10 +49,6 @@ final class SegmentEditor {
 
   List<Segment> getSegments() {
     return List.copyOf(segments);
-  }
-
-  List<Manifest> getManifests() {
-    return segments.stream().map(Segment::manifest).toList();
   }
 
   Frontier getTiered() {

@@ -28,6 +28,9 @@ public final class IcebergTables {
   /** The property of the current snapshot that lists each bucket's exclusive end offset. */
   public static final String END_OFFSETS_PROPERTY = "lodestar.end-offsets";
 
+  /** The changelog's property that lists the offset from which each bucket is complete. */
+  public static final String EARLIEST_OFFSETS_PROPERTY = "lodestar.earliest-offsets";
+
   private IcebergTables() {}
 
   /**
@@ -37,8 +40,24 @@ public final class IcebergTables {
    */
   public static ObjectNode createMetadata(
       TableStore store, Head head, TableKind kind, Schema schema, long supersededAfterMillis) {
+    ObjectNode metadata =
+        createMetadata(
+            store, head, kind, schema, kind.getState(head).snapshots(), supersededAfterMillis);
+    if (kind == TableKind.SNAPSHOT && head.needsIcebergUpgrade()) {
+      // Keeps engines from answering min and max from the inexact bounds of these manifests.
+      metadata.withObjectProperty("properties").put("write.metadata.metrics.default", "counts");
+    }
+    return metadata;
+  }
+
+  static ObjectNode createMetadata(
+      TableStore store,
+      Head head,
+      TableKind kind,
+      Schema schema,
+      List<IcebergState.Snapshot> snapshots,
+      long supersededAfterMillis) {
     PartitionSpec spec = kind.createSpec(schema);
-    List<IcebergState.Snapshot> snapshots = kind.getState(head).snapshots();
     ObjectNode metadata = JsonNodeFactory.instance.objectNode();
     metadata.put("format-version", IcebergWriter.FORMAT_VERSION);
     metadata.put("table-uuid", deriveUuid(head.table(), kind.getSuffix()));
@@ -76,6 +95,10 @@ public final class IcebergTables {
       if (current) {
         node.withObjectProperty("summary")
             .put(END_OFFSETS_PROPERTY, Longs.join(",", kind.getEndOffsets(head)));
+        if (kind == TableKind.CHANGELOG) {
+          node.withObjectProperty("summary")
+              .put(EARLIEST_OFFSETS_PROPERTY, Longs.join(",", head.earliestOffsets()));
+        }
         metadata.put("current-snapshot-id", snapshot.sequence());
         metadata
             .putObject("refs")

@@ -1,5 +1,6 @@
 package io.lodestar.history.iceberg;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
@@ -16,10 +17,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -65,27 +66,18 @@ public final class IcebergWriter {
           ManifestFile.DELETED_ROWS_COUNT.asRequired(),
           ManifestFile.PARTITION_SUMMARIES);
 
-  /** The inclusive bounds of a file's bucket, offset and timestamp columns on one side. */
-  private record Bound(int bucket, long offset, long timestamp) {
-    Map<Integer, ByteBuffer> encode() {
-      var values = new TreeMap<Integer, ByteBuffer>();
-      values.put(FileLayout.BUCKET.id(), encodeInt(bucket));
-      values.put(FileLayout.OFFSET.id(), Conversions.toByteBuffer(Types.LongType.get(), offset));
-      values.put(
-          FileLayout.TIMESTAMP.id(),
-          Conversions.toByteBuffer(Types.TimestampType.withZone(), timestamp));
-      return values;
-    }
-  }
-
+  /**
+   * A data file. Engines answer {@code min} and {@code max} from the bounds, by field id, so each
+   * must be a value that the file holds.
+   */
   private record Entry(
       String name,
       long length,
       long rowCount,
       long sequence,
-      int partition,
-      Bound lower,
-      Bound upper) {}
+      List<Number> partition,
+      Map<Integer, ByteBuffer> lowerBounds,
+      Map<Integer, ByteBuffer> upperBounds) {}
 
   private final TableStore store;
   private final Schema schema;
@@ -104,9 +96,11 @@ public final class IcebergWriter {
   }
 
   /** Returns null if {@code bases} have no files. */
-  public @Nullable Manifest writeBaseManifest(List<Base> bases) {
+  public @Nullable Manifest writeBaseManifest(TableKind kind, List<Base> bases) {
     List<Entry> entries = new ArrayList<>();
     for (Base base : bases) {
+      // A base's range of offsets and its timestamp need not occur in a live row.
+      Map<Integer, ByteBuffer> bounds = Map.of(FileLayout.BUCKET.id(), encodeInt(base.bucket()));
       for (Base.BaseFile file : base.files()) {
         entries.add(
             new Entry(
@@ -114,17 +108,42 @@ public final class IcebergWriter {
                 file.length(),
                 file.rowCount(),
                 base.sequence(),
-                base.bucket(),
-                new Bound(base.bucket(), file.startOffset(), 0),
-                new Bound(base.bucket(), file.endOffset() - 1, base.timestamp())));
+                kind == TableKind.BASES
+                    ? List.of(base.bucket(), base.endOffset())
+                    : List.of(base.bucket()),
+                bounds,
+                bounds));
       }
     }
-    return entries.isEmpty() ? null : writeManifest(TableKind.SNAPSHOT, entries);
+    return entries.isEmpty() ? null : writeManifest(kind, entries);
+  }
+
+  /** Writes what a table of {@code head} needs beyond the objects of {@code parent}. */
+  public IcebergState writeTable(
+      TableKind kind, Head parent, Head head, String operation, long nowMicros) {
+    // Time travel must not reach the inexact bounds of earlier releases.
+    IcebergState state =
+        kind == TableKind.SNAPSHOT && parent.needsIcebergUpgrade()
+            ? IcebergState.EMPTY
+            : kind.getState(parent);
+    if (!kind.getManifests(head).equals(kind.getManifests(parent))
+        || !Arrays.equals(kind.getEndOffsets(head), kind.getEndOffsets(parent))) {
+      state = addSnapshot(kind, state, operation, kind.getManifests(head), nowMicros);
+    }
+    boolean isCurrent =
+        state.metadataFile() != null
+            && schema.equals(parent.table().schema())
+            && Arrays.equals(head.earliestOffsets(), parent.earliestOffsets());
+    return isCurrent ? state : writeMetadata(head, kind, state.snapshots());
   }
 
   /** Returns {@code previous} with one more snapshot, which consists of {@code manifests}. */
-  public IcebergState addSnapshot(
-      IcebergState previous, String operation, List<Manifest> manifests, long nowMicros) {
+  private IcebergState addSnapshot(
+      TableKind kind,
+      IcebergState previous,
+      String operation,
+      List<Manifest> manifests,
+      long nowMicros) {
     List<IcebergState.Snapshot> snapshots = new ArrayList<>(previous.snapshots());
     // Readers reject a snapshot log that goes back in time.
     long timestampMillis =
@@ -135,7 +154,7 @@ public final class IcebergWriter {
             sequence,
             timestampMillis,
             operation,
-            writeManifestList(manifests),
+            writeManifestList(kind, manifests),
             manifests.stream().mapToLong(Manifest::countFiles).sum(),
             manifests.stream().mapToLong(Manifest::countRows).sum()));
     if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
@@ -145,21 +164,20 @@ public final class IcebergWriter {
   }
 
   /**
-   * Writes the {@code metadata.json} of a table of {@code head}, unless its state names one. The
-   * file lists only the current snapshot, because older ones can be collected while it is current.
+   * Writes the {@code metadata.json} of a table of {@code head}. The file lists only the current
+   * snapshot, because older ones can be collected while it is current.
    */
-  public IcebergState writeMetadataIfAbsent(Head head, TableKind kind) {
-    IcebergState state = kind.getState(head);
-    if (state.metadataFile() != null) {
-      return state;
-    }
+  private IcebergState writeMetadata(
+      Head head, TableKind kind, List<IcebergState.Snapshot> snapshots) {
     String name = names.newMetadataName("metadata.json");
     store
         .getBlobStore()
         .write(
             store.getBlobName(name),
-            Json.encode(IcebergTables.createMetadata(store, head, kind, schema, Long.MAX_VALUE)));
-    return new IcebergState(name, state.snapshots());
+            Json.encode(
+                IcebergTables.createMetadata(
+                    store, head, kind, schema, snapshots, Long.MAX_VALUE)));
+    return new IcebergState(name, snapshots);
   }
 
   private static Entry createEntry(ChangelogFile file) {
@@ -178,9 +196,19 @@ public final class IcebergWriter {
         file.length(),
         file.countChanges(),
         file.sequence(),
-        ChangelogFile.getDay(minTimestamp),
-        new Bound(file.ranges().getFirst().bucket(), minOffset, minTimestamp),
-        new Bound(file.ranges().getLast().bucket(), maxOffset, maxTimestamp));
+        List.of(ChangelogFile.getDay(minTimestamp)),
+        encodeBounds(file.ranges().getFirst().bucket(), minOffset, minTimestamp),
+        encodeBounds(file.ranges().getLast().bucket(), maxOffset, maxTimestamp));
+  }
+
+  private static Map<Integer, ByteBuffer> encodeBounds(int bucket, long offset, long timestamp) {
+    return ImmutableSortedMap.of(
+        FileLayout.BUCKET.id(),
+        encodeInt(bucket),
+        FileLayout.OFFSET.id(),
+        Conversions.toByteBuffer(Types.LongType.get(), offset),
+        FileLayout.TIMESTAMP.id(),
+        Conversions.toByteBuffer(Types.TimestampType.withZone(), timestamp));
   }
 
   private Manifest writeManifest(TableKind kind, List<Entry> entries) {
@@ -193,17 +221,13 @@ public final class IcebergWriter {
         ManifestFiles.write(FORMAT_VERSION, spec, newOutputFile(name), sequence);
     try (writer) {
       for (Entry entry : entries) {
-        partition.set(0, entry.partition());
-        partitions.accept(entry.partition());
+        for (int field = 0; field < entry.partition().size(); field++) {
+          partition.set(field, entry.partition().get(field));
+        }
+        partitions.accept(entry.partition().getFirst().intValue());
         var metrics =
             new Metrics(
-                entry.rowCount(),
-                null,
-                null,
-                null,
-                null,
-                entry.lower().encode(),
-                entry.upper().encode());
+                entry.rowCount(), null, null, null, null, entry.lowerBounds(), entry.upperBounds());
         DataFile file =
             builder
                 .withPath(store.getLocation(entry.name()))
@@ -234,7 +258,7 @@ public final class IcebergWriter {
         partitions.getMax());
   }
 
-  private String writeManifestList(List<Manifest> manifests) {
+  private String writeManifestList(TableKind kind, List<Manifest> manifests) {
     String name = names.newMetadataName("snapshot.avro");
     try (FileAppender<GenericRecord> appender =
         Avro.write(newOutputFile(name))
@@ -246,14 +270,14 @@ public final class IcebergWriter {
             .meta("sequence-number", String.valueOf(sequence))
             .overwrite()
             .build()) {
-      manifests.forEach(manifest -> appender.add(createListEntry(manifest)));
+      manifests.forEach(manifest -> appender.add(createListEntry(kind, manifest)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + store.getLocation(name), e);
     }
     return name;
   }
 
-  private GenericRecord createListEntry(Manifest manifest) {
+  private GenericRecord createListEntry(TableKind kind, Manifest manifest) {
     GenericRecord summary = GenericRecord.create(ManifestFile.PARTITION_SUMMARY_TYPE);
     summary.setField("contains_null", false);
     summary.setField("contains_nan", false);
@@ -273,7 +297,8 @@ public final class IcebergWriter {
     entry.setField("added_rows_count", manifest.addedRowCount());
     entry.setField("existing_rows_count", manifest.existingRowCount());
     entry.setField("deleted_rows_count", 0L);
-    entry.setField("partitions", List.of(summary));
+    // Summaries are optional, and must cover all partition fields or none.
+    entry.setField("partitions", kind == TableKind.BASES ? null : List.of(summary));
     return entry;
   }
 

@@ -5,18 +5,30 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.IcebergState;
+import io.lodestar.history.metadata.Manifest;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.parquet.FileField;
 import io.lodestar.parquet.FileLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
-/** The two Iceberg tables of a Lodestar table. */
+/** The Iceberg tables of a Lodestar table. */
 public enum TableKind {
   /** Every change, partitioned by day. */
   CHANGELOG("_changelog"),
   /** The newest base of every bucket, partitioned by bucket. */
-  SNAPSHOT("_snapshot");
+  SNAPSHOT("_snapshot"),
+  /** Every base, partitioned by bucket and end offset. The views of older states select from it. */
+  BASES("_bases");
+
+  /** A base's end offset. It is in no file: readers take it from the partition. */
+  private static final FileField BASE_OFFSET =
+      new FileField(7, "_base_offset", FileLayout.OFFSET.type(), /* required= */ false);
 
   private final String suffix;
 
@@ -30,7 +42,21 @@ public enum TableKind {
   }
 
   public IcebergState getState(Head head) {
-    return this == CHANGELOG ? head.changelogTable() : head.snapshotTable();
+    return switch (this) {
+      case CHANGELOG -> head.changelogTable();
+      case SNAPSHOT -> head.snapshotTable();
+      case BASES -> head.basesTable();
+    };
+  }
+
+  /** Returns the manifests of the table's current snapshot. */
+  List<Manifest> getManifests(Head head) {
+    return this == CHANGELOG
+        ? head.segments().stream().map(Segment::manifest).toList()
+        : head.basePages().values().stream()
+            .map(page -> this == BASES ? page.allBasesManifest() : page.manifest())
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   /** Returns the exclusive end offset, by bucket, of the changes that the table reflects. */
@@ -42,10 +68,14 @@ public enum TableKind {
 
   /** Returns the Iceberg schema, with the field ids of the Parquet files. */
   org.apache.iceberg.Schema createSchema(Schema schema) {
-    var fields =
-        this == CHANGELOG
-            ? FileLayout.getChangelogFields(schema)
-            : FileLayout.getBaseFields(schema);
+    List<FileField> fields =
+        new ArrayList<>(
+            this == CHANGELOG
+                ? FileLayout.getChangelogFields(schema)
+                : FileLayout.getBaseFields(schema));
+    if (this == BASES) {
+      fields.add(BASE_OFFSET);
+    }
     return new org.apache.iceberg.Schema(
         schema.getColumnCount(),
         fields.stream()
@@ -60,10 +90,14 @@ public enum TableKind {
             .toList());
   }
 
-  /** Returns the partition spec. It has one field, whose values are ints. */
+  /** Returns the partition spec, whose first field has int values. */
   PartitionSpec createSpec(Schema schema) {
     PartitionSpec.Builder builder = PartitionSpec.builderFor(createSchema(schema));
-    return (this == CHANGELOG ? builder.day("_timestamp") : builder.identity("_bucket")).build();
+    return switch (this) {
+      case CHANGELOG -> builder.day("_timestamp").build();
+      case SNAPSHOT -> builder.identity("_bucket").build();
+      case BASES -> builder.identity("_bucket").identity(BASE_OFFSET.name()).build();
+    };
   }
 
   static Type convertType(DataType type) {

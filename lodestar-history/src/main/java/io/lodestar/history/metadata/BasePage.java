@@ -11,8 +11,14 @@ public record BasePage(List<Base> bases) {
   public static final int BUCKET_COUNT = 32;
   public static final BasePage EMPTY = new BasePage(List.of());
 
-  /** A stored page, and the Iceberg manifest of its newest bases unless those have no rows. */
-  public record Reference(String name, @Nullable Manifest manifest) {}
+  /**
+   * A stored page and its Iceberg manifests, each of which is null if it would have no files.
+   *
+   * @param manifest lists the newest base of each bucket
+   * @param allBasesManifest lists every base
+   */
+  public record Reference(
+      String name, @Nullable Manifest manifest, @Nullable Manifest allBasesManifest) {}
 
   /** Returns the number of the page that holds {@code bucket}. */
   public static int getPageNumber(int bucket) {

@@ -4,6 +4,7 @@ import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param segments oldest first; in every bucket each continues the one before
  * @param basePages by page number, for the pages that have bases
  * @param baseSummaries by bucket
+ * @param basesTable absent in a head of release 0.2.0
  * @param epochs null until the first commit of epochs, if release 0.2.0 started this history
  */
 public record Head(
@@ -29,7 +31,12 @@ public record Head(
     List<BaseSummary> baseSummaries,
     IcebergState changelogTable,
     IcebergState snapshotTable,
+    IcebergState basesTable,
     @Nullable EpochHistory epochs) {
+  public Head {
+    basesTable = Objects.requireNonNullElse(basesTable, IcebergState.EMPTY);
+  }
+
   /** Returns the history of a table before its first commit. */
   public static Head createEmpty(TableInfo table, long nowMicros) {
     return createEmpty(
@@ -49,6 +56,7 @@ public record Head(
         Collections.nCopies(table.bucketCount(), BaseSummary.createEmpty(nowMicros)),
         IcebergState.EMPTY,
         IcebergState.EMPTY,
+        IcebergState.EMPTY,
         EpochHistory.EMPTY);
   }
 
@@ -57,7 +65,16 @@ public record Head(
     return epochs == null ? EpochHistory.EMPTY : epochs;
   }
 
-  public Head withIcebergTables(IcebergState newChangelogTable, IcebergState newSnapshotTable) {
+  /**
+   * Returns whether release 0.2.0 or earlier wrote this head. It then lacks the table of all bases,
+   * and the bounds in its base manifests are inexact. Any commit corrects both.
+   */
+  public boolean needsIcebergUpgrade() {
+    return sequence > 0 && basesTable.metadataFile() == null;
+  }
+
+  public Head withIcebergTables(
+      IcebergState newChangelogTable, IcebergState newSnapshotTable, IcebergState newBasesTable) {
     return new Head(
         sequence,
         table,
@@ -68,6 +85,7 @@ public record Head(
         baseSummaries,
         newChangelogTable,
         newSnapshotTable,
+        newBasesTable,
         epochs);
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the two Iceberg tables of a commit.
+ * One of the Iceberg tables of a commit.
  *
  * @param metadataFile the name of its {@code metadata.json}, or null before the first commit
  * @param snapshots the most recent ones, oldest first

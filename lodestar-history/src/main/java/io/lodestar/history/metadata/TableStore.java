@@ -197,7 +197,8 @@ public final class TableStore {
   public void forEachReachable(String headName, Consumer<String> visitor) {
     Head head = readHead(headName);
     visitor.accept(headName);
-    for (IcebergState table : List.of(head.changelogTable(), head.snapshotTable())) {
+    for (IcebergState table :
+        List.of(head.changelogTable(), head.snapshotTable(), head.basesTable())) {
       if (table.metadataFile() != null) {
         visitor.accept(table.metadataFile());
       }
@@ -217,6 +218,9 @@ public final class TableStore {
               visitor.accept(page.name());
               if (page.manifest() != null) {
                 visitor.accept(page.manifest().name());
+              }
+              if (page.allBasesManifest() != null) {
+                visitor.accept(page.allBasesManifest().name());
               }
               for (Base base : readDocument(page.name(), BasePage.class).bases()) {
                 base.files().forEach(file -> visitor.accept(file.name()));

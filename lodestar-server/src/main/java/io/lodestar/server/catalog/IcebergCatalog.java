@@ -12,8 +12,8 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.S3Options;
-import io.lodestar.history.iceberg.CurrentRowsView;
 import io.lodestar.history.iceberg.IcebergTables;
+import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.config.Settings;
@@ -23,8 +23,8 @@ import io.lodestar.server.http.HttpHandler;
 import io.lodestar.server.node.NodeContext;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,15 +38,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
  * each table NAME, the tables {@code NAME_changelog} and {@code NAME_snapshot} and the view {@code
- * NAME}. The suffix {@code @SEQUENCE} gives a table as of that commit. A caller sees only the
- * tables that it may read.
+ * NAME}. The suffix {@code @SEQUENCE} gives a table as of that commit, and {@code @TIME} the view
+ * as of that time. A caller sees only the tables that it may read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
   private static final Pattern TABLE_SYNTAX =
-      Pattern.compile("(\\w+)(_changelog|_snapshot)(?:@(\\d{1,12}))?");
+      Pattern.compile("(\\w+)_(changelog|snapshot|bases)(?:@(\\d{1,12})(?:@([-0-9a-f]{36}))?)?");
+  private static final Pattern VIEW_SYNTAX = Pattern.compile("(\\w+)(?:@([^@]+))?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -58,20 +59,6 @@ public final class IcebergCatalog implements HttpHandler {
           "GET /v1/{prefix}/namespaces/{namespace}/views",
           "GET /v1/{prefix}/namespaces/{namespace}/views/{view}",
           "HEAD /v1/{prefix}/namespaces/{namespace}/views/{view}");
-
-  /** An error whose {@code type} Iceberg clients map to an exception class. */
-  private static final class CatalogException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
-    private final int status;
-    private final String type;
-
-    CatalogException(int status, String type, String message) {
-      super(message);
-      this.status = status;
-      this.type = type;
-    }
-  }
 
   private final NodeContext node;
   private final HistoryService history;
@@ -93,8 +80,14 @@ public final class IcebergCatalog implements HttpHandler {
       call.sendJson(call.getMethod().equals("HEAD") ? 204 : 200, response);
     } catch (CatalogException e) {
       var error =
-          Map.of("code", e.status, "type", e.type, "message", String.valueOf(e.getMessage()));
-      call.sendJson(e.status, Map.of("error", error));
+          Map.of(
+              "code",
+              e.getStatus(),
+              "type",
+              e.getType(),
+              "message",
+              String.valueOf(e.getMessage()));
+      call.sendJson(e.getStatus(), Map.of("error", error));
     }
   }
 
@@ -117,7 +110,7 @@ public final class IcebergCatalog implements HttpHandler {
       if (rest.size() <= 2 && rest.getFirst().equals("tables")) {
         return rest.size() == 1
             ? listIdentifiers(
-                call, Arrays.stream(TableKind.values()).map(TableKind::getSuffix).toList())
+                call, List.of(TableKind.CHANGELOG.getSuffix(), TableKind.SNAPSHOT.getSuffix()))
             : loadTable(call, rest.getLast());
       }
       if (rest.size() <= 2 && rest.getFirst().equals("views")) {
@@ -157,11 +150,8 @@ public final class IcebergCatalog implements HttpHandler {
   private Object loadTable(HttpCall call, String name) {
     Matcher parts = TABLE_SYNTAX.matcher(name);
     TableInfo table = parts.matches() ? findTable(call, parts.group(1)) : null;
-    if (table != null) {
-      TableKind kind =
-          parts.group(2).equals(TableKind.CHANGELOG.getSuffix())
-              ? TableKind.CHANGELOG
-              : TableKind.SNAPSHOT;
+    if (table != null && matchesUuid(parts, table)) {
+      TableKind kind = TableKind.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
       String sequence = parts.group(3);
       RangeIndex index =
           readHistory(
@@ -181,21 +171,26 @@ public final class IcebergCatalog implements HttpHandler {
     throw new CatalogException(404, "NoSuchTableException", "Table does not exist: " + name);
   }
 
+  /** The table of all bases has a row once per base, so only a view's pinned name reaches it. */
+  private static boolean matchesUuid(Matcher parts, TableInfo table) {
+    String uuid = parts.group(4);
+    return uuid == null ? !parts.group(2).equals("bases") : uuid.equals(table.uuid().toString());
+  }
+
   private Object loadView(HttpCall call, String name) {
-    TableInfo table = findTable(call, name);
+    Matcher parts = VIEW_SYNTAX.matcher(name);
+    TableInfo table = parts.matches() ? findTable(call, parts.group(1)) : null;
     if (table == null) {
       throw new CatalogException(404, "NoSuchViewException", "View does not exist: " + name);
     }
+    AsOfPosition position =
+        parts.group(2) == null ? null : AsOfPosition.resolve(client.get(), table, parts.group(2));
     RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
+    RowsView view = position == null ? RowsView.ofTieredRows(index) : position.createView(index);
     return createResponse(
         index,
         TableKind.CHANGELOG,
-        CurrentRowsView.createMetadata(
-            index.getStore(),
-            index.getHead(),
-            table.withSchema(getSchema(table, index)),
-            NAMESPACE,
-            getNowMillis()));
+        view.createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis()));
   }
 
   /** The location only identifies the version: readers take the metadata from the response. */
@@ -223,7 +218,7 @@ public final class IcebergCatalog implements HttpHandler {
       if (e.getCode() == ErrorCode.NOT_FOUND) {
         return null;
       }
-      throw new CatalogException(503, "ServiceUnavailableException", e.getMessage());
+      throw CatalogException.newUnavailable(e.getMessage());
     }
   }
 
@@ -231,8 +226,7 @@ public final class IcebergCatalog implements HttpHandler {
     try {
       return opener.apply(history.getReader());
     } catch (RuntimeException e) {
-      throw new CatalogException(
-          503, "ServiceUnavailableException", "cannot read the blob store: " + e.getMessage());
+      throw CatalogException.newUnavailable("cannot read the blob store: " + e.getMessage());
     }
   }
 

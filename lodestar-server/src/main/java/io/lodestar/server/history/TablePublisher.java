@@ -127,6 +127,7 @@ final class TablePublisher {
       runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
     } else if (!state.getAcceptedFiles().isEmpty()
         || parent.head().sequence() == 0
+        || parent.head().needsIcebergUpgrade()
         || !parent.head().table().equals(table)) {
       List<ChangelogFile> files = List.copyOf(state.getAcceptedFiles());
       runStep(

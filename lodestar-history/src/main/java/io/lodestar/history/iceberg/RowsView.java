@@ -1,0 +1,198 @@
+package io.lodestar.history.iceberg;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.RangeIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Types;
+
+/**
+ * The Iceberg view of a table's rows as of an offset in each bucket: the rows of one base and of
+ * the later changes that no later change names as its previous offset. The SQL is generated anew
+ * for each request. It pins both tables to one commit by the names {@code TABLE@SEQUENCE@UUID},
+ * because Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view.
+ */
+public final class RowsView {
+  /** The end of the base from which a bucket is replayed; zeros if there is none. */
+  private record Start(long offset, long timestamp) {}
+
+  private final RangeIndex index;
+  private final TableKind baseKind;
+  private final List<Start> starts;
+  private final long[] endOffsets;
+  private final long maxTimestamp;
+
+  private RowsView(
+      RangeIndex index,
+      TableKind baseKind,
+      List<Start> starts,
+      long[] endOffsets,
+      long maxTimestamp) {
+    this.index = index;
+    this.baseKind = baseKind;
+    this.starts = starts;
+    this.endOffsets = endOffsets;
+    this.maxTimestamp = maxTimestamp;
+  }
+
+  /** Returns the view as of the tiered offsets. Does no I/O. */
+  public static RowsView ofTieredRows(RangeIndex index) {
+    Frontier tiered = index.getHead().tiered();
+    return new RowsView(
+        index,
+        TableKind.SNAPSHOT,
+        index.getHead().baseSummaries().stream()
+            .map(base -> new Start(base.endOffset(), base.timestamp()))
+            .toList(),
+        tiered.offsets(),
+        Longs.max(tiered.timestamps()));
+  }
+
+  /**
+   * Returns the view of the changes below {@code endOffsets}, none of which is after {@code
+   * maxTimestamp}. Blocks.
+   *
+   * @throws IllegalArgumentException if some of those changes are not tiered, or an offset has
+   *     expired
+   */
+  public static RowsView ofOlderRows(RangeIndex index, long[] endOffsets, long maxTimestamp) {
+    List<Start> starts = new ArrayList<>();
+    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
+      checkArgument(
+          endOffsets[bucket] <= index.getHead().tiered().offsets()[bucket],
+          "the changes of bucket %s up to %s are not tiered yet; repeat the query later",
+          bucket,
+          Timestamps.toInstant(maxTimestamp));
+      checkArgument(
+          endOffsets[bucket] >= index.getHead().earliestOffsets()[bucket],
+          "retention has removed the history of bucket %s at %s",
+          bucket,
+          Timestamps.toInstant(maxTimestamp));
+      Base base = index.findBase(bucket, endOffsets[bucket]);
+      starts.add(base == null ? new Start(0, 0) : new Start(base.endOffset(), base.timestamp()));
+    }
+    return new RowsView(index, TableKind.BASES, starts, endOffsets, maxTimestamp);
+  }
+
+  /** Returns the view metadata. Its properties describe the query for engines without Spark SQL. */
+  public ObjectNode createMetadata(TableInfo table, String namespace, long nowMillis) {
+    TableStore store = index.getStore();
+    ObjectNode metadata = JsonNodeFactory.instance.objectNode();
+    metadata.put("view-uuid", IcebergTables.deriveUuid(table, ""));
+    metadata.put("format-version", 1);
+    metadata.put("location", store.getBlobStore().getLocation(store.getDirectory()));
+    metadata.put("current-version-id", 1);
+    metadata.putArray("schemas").add(IcebergTables.parseJson(createSchema(table.schema())));
+    ObjectNode version = metadata.putArray("versions").addObject();
+    version.put("version-id", 1).put("timestamp-ms", nowMillis).put("schema-id", 0);
+    version.putObject("summary").put("engine-name", "lodestar");
+    version.putArray("default-namespace").add(namespace);
+    version
+        .putArray("representations")
+        .addObject()
+        .put("type", "sql")
+        .put("dialect", "spark")
+        .put("sql", createSql(table));
+    metadata
+        .putArray("version-log")
+        .addObject()
+        .put("version-id", 1)
+        .put("timestamp-ms", nowMillis);
+    metadata
+        .putObject("properties")
+        .put("lodestar.base-table", getPinnedName(table, baseKind))
+        .put("lodestar.changelog-table", getPinnedName(table, TableKind.CHANGELOG))
+        .put("lodestar.base-offsets", Longs.join(",", getBaseOffsets()))
+        .put(IcebergTables.END_OFFSETS_PROPERTY, Longs.join(",", endOffsets));
+    return metadata;
+  }
+
+  /** Table and column names are identifiers ({@link Column#checkName}), so quoting is enough. */
+  private String createSql(TableInfo table) {
+    String columns =
+        table.schema().getColumns().stream()
+            .map(column -> "`" + column.name() + "`")
+            .collect(Collectors.joining(", "));
+    String changes = formatTable(table, TableKind.CHANGELOG, formatChangesCondition());
+    return """
+        SELECT %1$s
+        FROM (
+          SELECT _bucket, _offset, %1$s FROM %2$s
+          UNION ALL
+          SELECT _bucket, _offset, %1$s FROM %3$s AND _op <> 'delete'
+        ) versions
+        LEFT ANTI JOIN (
+          SELECT _bucket, _previous_offset FROM %3$s AND _previous_offset IS NOT NULL
+        ) superseded
+        ON versions._bucket = superseded._bucket AND versions._offset = superseded._previous_offset
+        """
+        .formatted(columns, formatTable(table, baseKind, formatBaseCondition()), changes);
+  }
+
+  private String formatTable(TableInfo table, TableKind kind, String condition) {
+    return "`%s` WHERE %s".formatted(getPinnedName(table, kind), condition);
+  }
+
+  private String getPinnedName(TableInfo table, TableKind kind) {
+    return table.name() + kind.getSuffix() + "@" + index.getHead().sequence() + "@" + table.uuid();
+  }
+
+  /** The array selects one base for each bucket. The list only prunes partitions. */
+  private String formatBaseCondition() {
+    return baseKind == TableKind.SNAPSHOT
+        ? "true"
+        : "_base_offset IN (%sL) AND _base_offset = %s"
+            .formatted(Longs.join("L,", getBaseOffsets()), formatBucketOffset(getBaseOffsets()));
+  }
+
+  /** The offsets select the changes. The timestamps only prune files. */
+  private String formatChangesCondition() {
+    OptionalLong minTimestamp =
+        IntStream.range(0, starts.size())
+            .filter(bucket -> endOffsets[bucket] > starts.get(bucket).offset())
+            .mapToLong(bucket -> starts.get(bucket).timestamp())
+            .min();
+    if (minTimestamp.isEmpty()) {
+      return "false";
+    }
+    return "_timestamp >= TIMESTAMP '%s' AND _timestamp <= TIMESTAMP '%s' AND _offset >= %s AND _offset < %s"
+        .formatted(
+            Timestamps.toInstant(minTimestamp.getAsLong()),
+            Timestamps.toInstant(maxTimestamp),
+            formatBucketOffset(getBaseOffsets()),
+            formatBucketOffset(endOffsets));
+  }
+
+  private long[] getBaseOffsets() {
+    return starts.stream().mapToLong(Start::offset).toArray();
+  }
+
+  private static String formatBucketOffset(long[] offsets) {
+    return "element_at(array(" + Longs.join("L,", offsets) + "L), _bucket + 1)";
+  }
+
+  private static String createSchema(Schema schema) {
+    List<Types.NestedField> fields = new ArrayList<>();
+    for (Column column : schema.getColumns()) {
+      fields.add(
+          Types.NestedField.optional(
+              fields.size() + 1, column.name(), TableKind.convertType(column.type())));
+    }
+    return SchemaParser.toJson(new org.apache.iceberg.Schema(fields));
+  }
+}
