@@ -15,6 +15,16 @@ Only the second was built. TLS is negotiated on the acceptor's thread, and the c
 handshakes delays no lookup. It uses the JDK's provider, whose cost is within the noise of a shared VM ([figures](../docs/performance.md#the-cost-of-tls)); a
 native provider was not tried.
 
+## Expiry
+
+Credentials were at first checked only in the handshake, so a client with an expired token kept writing. A timer per connection now closes it, which adds nothing
+to a request. That alone would have stopped every long-running client at its expiry, so clients reload their credentials when they connect.
+
+## File modes
+
+Setting the umask in the launcher would miss other launchers and the files of earlier releases, so each file is created with its mode. A start
+restricts only the names that Lodestar creates, because `--dir .` or a mount point can hold other files.
+
 ## HTTP idempotency keys
 
 A key is a session whose id is a hash of the caller's name and the key, so it works on any node. The cost is one session per key until it

@@ -81,6 +81,7 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    SecretArguments.maskSecrets(args);
     // Numbers in messages and reports have the same digits and separators on every machine.
     Locale.setDefault(Locale.ROOT);
     System.exit(run(StandardStreams.ofProcess(), args));

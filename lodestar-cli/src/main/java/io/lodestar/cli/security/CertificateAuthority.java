@@ -7,6 +7,7 @@ import io.lodestar.core.security.Authenticator;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Credentials;
 import io.lodestar.core.security.Grant;
+import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.core.security.Tokens;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -247,8 +248,6 @@ public final class CertificateAuthority {
   }
 
   private static void writePrivateFile(Path file, String content) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, content);
+    Files.writeString(PrivateFiles.createSecretFile(file), content);
   }
 }

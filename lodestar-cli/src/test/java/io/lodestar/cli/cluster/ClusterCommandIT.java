@@ -3,9 +3,16 @@ package io.lodestar.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
+import io.lodestar.cli.FileModes;
+import io.lodestar.cli.Main;
+import io.lodestar.storage.wal.Witness;
 import io.lodestar.testkit.process.LocalCluster;
 import io.lodestar.testkit.process.LocalNode;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.Ports;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,12 +65,52 @@ class ClusterCommandIT {
     runCommand("stop").expectExitCode(0);
     assertThat(runCommand("status").getField("pid")).containsOnly("null");
     assertThat(node.readLogTail()).contains("Stopped");
+    assertThat(FileModes.listSharedPaths(directory)).isEmpty();
 
     runCommand("start", "--node", "3").expectExitCode(0);
     assertThat(runCommand("status").getField("pid"))
         .startsWith("null", "null")
         .last()
         .isNotEqualTo("null");
+  }
+
+  @Test
+  void secretSettingLeavesTheCommandLineAndStaysOutOfTheLog() throws Exception {
+    Path log = directory.resolve("log");
+    int port = Ports.allocatePort();
+    var builder =
+        new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Xmx512m",
+            Main.class.getName(),
+            "server",
+            "--set=data-dir=" + directory.resolve("data"),
+            "--set=blob.location=" + directory.resolve("blob"),
+            "--set=address=127.0.0.1:" + port,
+            "--set=http.port=0",
+            "--set=shards=1",
+            "--set=blob.s3.access-key=hunter1",
+            "--set",
+            "blob.s3.secret-key=hunter2");
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process server = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      Polling.waitUntil(
+          "the node has joined",
+          Duration.ofMinutes(1),
+          () -> Files.exists(directory.resolve("data/shard-0")));
+      assertThat(Files.readString(Path.of("/proc/" + server.pid() + "/cmdline")))
+          .contains("secret-key=*******")
+          .doesNotContain("hunter");
+      assertThat(log).content().doesNotContain("hunter");
+    } finally {
+      server.destroyForcibly().waitFor();
+      try (Stream<Path> paths = Files.walk(directory, 3)) {
+        for (Path path : paths.toList()) {
+          Witness.deleteDefault(path);
+        }
+      }
+    }
   }
 
   @Test

@@ -5,12 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Field;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.net.TlsContexts;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Credentials;
 import io.lodestar.core.security.Permission;
 import io.lodestar.testkit.process.LocalNode;
@@ -25,8 +36,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -201,6 +214,61 @@ class SecureClusterIT {
   }
 
   @Test
+  void expiryEndsAccessOnOpenConnectionsUnlessCredentialsAreRenewed() throws Exception {
+    Row key = Row.of(Field.ofLong("id"), 1L);
+    var spec = TableSpec.of("expiry", Schema.parse("id BIGINT", "id")).withBucketCount(1);
+    try (Lodestar admin = connect("admin")) {
+      admin.createTable(spec).upsertRow(key);
+    }
+    for (String options :
+        List.of(
+            "long --token",
+            "token --token --validity=10s",
+            "renewed --token --validity=10s",
+            "certificate --validity=10s")) {
+      CliRun.run(
+              "",
+              append(
+                  ("certs issue " + options).split(" ", -1),
+                  "--grant=admin:expiry",
+                  "--dir=" + certificates))
+          .expectExitCode(0);
+    }
+    Duration timeout = Duration.ofSeconds(5);
+    try (Lodestar token = connect("token", timeout);
+        Lodestar certificate = connect("certificate", timeout);
+        Lodestar renewed = connect("renewed")) {
+      List<Table> tables =
+          Stream.of(token, certificate, renewed).map(client -> client.openTable("expiry")).toList();
+      tables.forEach(table -> table.upsertRow(key));
+      List<ChangeStream> streams =
+          tables.stream()
+              .map(table -> table.openStream(StreamOptions.DEFAULT.withStart(StreamStart.LATEST)))
+              .toList();
+      Files.writeString(certificates.resolve("renewed/token"), loadCredentials("long").token());
+
+      // The certificate was issued last, so it expires last.
+      assertThatThrownBy(() -> sendHttp("certificate", "expiry/changes?follow=true", null))
+          .hasCauseInstanceOf(IOException.class);
+
+      List<CompletableFuture<?>> requests = new ArrayList<>();
+      for (int index = 0; index < 2; index++) {
+        ChangeStream stream = streams.get(index);
+        assertThatThrownBy(() -> stream.nextChange(Duration.ofMinutes(1)))
+            .extracting("code")
+            .isEqualTo(ErrorCode.PERMISSION_DENIED);
+        requests.add(tables.get(index).writeAsync(Write.upsert(key)));
+        requests.add(tables.get(index).lookupRowAsync(key));
+      }
+      requests.forEach(
+          request -> assertThatThrownBy(request::join).hasCauseInstanceOf(LodestarException.class));
+      assertThatThrownBy(requests.getFirst()::join).hasMessageContaining("expired at");
+      long offset = tables.getLast().upsertRow(key).offset();
+      assertThat(streams.getLast().nextChange(Duration.ofMinutes(1)).offset()).isEqualTo(offset);
+    }
+  }
+
+  @Test
   void httpEnforcesSamePermissions() {
     assertThat(sendHttp("reader", "orders/lookup", KEY)).startsWith("200 {\"row\":{\"id\":1}");
     assertThat(sendHttp("reader", "orders/changes", null)).startsWith("200").contains("insert");
@@ -291,8 +359,13 @@ class SecureClusterIT {
   }
 
   private static Lodestar connect(String caller) {
+    return connect(caller, Duration.ofSeconds(30));
+  }
+
+  private static Lodestar connect(String caller, Duration requestTimeout) {
     return Lodestar.connectToCluster(
         ClientConfig.of(cluster.getServers())
+            .withRequestTimeout(requestTimeout)
             .withCredentialsDirectory(certificates.resolve(caller)));
   }
 

@@ -17,6 +17,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int READ_PAUSE_BYTES = 8 << 20;
 
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -54,6 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private EventLoop.@Nullable Timer reservationTimer;
+  private EventLoop.Timer expiryTimer = () -> {};
   private int reservedBytes;
   private boolean writable = true;
   private boolean reading = true;
@@ -91,6 +95,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     requestFlush();
     if (!established.isActive()) {
       abort(null);
+    } else if (!caller.expiry().equals(Instant.MAX)) {
+      checkExpiry();
+    }
+  }
+
+  /** Repeats, because timers do not follow a step of the wall clock. */
+  private void checkExpiry() {
+    Instant now = Instant.now();
+    if (caller.isExpired(now)) {
+      var notice = new CloseNotice(caller.formatExpiry(), true);
+      closeAfter(notice.encodeFrame(), notice);
+    } else {
+      expiryTimer =
+          loop.schedule(
+              caller.limitToExpiry(now, EXPIRY_CHECK_INTERVAL).toNanos(), this::checkExpiry);
     }
   }
 
@@ -318,6 +337,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void finish(@Nullable Throwable cause) {
     closed = true;
+    expiryTimer.cancel();
     output.discardUnflushed();
     inputChunks.forEach(ByteBuf::release);
     inputChunks.clear();

@@ -1,5 +1,6 @@
 package io.lodestar.core.net;
 
+import io.lodestar.core.net.IdentityLoader.Identity;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -51,7 +52,7 @@ final class NettyNetwork implements Network {
   private final TransportConfig config;
   private final Supplier<NettyEventLoop> acceptorLoops;
   private final Executor resolver;
-  private final @Nullable SslContext clientTls;
+  private final @Nullable IdentityLoader identityLoader;
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
   private final ClientMemory clientMemory = new ClientMemory(Runtime.getRuntime().maxMemory());
@@ -64,7 +65,7 @@ final class NettyNetwork implements Network {
     this.acceptorLoops = acceptorLoops;
     this.resolver = resolver;
     Credentials credentials = config.credentials();
-    clientTls = credentials == null ? null : TlsContexts.createClientContext(credentials);
+    identityLoader = credentials == null ? null : new IdentityLoader(credentials);
     authenticator =
         credentials == null ? null : new Authenticator(credentials, config.revokedCallers());
   }
@@ -81,11 +82,12 @@ final class NettyNetwork implements Network {
     connection.setListener(listener);
     boolean literal =
         NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
-    Executor executor = literal ? Runnable::run : resolver;
+    Executor executor = literal && identityLoader == null ? Runnable::run : resolver;
     executor.execute(
         () -> {
           var resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> openChannel(loop, address, resolved, endpoint, connection));
+          Identity identity = identityLoader == null ? null : identityLoader.loadIdentity();
+          loop.execute(() -> openChannel(loop, address, resolved, endpoint, identity, connection));
         });
     return connection;
   }
@@ -174,13 +176,13 @@ final class NettyNetwork implements Network {
       Address address,
       InetSocketAddress resolved,
       int endpoint,
+      @Nullable Identity identity,
       NettyConnection connection) {
     if (resolved.isUnresolved()) {
       connection.abort(new UnknownHostException("unknown host " + address.host()));
       return;
     }
-    Credentials credentials = config.credentials();
-    var hello = createHello(endpoint, credentials == null ? "" : credentials.token());
+    var hello = createHello(endpoint, identity == null ? "" : identity.credentials().token());
     new Bootstrap()
         .group(loop.getIoLoop())
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -189,11 +191,13 @@ final class NettyNetwork implements Network {
         .handler(
             newInitializer(
                 channel -> {
-                  if (clientTls != null) {
+                  if (identity != null) {
                     channel
                         .pipeline()
                         .addLast(
-                            clientTls.newHandler(channel.alloc(), address.host(), address.port()));
+                            identity
+                                .tls()
+                                .newHandler(channel.alloc(), address.host(), address.port()));
                   }
                   channel.pipeline().addLast(new OutboundHandshake(this, hello, connection));
                 }))

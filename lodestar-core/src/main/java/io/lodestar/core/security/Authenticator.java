@@ -36,7 +36,10 @@ public final class Authenticator {
   public Caller authenticate(SSLSession session, String token, Instant now)
       throws AuthenticationException {
     Caller caller =
-        token.isEmpty() ? readCertificate(session) : Tokens.verify(token, authorityKeys, now);
+        token.isEmpty() ? readCertificate(session) : Tokens.verify(token, authorityKeys);
+    if (caller.isExpired(now)) {
+      throw new AuthenticationException(caller.formatExpiry());
+    }
     if (revokedCallers.contains(caller.name())) {
       throw new AuthenticationException("the credentials of '" + caller.name() + "' are revoked");
     }
@@ -58,7 +61,12 @@ public final class Authenticator {
                   : Grant.parse(value));
         }
       }
-      return new Caller(name, grants);
+      var caller = new Caller(name, grants);
+      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      // TLS has checked a node's certificate. A wrong clock must not cut its established links.
+      return caller.isNode()
+          ? caller
+          : new Caller(name, grants, certificate.getNotAfter().toInstant());
     } catch (SSLPeerUnverifiedException e) {
       throw new AuthenticationException(
           "the caller presented neither a token nor a certificate of this cluster's authority");

@@ -1,15 +1,26 @@
 package io.lodestar.core.security;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
-/** The authenticated identity on the other side of a connection. */
-public record Caller(String name, List<Grant> grants) {
+/**
+ * The authenticated identity on the other side of a connection.
+ *
+ * @param expiry when its access ends, also on an open connection
+ */
+public record Caller(String name, List<Grant> grants, Instant expiry) {
   /** Every caller of a node that runs without TLS. */
   public static final Caller UNRESTRICTED = ofNode("anonymous");
 
   public Caller {
     grants = List.copyOf(grants);
+  }
+
+  /** Creates a caller whose access never ends. */
+  public Caller(String name, List<Grant> grants) {
+    this(name, grants, Instant.MAX);
   }
 
   /** Returns a node of the cluster, which holds every permission. */
@@ -37,6 +48,20 @@ public record Caller(String name, List<Grant> grants) {
 
   public boolean isNode() {
     return hasPermission(Permission.NODE, Grant.ALL_TABLES);
+  }
+
+  public boolean isExpired(Instant now) {
+    return !now.isBefore(expiry);
+  }
+
+  /** Returns {@code duration}, or the time from {@code now} to the expiry if that is shorter. */
+  public Duration limitToExpiry(Instant now, Duration duration) {
+    return isExpired(now.plus(duration)) ? Duration.between(now, expiry) : duration;
+  }
+
+  /** Returns the error message for an access after the expiry. */
+  public String formatExpiry() {
+    return "the credentials of '" + name + "' expired at " + expiry;
   }
 
   /** Returns the error message for a refused operation. */

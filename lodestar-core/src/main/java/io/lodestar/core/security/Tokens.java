@@ -37,8 +37,7 @@ public final class Tokens {
     return signedText + "." + encodePart(signer.sign());
   }
 
-  static Caller verify(String token, List<PublicKey> authorityKeys, Instant now)
-      throws AuthenticationException {
+  static Caller verify(String token, List<PublicKey> authorityKeys) throws AuthenticationException {
     List<String> parts = Splitter.on('.').splitToList(token);
     if (parts.size() != 3
         || !parts.get(0).equals(HEADER)
@@ -46,12 +45,10 @@ public final class Tokens {
       throw new AuthenticationException("the token was not issued by this cluster's authority");
     }
     Claims claims = Json.decode(Base64.getUrlDecoder().decode(parts.get(1)), Claims.class);
-    if (now.getEpochSecond() >= claims.exp()) {
-      throw new AuthenticationException(
-          "the token of '" + claims.sub() + "' expired at " + Instant.ofEpochSecond(claims.exp()));
-    }
+
     var grants = Splitter.on(' ').omitEmptyStrings().splitToStream(claims.scope());
-    return new Caller(claims.sub(), grants.map(Grant::parse).toList());
+    return new Caller(
+        claims.sub(), grants.map(Grant::parse).toList(), Instant.ofEpochSecond(claims.exp()));
   }
 
   private static boolean isSignedBy(PublicKey key, List<String> parts) {

@@ -2,6 +2,7 @@ package io.lodestar.history.blob;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.io.PositionOutputStream;
 
@@ -31,7 +33,8 @@ final class DurableOutputStream extends PositionOutputStream {
     // Two controller leaders can write the same commit marker at once.
     temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
     channel =
-        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        PrivateFiles.openChannel(
+            temporaryFile, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
   }
 
   static void syncDirectory(Path directory) throws IOException {

@@ -2,6 +2,7 @@ package io.lodestar.history.blob;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.security.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -139,11 +140,15 @@ final class LocalFileIO extends SimpleFileIO {
     }
   }
 
-  private static void createDirectoriesDurably(Path directory) throws IOException {
+  private void createDirectoriesDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectoriesDurably(parent);
-      Files.createDirectories(directory);
+      if (parent.startsWith(root)) {
+        PrivateFiles.createSubdirectory(directory);
+      } else {
+        PrivateFiles.createDirectory(directory);
+      }
       DurableOutputStream.syncDirectory(parent);
     }
   }

@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import com.google.common.collect.Comparators;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryPlan;
@@ -7,6 +8,7 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.HistoryOffsets;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.RpcContext;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -15,11 +17,14 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.history.plan.Planner;
 import io.lodestar.history.plan.RangeIndex;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Serves {@link HistoryRpcs} from the blob store. */
 final class PlanHandler {
+  private static final Duration MIN_URL_LIFETIME = Duration.ofSeconds(1);
+
   private final HistoryService service;
 
   PlanHandler(HistoryService service) {
@@ -65,7 +70,12 @@ final class PlanHandler {
 
   private CompletableFuture<HistoryPlan> createPlan(
       TableReference table, RpcContext context, Function<Planner, HistoryPlan> planning) {
-    Duration lifetime = service.getOptions().planLifetime();
+    // A presigned URL must not outlive the credentials that obtained it.
+    Instant now = Timestamps.toInstant(service.getNode().controlLoop().getCurrentTimeMicros());
+    Duration lifetime =
+        Comparators.max(
+            MIN_URL_LIFETIME,
+            context.caller().limitToExpiry(now, service.getOptions().planLifetime()));
     return readHistory(
         table, context, index -> planning.apply(Planner.createSigning(index, lifetime)));
   }

@@ -9,9 +9,11 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,7 @@ public final class HttpCall {
     if (!exchange.copyBody(body, maxBytes)) {
       throw new HttpException(413, "the request body exceeds the limit of " + maxBytes + " bytes");
     }
+    checkExpiry();
     return body.toByteArray();
   }
 
@@ -118,7 +121,19 @@ public final class HttpCall {
    */
   public OutputStream openStream(int status, String contentType) throws IOException {
     setHeader("Content-Type", contentType);
-    return exchange.openChunkedResponse(status);
+    return new FilterOutputStream(exchange.openChunkedResponse(status)) {
+      @Override
+      public void write(byte[] array, int offset, int length) throws IOException {
+        checkExpiry();
+        out.write(array, offset, length);
+      }
+    };
+  }
+
+  private void checkExpiry() {
+    if (caller.isExpired(Instant.now())) {
+      throw new HttpException(401, caller.formatExpiry());
+    }
   }
 
   private Map<String, String> parseQuery() {

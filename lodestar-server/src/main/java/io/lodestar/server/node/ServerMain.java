@@ -4,16 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.server.config.Machine;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,13 +51,15 @@ public final class ServerMain {
    */
   public static void runServer(ServerConfig config) throws IOException {
     exitWithParent();
-    Path directory = Files.createDirectories(config.get(Settings.DATA_DIRECTORY));
+    Path directory = PrivateFiles.createDirectory(config.get(Settings.DATA_DIRECTORY));
     try (var lockFile =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        PrivateFiles.openChannel(
+            directory.resolve("lock"),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE))) {
       if (lockFile.tryLock() == null) {
         throw new IOException("data directory " + directory + " is in use by another process");
       }
+      restrictStoredData(config);
       switch (new NodeProcess(config, ServerMain::writePhase).runUntilFailure()) {
         case NodeRemovedException removed -> {
           LOG.warn(removed.getMessage());
@@ -68,6 +71,19 @@ public final class ServerMain {
         case RuntimeException failure -> throw failure;
         case Throwable failure -> throw new IllegalStateException(failure);
       }
+    }
+  }
+
+  private static void restrictStoredData(ServerConfig config) {
+    PrivateFiles.restrictDirectory(
+        config.get(Settings.DATA_DIRECTORY),
+        "controller|shard-\\d+|lock|(identity|metadata|lost-nodes)(\\.tmp)?",
+        Runnable::run);
+    String blobLocation = config.get(Settings.BLOB_LOCATION);
+    if (!blobLocation.contains("://")) {
+      // Millions of objects must not delay the start.
+      PrivateFiles.restrictDirectory(
+          Path.of(blobLocation), "clusters|members|names|tables", Thread::startVirtualThread);
     }
   }
 
@@ -85,7 +101,7 @@ public final class ServerMain {
     String file = System.getProperty(PHASE_FILE_PROPERTY);
     try {
       if (file != null) {
-        Files.writeString(Path.of(file), phase.name());
+        Files.writeString(PrivateFiles.createFileIfAbsent(Path.of(file)), phase.name());
       }
     } catch (IOException e) {
       LOG.warn("Cannot write {}", file, e);

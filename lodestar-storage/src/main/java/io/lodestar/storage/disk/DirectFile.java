@@ -3,6 +3,7 @@ package io.lodestar.storage.disk;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.security.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,7 +41,7 @@ final class DirectFile implements DiskFile {
     this.path = path;
     Set<OpenOption> directOptions = new HashSet<>(options);
     directOptions.add(getDirectOption());
-    channel = FileChannel.open(path, directOptions);
+    channel = PrivateFiles.openChannel(path, directOptions);
     size = channel.size();
     tail = size == 0 ? new byte[0] : null;
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lodestar.core.security.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -77,7 +78,7 @@ public final class LocalDisk implements Disk {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectory(directory);
       syncDirectory(parent);
     }
   }
@@ -121,7 +122,7 @@ public final class LocalDisk implements Disk {
   private DiskFile openChannel(Path file, Set<OpenOption> options) throws IOException {
     return usesDirectIo
         ? new DirectFile(file, options)
-        : new LocalFile(file, FileChannel.open(file, options));
+        : new LocalFile(file, PrivateFiles.openChannel(file, options));
   }
 
   private record LocalFile(Path path, FileChannel channel) implements DiskFile {

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.sun.security.auth.module.UnixSystem;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.LocalDisk;
@@ -102,6 +103,7 @@ public final class Witness {
     if (ownerId.longValue() != userId) {
       throw new IOException(directory + " belongs to user " + ownerId + ", not to " + userId);
     }
+    PrivateFiles.restrictDirectory(directory, ".*", Runnable::run);
     String name = walDirectory.toAbsolutePath().normalize().toString();
     return directory.resolve(Hashing.sha256().hashString(name, StandardCharsets.UTF_8).toString());
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.Machine;
 import io.lodestar.server.config.ServerConfig;
@@ -62,6 +63,8 @@ public final class LocalCluster {
     this.directory = directory;
     this.spec = spec;
     this.lifetime = lifetime;
+    PrivateFiles.restrictDirectory(
+        directory, "cluster\\.json(\\.tmp)?|blob|node-\\d+", Runnable::run);
   }
 
   public static boolean exists(Path directory) {
@@ -73,7 +76,7 @@ public final class LocalCluster {
     checkArgument(!exists(directory), "%s already holds a cluster", directory);
     try {
       var cluster =
-          new LocalCluster(Files.createDirectories(directory).toRealPath(), spec, lifetime);
+          new LocalCluster(PrivateFiles.createDirectory(directory).toRealPath(), spec, lifetime);
       cluster.updateSpec(spec);
       return cluster;
     } catch (IOException e) {
@@ -127,7 +130,9 @@ public final class LocalCluster {
             .toList();
     try {
       Path temporaryFile = directory.resolve(MANIFEST_FILE + ".tmp");
-      Files.write(temporaryFile, Json.encode(new Manifest(FORMAT_VERSION, spec, ports)));
+      Files.write(
+          PrivateFiles.createSecretFile(temporaryFile),
+          Json.encode(new Manifest(FORMAT_VERSION, spec, ports)));
       Files.move(temporaryFile, directory.resolve(MANIFEST_FILE), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + directory + ": " + e, e);

@@ -8,6 +8,7 @@ import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.server.node.ServerMain;
 import io.lodestar.server.node.StartupPhase;
 import java.io.IOException;
@@ -147,11 +148,11 @@ public final class LocalNode {
         "cannot start node %s: port %s is in use",
         id,
         address.port());
-    Files.createDirectories(directory);
+    PrivateFiles.createDirectory(directory);
     Files.deleteIfExists(getPhaseFile());
     Properties properties = new Properties();
     properties.putAll(settings);
-    try (var writer = Files.newBufferedWriter(getConfigFile())) {
+    try (var writer = Files.newBufferedWriter(PrivateFiles.createSecretFile(getConfigFile()))) {
       properties.store(writer, "Generated at each start of the node.");
     }
     List<String> command = new ArrayList<>(commandPrefix);
@@ -171,12 +172,15 @@ public final class LocalNode {
     var builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(
+                    PrivateFiles.createFileIfAbsent(getLogFile()).toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     Process process = builder.start();
     child = process;
     process.getOutputStream().close();
-    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    Files.writeString(
+        PrivateFiles.createFileIfAbsent(directory.resolve("pid")), process.pid() + "\n");
   }
 
   /** The JVM refuses to start with two garbage collectors selected. */
