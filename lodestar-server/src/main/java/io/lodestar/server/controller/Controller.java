@@ -258,6 +258,11 @@ public final class Controller {
     }
 
     @Override
+    public boolean transferLeadership(int nodeId) {
+      return leader != null && findReplica().orElseThrow().transferLeadership(nodeId);
+    }
+
+    @Override
     public boolean isNodeLive(int nodeId) {
       return leader != null && leader.leadership().getTracker().isLive(nodeId);
     }

@@ -54,6 +54,11 @@ public interface ControllerContext {
   /** Completes once the state reflects every command that was committed before this call. */
   CompletableFuture<Empty> confirmLeadership();
 
+  /**
+   * Starts to hand the controller's leadership to a node, or returns false if that cannot take it.
+   */
+  boolean transferLeadership(int nodeId);
+
   /** Returns whether the leader receives the heartbeats of a node. */
   boolean isNodeLive(int nodeId);
 }

@@ -36,7 +36,7 @@ public final class LeaderClient implements ControllerClient {
   /** A call that its sender cannot deliver to node {@code leaderId} itself. */
   record RelayedCall(int leaderId, String method, LeaderCall call) {}
 
-  private record Attempt(int nodeId, CompletableFuture<?> result) {}
+  private record Attempt(LeaderRoute route, CompletableFuture<?> result) {}
 
   private final int selfId;
   private final EventLoop loop;
@@ -45,7 +45,6 @@ public final class LeaderClient implements ControllerClient {
   private final Supplier<ClusterMetadata> metadata;
   private final Set<Attempt> attempts = new LinkedHashSet<>();
   private final LeaderLocator locator;
-  private int confirmedLeaderId = NodeInfo.NO_NODE;
 
   public LeaderClient(
       int selfId,
@@ -58,7 +57,8 @@ public final class LeaderClient implements ControllerClient {
     this.rpcServer = rpcServer;
     this.rpcClient = rpcClient;
     this.metadata = metadata;
-    locator = new LeaderLocator(selfId, loop, metadata, this::sendPing);
+    locator =
+        new LeaderLocator(selfId, loop, metadata, this::sendPing, this::failCallsOnOtherRoutes);
     rpcServer.register(getRelayMethod(JsonNode.class), this::relayCall);
   }
 
@@ -131,23 +131,19 @@ public final class LeaderClient implements ControllerClient {
             toLeaderMethod(ControllerRpcs.PING),
             new LeaderCall(null, Json.encode(Empty.INSTANCE)),
             2 * ControllerRpcs.getHeartbeatInterval(metadata.get()).toNanos())
-        .thenRun(() -> confirmRoute(route));
+        .thenRun(() -> locator.confirmRoute(route));
   }
 
-  /** Ends the calls to a former leader, which may be silent, without waiting for their timeouts. */
-  private void confirmRoute(LeaderRoute route) {
-    locator.confirmRoute(route);
-    int leaderId = route.leaderId();
-    if (confirmedLeaderId == leaderId) {
-      return;
-    }
-    confirmedLeaderId = leaderId;
-    for (Attempt attempt : attempts.stream().filter(other -> other.nodeId() != leaderId).toList()) {
+  /** A former leader or route may be silent, so its calls do not wait for their timeouts. */
+  private void failCallsOnOtherRoutes(LeaderRoute route) {
+    for (Attempt attempt :
+        attempts.stream().filter(other -> !other.route().equals(route)).toList()) {
       attempt
           .result()
           .completeExceptionally(
               new RpcException(
-                  RpcError.OUTCOME_UNKNOWN, "the controller's leader changed to node " + leaderId));
+                  RpcError.OUTCOME_UNKNOWN,
+                  "the controller's leader is now reached at node " + route.getFirstHopId()));
     }
   }
 
@@ -175,13 +171,13 @@ public final class LeaderClient implements ControllerClient {
       }
       long timeoutNanos = Math.max(MIN_BACKOFF_NANOS, deadlineNanos - loop.getNanoTime());
       CompletableFuture<R> response = sendCall(route, method, request, timeoutNanos);
-      var attempt = new Attempt(route.leaderId(), response);
+      var attempt = new Attempt(route, response);
       attempts.add(attempt);
       response.whenCompleteAsync(
           (value, failure) -> {
             attempts.remove(attempt);
             if (failure == null) {
-              confirmRoute(route);
+              locator.confirmRoute(route);
               result.complete(value);
             } else {
               handleFailure(route, RpcException.from(failure));

@@ -24,20 +24,29 @@ final class LeaderLocator {
   private final EventLoop loop;
   private final Supplier<ClusterMetadata> metadata;
   private final Consumer<LeaderRoute> pingSender;
+  private final Consumer<LeaderRoute> replacementListener;
   private IntSupplier localLeaderId = () -> NodeInfo.NO_NODE;
   private LeaderRoute lastRoute = LeaderRoute.createDirect(NodeInfo.NO_NODE);
   private boolean isLastRouteValid;
   private boolean searching;
+  private boolean isSearchAnswered;
 
   /** Starts at the node's id, so that the nodes behind one broken link use different relays. */
   private int relayIndex;
 
-  /** {@code pingSender} calls {@link #confirmRoute} if a leader answers on the given route. */
+  /**
+   * Creates a locator that knows no route yet.
+   *
+   * @param pingSender calls {@link #confirmRoute} if a leader answers on the given route
+   * @param replacementListener gets a route that was adopted because the others no longer work
+   */
   LeaderLocator(
       int selfId,
       EventLoop loop,
       Supplier<ClusterMetadata> metadata,
-      Consumer<LeaderRoute> pingSender) {
+      Consumer<LeaderRoute> pingSender,
+      Consumer<LeaderRoute> replacementListener) {
+    this.replacementListener = replacementListener;
     this.selfId = selfId;
     this.loop = loop;
     this.metadata = metadata;
@@ -71,6 +80,7 @@ final class LeaderLocator {
 
   /** Records that the leader answered on {@code route}. A direct route is preferred. */
   void confirmRoute(LeaderRoute route) {
+    isSearchAnswered = true;
     if (isLastRouteValid && route.leaderId() == lastRoute.leaderId() && route.isRelayed()) {
       return;
     }
@@ -82,8 +92,12 @@ final class LeaderLocator {
     } else if (lastRoute.isRelayed() && !route.isRelayed()) {
       LOG.info("The controller's leader, node {}, answers directly", route.leaderId());
     }
+    LeaderRoute previous = lastRoute;
     lastRoute = route;
     isLastRouteValid = true;
+    if (route.leaderId() != previous.leaderId() || (route.isRelayed() && !route.equals(previous))) {
+      replacementListener.accept(route);
+    }
   }
 
   void invalidateRoute(LeaderRoute route) {
@@ -92,6 +106,7 @@ final class LeaderLocator {
 
   private void startSearch() {
     searching = true;
+    isSearchAnswered = false;
     pingControllerNodes(NodeInfo.NO_NODE);
     if (!isLastRouteValid
         && lastRoute.isRelayed()
@@ -102,7 +117,7 @@ final class LeaderLocator {
         ControllerRpcs.getHeartbeatInterval(metadata.get()).toNanos() / SEARCHES_PER_HEARTBEAT,
         () -> {
           searching = false;
-          if (!isLastRouteValid) {
+          if (!isLastRouteValid && !isSearchAnswered) {
             tryNextRelay();
           }
         });

@@ -22,6 +22,7 @@ final class HistoryLeader {
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
+  private final ControllerHandover handover;
   private final TablePurger purger;
   private final DropRetention dropRetention;
   private final TableRestorer restorer;
@@ -31,6 +32,7 @@ final class HistoryLeader {
   HistoryLeader(HistoryService service, ControllerContext controller, HistoryState state) {
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
+    handover = new ControllerHandover(context);
     purger = new TablePurger(context, dispatcher);
     dropRetention = new DropRetention(context, purger);
     restorer =
@@ -88,6 +90,9 @@ final class HistoryLeader {
     dropRetention.poll(restorer.isRestoring());
     purger.poll();
     dispatcher.poll();
+    if (!tables.isEmpty() || restorer.isRestoring()) {
+      handover.poll();
+    }
   }
 
   private TableWork getWork(TableInfo table) {

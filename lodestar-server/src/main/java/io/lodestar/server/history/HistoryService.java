@@ -36,6 +36,7 @@ public final class HistoryService {
   private final HistoryOptions options;
   private final BlobStore uncheckedBlobs;
   private final HistoryReader reader;
+  private final StoreProbe storeProbe;
   private final Executor readExecutor;
   private final Executor commitExecutor;
   private final Executor offerExecutor;
@@ -72,6 +73,11 @@ public final class HistoryService {
         node.environment().newBackgroundExecutor("history-commit", COMMIT_THREAD_COUNT);
     offerExecutor = node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT);
     new PlanHandler(this).registerRpcs(node.rpcServer());
+    storeProbe = new StoreProbe(node, blobs);
+    node.rpcServer()
+        .register(
+            ControllerHandover.PROBE_STORE,
+            (request, _) -> storeProbe.checkUsableByController(request.storeId()));
     var worker = new TaskWorker(node, reader);
     node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
   }
@@ -95,6 +101,10 @@ public final class HistoryService {
   /** Returns the blocking reader, for any thread but an event loop. */
   public HistoryReader getReader() {
     return reader;
+  }
+
+  public StoreProbe getStoreProbe() {
+    return storeProbe;
   }
 
   public HistoryOptions getOptions() {

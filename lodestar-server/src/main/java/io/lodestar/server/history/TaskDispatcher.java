@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
+import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +32,9 @@ final class TaskDispatcher {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final long TASK_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(6);
 
-  private static final long STORE_FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LINK_FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Job(
       MaintenanceTask task, CompletableFuture<MaintenanceTask.Result> result, int failureCount) {}
@@ -41,8 +46,8 @@ final class TaskDispatcher {
   /** The nodes that refused or failed a task since the last poll. */
   private final Set<Integer> excludedNodes = new HashSet<>();
 
-  /** When each node last failed to reach the blob store, for the recent failures. */
-  private final Map<Integer, Long> storeFailureNanos = new HashMap<>();
+  /** When each node's link to this node or to the blob store last failed, if that was recently. */
+  private final Map<Integer, Long> linkFailureNanos = new HashMap<>();
 
   private List<NodeInfo> workers = List.of();
   private boolean hasDedicatedWorkers;
@@ -91,17 +96,17 @@ final class TaskDispatcher {
     assignJobs();
   }
 
-  /** Avoids the nodes that cannot reach the blob store, unless none can. */
+  /** Avoids the nodes with a broken link, unless all have one. */
   private void selectWorkers() {
     long nowNanos = context.getLoop().getNanoTime();
-    storeFailureNanos.values().removeIf(nanos -> nowNanos - nanos >= STORE_FAILURE_PENALTY_NANOS);
+    linkFailureNanos.values().removeIf(nanos -> nowNanos - nanos >= LINK_FAILURE_PENALTY_NANOS);
     workers = findLiveNodes(NodeState.WORKER);
     hasDedicatedWorkers = !workers.isEmpty();
     if (!hasDedicatedWorkers) {
       workers = findLiveNodes(NodeState.ACTIVE);
     }
-    if (workers.isEmpty() && !storeFailureNanos.isEmpty()) {
-      storeFailureNanos.clear();
+    if (workers.isEmpty() && !linkFailureNanos.isEmpty()) {
+      linkFailureNanos.clear();
       selectWorkers();
     }
   }
@@ -111,7 +116,7 @@ final class TaskDispatcher {
         .filter(node -> node.state() == state)
         .map(NodeMetadata::info)
         .filter(node -> context.getController().isNodeLive(node.id()))
-        .filter(node -> !storeFailureNanos.containsKey(node.id()))
+        .filter(node -> !linkFailureNanos.containsKey(node.id()))
         .toList();
   }
 
@@ -132,8 +137,37 @@ final class TaskDispatcher {
             .rpcClient()
             .call(node.address(), TaskWorker.RUN_TASK, job.task(), TASK_TIMEOUT_NANOS)
             .whenComplete((result, failure) -> finishJob(node.id(), job, result, failure));
+        scheduleLinkCheck(node, job);
       }
     }
+  }
+
+  /** A node whose heartbeats are relayed is live, although no response from it would arrive. */
+  @SuppressWarnings("ReferenceEquality")
+  private void scheduleLinkCheck(NodeInfo node, Job job) {
+    context
+        .getLoop()
+        .schedule(
+            PING_TIMEOUT_NANOS,
+            () -> {
+              if (jobsByNode.get(node.id()) != job || context.isClosed()) {
+                return;
+              }
+              context
+                  .getService()
+                  .getNode()
+                  .rpcClient()
+                  .call(node.address(), RpcServer.PING, Empty.INSTANCE, PING_TIMEOUT_NANOS)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure == null) {
+                          scheduleLinkCheck(node, job);
+                        } else if (jobsByNode.get(node.id()) == job) {
+                          linkFailureNanos.put(node.id(), context.getLoop().getNanoTime());
+                          queue.addFirst(requireNonNull(jobsByNode.remove(node.id())));
+                        }
+                      });
+            });
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -148,8 +182,8 @@ final class TaskDispatcher {
     } else {
       excludedNodes.add(nodeId);
       RpcError error = RpcException.from(failure).getError();
-      if (error == RpcError.FAILED_PRECONDITION) {
-        storeFailureNanos.put(nodeId, context.getLoop().getNanoTime());
+      if (error == RpcError.FAILED_PRECONDITION || failure.getCause() instanceof ConnectException) {
+        linkFailureNanos.put(nodeId, context.getLoop().getNanoTime());
       }
       int failureCount =
           switch (error) {

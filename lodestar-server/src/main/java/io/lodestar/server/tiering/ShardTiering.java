@@ -9,8 +9,10 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.controller.ControllerClient;
 import io.lodestar.server.history.TieringRpcs;
+import io.lodestar.server.tiering.TieringDelegator.Delegation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,8 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
 
   /** What the controller last reported. It only decides when to write a file, never from where. */
   private final Long2LongOpenHashMap acceptedOffsets = new Long2LongOpenHashMap();
+
+  private final Long2ObjectOpenHashMap<Delegation> delegations = new Long2ObjectOpenHashMap<>();
 
   /**
    * Creates the tiering of one shard.
@@ -88,6 +92,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
   @Override
   public void onClose(Changelog changelog) {
     changelogs.remove(changelog.getGroupId());
+    delegations.remove(changelog.getGroupId());
     buffer.removeBucket(changelog.getGroupId());
     acceptedOffsets.remove(changelog.getGroupId());
   }
@@ -151,6 +156,14 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         });
   }
 
+  void addDelegations(List<Delegation> newDelegations) {
+    loop.execute(
+        () ->
+            newDelegations.stream()
+                .filter(delegation -> changelogs.containsKey(delegation.groupId()))
+                .forEach(delegation -> delegations.put(delegation.groupId(), delegation)));
+  }
+
   void recordAcceptedOffset(long groupId, long offset) {
     loop.execute(
         () -> {
@@ -183,18 +196,31 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         report.untieredTableIds().add(changelog.getTable().id());
       }
       // An accepted offset is asked for again until it is tiered: a forced recovery can revoke it.
-      if (changelog.isLeader() && endOffset > changelog.getTieredOffset()) {
+      if (getTierableEndOffset(changelog) > changelog.getTieredOffset()) {
         report.backlogs().add(createBacklog(changelog));
       }
     }
     return report;
   }
 
+  /** Returns the end of the changes that this replica may tier, as the leader or on its behalf. */
+  private long getTierableEndOffset(Changelog changelog) {
+    if (changelog.isLeader()) {
+      return changelog.getEndOffset();
+    }
+    Delegation delegation = delegations.get(changelog.getGroupId());
+    return delegation != null
+            && delegation.leaderId() == changelog.getLeaderId()
+            && delegation.epoch() == changelog.getEpoch().number()
+        ? Math.min(delegation.endOffset(), changelog.getEndOffset())
+        : 0;
+  }
+
   private Backlog createBacklog(Changelog changelog) {
     long groupId = changelog.getGroupId();
     int epoch = changelog.getEpoch().number();
     long startOffset = Math.max(changelog.getTieredOffset(), acceptedOffsets.get(groupId));
-    long endOffset = changelog.getEndOffset();
+    long endOffset = getTierableEndOffset(changelog);
     long byteCount = endOffset > startOffset ? changelog.estimateBytesFrom(startOffset) : 0;
     // Taking every partial page would encode them all in one burst, and refill them in lockstep.
     Page partial = buffer.findPartialPage(groupId, epoch, startOffset);

@@ -72,6 +72,12 @@ final class TableTiering {
     }
   }
 
+  /** Returns whether the last round failed, or the current one has taken more than an interval. */
+  boolean isStalled() {
+    return lastRoundFailed
+        || (inRound && context.loop().getNanoTime() - roundStartNanos > context.intervalNanos());
+  }
+
   /** Makes the next {@link #poll} start a round. */
   void requestRound() {
     isRoundRequested = true;

@@ -42,6 +42,7 @@ public final class TieringService {
   private final NodeContext node;
   private final HistoryService history;
   private final TieringContext context;
+  private final TieringDelegator delegator;
 
   /** Apart from the context's executor, whose threads wait for uploads. */
   private final Executor encoderExecutor;
@@ -70,6 +71,7 @@ public final class TieringService {
                 config.get(Settings.TIERING_SIZE),
                 config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
     encoderExecutor = node.environment().newBackgroundExecutor("tiering-encode", threadCount);
+    delegator = new TieringDelegator(node, history.getStoreProbe(), shards);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
     node.rpcServer()
         .registerImmediate(
@@ -143,6 +145,7 @@ public final class TieringService {
     reports.clear();
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
+    List<Backlog> stalledBacklogs = new ArrayList<>();
     backlogsByTable.forEach(
         (tableId, backlogs) -> {
           TableMetadata table = metadata.tables().get(tableId);
@@ -150,12 +153,16 @@ public final class TieringService {
             if (table.isDropped()) {
               requestRound(tableId);
             }
-            tables
-                .computeIfAbsent(
-                    tableId, _ -> new TableTiering(context, history, shards, table.info()))
-                .poll(backlogs, bucketsByTable.get(tableId));
+            TableTiering tiering =
+                tables.computeIfAbsent(
+                    tableId, _ -> new TableTiering(context, history, shards, table.info()));
+            tiering.poll(backlogs, bucketsByTable.get(tableId));
+            if (tiering.isStalled()) {
+              stalledBacklogs.addAll(backlogs);
+            }
           }
         });
+    delegator.poll(stalledBacklogs);
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
   }
 }

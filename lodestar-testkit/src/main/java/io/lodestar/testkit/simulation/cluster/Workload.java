@@ -240,15 +240,20 @@ public final class Workload {
     return null;
   }
 
-  /** Fails unless each bucket applies a write. Returns the time that the slowest write took. */
+  /** Fails unless each bucket applies a write. */
+  public void writeToEveryBucket() {
+    writeToEveryBucket(auditor);
+  }
+
+  /** Like {@link #writeToEveryBucket()}, and returns the time that the slowest write took. */
   @CanIgnoreReturnValue
-  public Duration writeToEveryBucket() {
+  public Duration writeToEveryBucket(RecordingClient client) {
     long maxNanos = 0;
     Set<Integer> writtenBuckets = new HashSet<>();
     for (long shop = -1; writtenBuckets.size() < buckets.size(); shop--) {
       var operation = new Operation(Operation.Kind.ADD_STOCK, new ItemKey(shop, 0), 1, "");
       long startNanos = simulation.getNanoTime();
-      WriteRecord write = await("a write completes", auditor.write(operation));
+      WriteRecord write = await("a write completes", client.write(operation));
       maxNanos = Math.max(maxNanos, simulation.getNanoTime() - startNanos);
       if (write.outcome() != WriteRecord.Outcome.APPLIED) {
         throw new AssertionError("liveness: a healthy cluster did not apply " + write);

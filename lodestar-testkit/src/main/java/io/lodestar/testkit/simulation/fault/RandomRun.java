@@ -69,8 +69,10 @@ public final class RandomRun {
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
     boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
     boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
+    boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
     boolean losesMajority =
         !movesDuringLoss
+            && !cutsLinks
             && !fillsDisks
             && (missesCreation
                 || hasFaultsDuringLoss
@@ -118,6 +120,8 @@ public final class RandomRun {
         new LossDuringMoves(cluster).run(workload, shape, loss.findLaggingNode());
       } else if (fillsDisks) {
         new FullDisks(cluster).run(workload);
+      } else if (cutsLinks) {
+        new CutLinks(cluster, workload).run(shape);
       }
       var load = new RandomLoad(simulation, workload, shape);
       faults =

@@ -45,6 +45,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithCutLinksKeepThePromises() {
+    LongStream.range(64, 72).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));

@@ -117,10 +117,6 @@ class WrongBlobStoreScenarioTest {
     assertThat(wrongVolume.getObjects().keySet()).isEqualTo(expectedLocations);
     new BlobChecker(cluster, table).checkHistory();
 
-    leader
-        .findReplica(GroupIds.CONTROLLER)
-        .orElseThrow()
-        .transferLeadership(leader.getId() % 3 + 1);
     cluster.pollUntil(
         "the shared volume has changes",
         () ->

@@ -1,0 +1,100 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.config.Settings;
+import io.lodestar.server.node.NodeContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the controller's leadership from a node that cannot use the blob store to one that can,
+ * since only the leader commits history. During an outage that all share, leadership stays.
+ */
+final class ControllerHandover {
+  /** {@code storeId} is null until the controller has chosen a store. */
+  record ProbeStore(@Nullable UUID storeId) {}
+
+  static final RpcMethod<ProbeStore, Empty> PROBE_STORE =
+      RpcMethod.of("history.probeStore", ProbeStore.class, Empty.class, Permission.NODE);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerHandover.class);
+
+  /** An election restarts the maintenance in progress, so single failures are tolerated. */
+  private static final int MIN_FAILURE_COUNT = 3;
+
+  private final LeaderContext context;
+  private final NodeContext node;
+  private long nextProbeNanos;
+  private int failureCount;
+  private boolean busy;
+
+  ControllerHandover(LeaderContext context) {
+    this.context = context;
+    node = context.getService().getNode();
+    nextProbeNanos = context.getLoop().getNanoTime();
+  }
+
+  /** Probes the store once per tiering interval, and with each call while that fails. */
+  void poll() {
+    if (busy || context.getLoop().getNanoTime() - nextProbeNanos < 0) {
+      return;
+    }
+    busy = true;
+    Futures.withTimeout(context.getLoop(), StoreProbe.TIMEOUT_NANOS, context.claimStore().copy())
+        .thenCompose(_ -> context.getService().getStoreProbe().checkWritable())
+        .thenRun(this::postponeProbe)
+        .exceptionallyCompose(
+            _ ->
+                ++failureCount < MIN_FAILURE_COUNT
+                    ? CompletableFuture.completedFuture(null)
+                    : listCapableReplicas().thenAccept(this::transferLeadership))
+        .whenComplete((_, _) -> busy = false);
+  }
+
+  private void postponeProbe() {
+    failureCount = 0;
+    nextProbeNanos =
+        context.getLoop().getNanoTime() + node.config().get(Settings.TIERING_INTERVAL).toNanos();
+  }
+
+  /** The order is cyclic from this node, so that each replica gets to try to claim a new store. */
+  private CompletableFuture<List<Integer>> listCapableReplicas() {
+    ClusterMetadata metadata = context.getController().getMetadata();
+    int selfId = node.self().id();
+    var request = new ProbeStore(context.getState().findStoreId());
+    return Futures.collectSuccessful(
+        metadata.controller().getHosts().stream()
+            .filter(nodeId -> nodeId != selfId)
+            .sorted(
+                Comparator.comparing((Integer nodeId) -> nodeId < selfId)
+                    .thenComparing(Comparator.naturalOrder()))
+            .map(
+                nodeId ->
+                    node.rpcClient()
+                        .call(
+                            metadata.getNode(nodeId).address(),
+                            PROBE_STORE,
+                            request,
+                            StoreProbe.TIMEOUT_NANOS)
+                        .thenApply(_ -> nodeId))
+            .toList());
+  }
+
+  private void transferLeadership(List<Integer> nodeIds) {
+    for (int nodeId : nodeIds) {
+      if (!context.isClosed() && context.getController().transferLeadership(nodeId)) {
+        LOG.warn("This node cannot use the blob store; handing the controller to node {}", nodeId);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.StoreIdentity;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.node.NodeContext;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests whether this node can use the blob store, which tells a broken link from an outage that all
+ * nodes share. It has its own thread, because the others may hang in requests. Used on the control
+ * loop.
+ */
+public final class StoreProbe {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Executor executor;
+  private final BlobStore blobs;
+  private final StoreIdentity identity;
+  private final String objectName;
+  private CompletableFuture<Empty> request = CompletableFuture.completedFuture(Empty.INSTANCE);
+
+  StoreProbe(NodeContext node, BlobStore uncheckedBlobs) {
+    UUID clusterId = node.metadata().get().clusterId();
+    loop = node.controlLoop();
+    executor = node.environment().newBlockingExecutor("history-probe", 1);
+    blobs = uncheckedBlobs.requireIdentity(clusterId);
+    identity = new StoreIdentity(uncheckedBlobs, clusterId);
+    objectName = "clusters/" + clusterId + "/probes/" + node.self().id();
+  }
+
+  /** Fails unless a write to the cluster's store succeeds within {@link #TIMEOUT_NANOS}. */
+  public CompletableFuture<Empty> checkWritable() {
+    return runRequest(this::writeObject);
+  }
+
+  /**
+   * Fails unless this node could commit to the store {@code storeId}, which is null until one is
+   * chosen.
+   */
+  CompletableFuture<Empty> checkUsableByController(@Nullable UUID storeId) {
+    return runRequest(
+        () -> {
+          if (storeId == null) {
+            var _ = identity.findStoreId();
+          } else {
+            identity.confirmClaim(storeId);
+            writeObject();
+          }
+        });
+  }
+
+  private void writeObject() {
+    blobs.write(objectName, new byte[0]);
+  }
+
+  /** Shares the request in progress, so that none queue behind one that hangs. */
+  private CompletableFuture<Empty> runRequest(Runnable access) {
+    if (request.isDone()) {
+      request =
+          BlockingCalls.run(
+              executor,
+              loop,
+              () -> {
+                access.run();
+                return Empty.INSTANCE;
+              });
+    }
+    return Futures.withTimeout(loop, TIMEOUT_NANOS, request.copy());
+  }
+}
