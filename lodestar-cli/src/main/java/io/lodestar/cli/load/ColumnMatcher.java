@@ -9,11 +9,12 @@ import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the table column that a name in a file means, ignoring letter case, padding, and spaces or
@@ -27,11 +28,13 @@ final class ColumnMatcher {
 
   private final Schema schema;
   private final boolean ignoresUnknownColumns;
+  private final InputOptions.@Nullable MissingColumns missingColumns;
   private final Map<String, Integer> columns = new HashMap<>();
 
   ColumnMatcher(Schema schema, InputOptions options) {
     this.schema = schema;
     ignoresUnknownColumns = options.ignoresUnknownColumns;
+    missingColumns = options.missingColumns;
     for (int column = 0; column < schema.getColumnCount(); column++) {
       columns.put(schema.getColumn(column).name(), column);
       columns.put(normalizeName(schema.getColumn(column).name()), column);
@@ -57,30 +60,45 @@ final class ColumnMatcher {
     return column;
   }
 
-  /**
-   * Resolves a header, in which a blank name has no column. {@code notes} is notified of columns
-   * that will be null.
-   */
-  int[] resolveHeader(List<String> names, Consumer<String> notes) {
+  /** Resolves a header, in which a blank name has no column. */
+  int[] resolveHeader(List<String> names) {
     int[] resolved =
         names.stream().mapToInt(name -> name.isBlank() ? NO_COLUMN : resolveColumn(name)).toArray();
-    List<String> missing = new ArrayList<>();
+    BitSet presentColumns = new BitSet();
     for (int index = 0; index < schema.getColumnCount(); index++) {
       int column = index;
-      String name = schema.getColumn(column).name();
       long count = Arrays.stream(resolved).filter(other -> other == column).count();
-      checkArgument(count <= 1, "column '%s' appears %s times", name, count);
-      if (count == 0) {
-        checkArgument(
-            schema.getColumn(column).nullable(), "the file lacks the required column '%s'", name);
-        missing.add(name);
-      }
+      checkArgument(
+          count <= 1, "column '%s' appears %s times", schema.getColumn(column).name(), count);
+      presentColumns.set(column, count == 1);
     }
-    if (!missing.isEmpty()) {
-      notes.accept(
-          "the file lacks the columns " + missing + ", which will be null in every imported row");
-    }
+    checkMissingColumns(presentColumns, "file");
     return resolved;
+  }
+
+  /**
+   * Refuses a {@code subject}, the file or a row, whose missing columns are required or ambiguous.
+   */
+  void checkMissingColumns(BitSet presentColumns, String subject) {
+    List<String> missingNames = new ArrayList<>();
+    for (int index = presentColumns.nextClearBit(0);
+        index < schema.getColumnCount();
+        index = presentColumns.nextClearBit(index + 1)) {
+      Column column = schema.getColumn(index);
+      checkArgument(
+          !schema.isKeyColumn(index)
+              && (column.nullable() || missingColumns != InputOptions.MissingColumns.NULL),
+          "the %s lacks the required column '%s'",
+          subject,
+          column.name());
+      missingNames.add(column.name());
+    }
+    checkArgument(
+        missingNames.isEmpty() || missingColumns != null,
+        "the %s lacks the columns %s; pass --missing-columns keep to update existing rows and keep"
+            + " those values, or --missing-columns null to replace the rows",
+        subject,
+        missingNames);
   }
 
   private static String normalizeName(String name) {

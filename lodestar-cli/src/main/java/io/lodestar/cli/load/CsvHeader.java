@@ -55,6 +55,9 @@ record CsvHeader(
       }
     }
     if (best == null) {
+      checkArgument(
+          lines.stream().noneMatch(line -> line.startsWith("{\"")),
+          "the file has text that is not JSON above its first object; remove it");
       throw new IllegalArgumentException(
           "the file has no header: none of its first "
               + MAX_LINE_COUNT

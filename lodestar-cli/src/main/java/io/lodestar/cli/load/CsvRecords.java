@@ -13,10 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Splits CSV into records. An empty field without quotes is null. */
-final class CsvRecords {
-  /** As many as a spreadsheet has columns. */
-  private static final int MAX_FIELD_COUNT = 16_384;
-
+final class CsvRecords implements Records {
   private final CsvParser parser;
   private final List<@Nullable String> fields = new ArrayList<>();
   private long line = 1;
@@ -30,8 +27,8 @@ final class CsvRecords {
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
   }
 
-  /** Returns the fields of the next record in a reused list, or null after the last. */
-  @Nullable List<@Nullable String> readRecord() throws IOException {
+  @Override
+  public @Nullable List<@Nullable String> readRecord() throws IOException {
     fields.clear();
     line = parser.currentLocation().getLineNr();
     if (parser.nextToken() == null) {
@@ -47,8 +44,8 @@ final class CsvRecords {
     return fields;
   }
 
-  /** Returns the line on which the current record starts, counted from where the reader stood. */
-  long getLine() {
+  @Override
+  public long getLine() {
     return line;
   }
 }

@@ -3,20 +3,21 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
-import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a CSV file with a header. It skips empty rows and repetitions of the header. */
-final class CsvSource implements RowSource {
+/** The rows of delimited text with a header. It skips empty rows and repetitions of the header. */
+final class CsvSource implements FieldSource {
   private static final Pattern TOTAL_LABEL =
       Pattern.compile("\\s*(grand )?(totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
 
@@ -29,8 +30,8 @@ final class CsvSource implements RowSource {
   /** The number of fields up to the last named one. */
   private final int requiredFieldCount;
 
-  private final TextConverter converter;
-  private final CsvRecords records;
+  private final boolean isPostgres;
+  private final Records records;
 
   /** A record that was read only to see whether its predecessor was the last. */
   private @Nullable List<@Nullable String> nextRecord;
@@ -38,7 +39,7 @@ final class CsvSource implements RowSource {
   /** The line of that predecessor while it is the current row, else 0. */
   private long heldLine;
 
-  CsvSource(TextInput input, Schema schema, InputOptions options, Consumer<String> notes)
+  CsvSource(Path file, TextInput input, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
     this.input = input;
     this.schema = schema;
@@ -46,7 +47,7 @@ final class CsvSource implements RowSource {
     ColumnMatcher matcher = new ColumnMatcher(schema, options);
     header = CsvHeader.find(input, schema, matcher);
     try {
-      columns = matcher.resolveHeader(header.names(), notes);
+      columns = matcher.resolveHeader(header.names());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "line " + (header.lineIndex() + 1) + ": " + e.getMessage(), e);
@@ -57,19 +58,27 @@ final class CsvSource implements RowSource {
                 .max()
                 .orElseThrow()
             + 1;
-    converter = new TextConverter(options, /* suspectsDecimalComma= */ header.delimiter() == ';');
-    for (int line = 0; line <= header.lineIndex(); line++) {
-      input.getReader().readLine();
+    InputOptions.Dialect dialect =
+        options.dialect != null
+            ? options.dialect
+            : new DialectDetector(header, schema, columns).detectDialect(file, options);
+    isPostgres = dialect == InputOptions.Dialect.POSTGRES;
+    if (isPostgres && options.dialect == null) {
+      notes.accept("the file is read in PostgreSQL's COPY text format");
     }
+    input.skipLines(header.lineIndex() + 1);
     if (header.lineIndex() > 0) {
       notes.accept(
           "the header is on line " + (header.lineIndex() + 1) + "; the lines above it are skipped");
     }
-    records = new CsvRecords(input.getReader(), header.delimiter(), header.isPadded());
+    records =
+        isPostgres
+            ? new PostgresRecords(input.getReader(), header.delimiter())
+            : new CsvRecords(input.getReader(), header.delimiter(), header.isPadded());
   }
 
   @Override
-  public boolean readRow(RowBuilder row) throws IOException {
+  public boolean readRow(Sink sink) throws IOException {
     List<@Nullable String> fields = nextRecord != null ? nextRecord : readDataRecord();
     nextRecord = null;
     heldLine = 0;
@@ -96,7 +105,7 @@ final class CsvSource implements RowSource {
     for (int index = 0; index < fields.size(); index++) {
       String field = fields.get(index);
       if (index < columns.length && columns[index] != ColumnMatcher.NO_COLUMN) {
-        row.set(columns[index], convertField(columns[index], field));
+        sink.acceptField(columns[index], convertField(columns[index], field));
       } else if (field != null && !field.isBlank()) {
         checkArgument(
             index < columns.length,
@@ -110,6 +119,11 @@ final class CsvSource implements RowSource {
       }
     }
     return true;
+  }
+
+  @Override
+  public boolean suggestsDecimalComma() {
+    return header.delimiter() == ';';
   }
 
   @Override
@@ -127,14 +141,14 @@ final class CsvSource implements RowSource {
     input.close();
   }
 
-  private @Nullable Object convertField(int index, @Nullable String field) {
+  private @Nullable String convertField(int index, @Nullable String field) {
     Column column = schema.getColumn(index);
-    if (field == null || (field.isEmpty() && header.isQuoted())) {
+    if (!isPostgres && (field == null || (field.isEmpty() && header.isQuoted()))) {
       boolean needsText =
           !column.nullable() && !schema.isKeyColumn(index) && column.type().equals(DataType.STRING);
       return needsText ? "" : null;
     }
-    return field.equals(options.nullText) ? null : converter.convert(column, field);
+    return Objects.equals(field, options.nullText) ? null : field;
   }
 
   private @Nullable List<@Nullable String> readDataRecord() throws IOException {
@@ -154,7 +168,11 @@ final class CsvSource implements RowSource {
     return false;
   }
 
-  private static boolean isEmptyRecord(List<@Nullable String> fields) {
+  private boolean isEmptyRecord(List<@Nullable String> fields) {
+    // In COPY's format, a full record of blank fields has a blank string as its key.
+    if (isPostgres && fields.size() == columns.length) {
+      return false;
+    }
     for (String field : fields) {
       if (field != null && !field.isBlank()) {
         return false;

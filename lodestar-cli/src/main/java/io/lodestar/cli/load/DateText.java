@@ -16,6 +16,7 @@ import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DateText {
   private static final String TIME =
       "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
-          + " ?(?<half>[AP]M)? ?(?:Z|UTC|(?<zone>[+-]\\d\\d(?::?\\d\\d)?))?)?";
+          + " ?(?<half>[AP]M)? ?(?:Z|UTC|(?<zone>[+-]\\d\\d(?::?\\d\\d){0,2}))?)?";
   private static final Pattern YEAR_FIRST =
       compileSyntax("(?<year>\\d{4})[-/.](?<month>\\d{1,2})[-/.](?<day>\\d{1,2})");
   private static final Pattern YEAR_LAST =
@@ -43,9 +44,18 @@ final class DateText {
   private static final int NANOSECOND_DIGIT_COUNT = 9;
 
   private final InputOptions.@Nullable DateOrder order;
+  private final Supplier<Spellings> spellings;
 
-  DateText(InputOptions options) {
+  DateText(InputOptions options, Supplier<Spellings> spellings) {
     order = options.dateOrder;
+    this.spellings = spellings;
+  }
+
+  static void collectEvidence(Column column, String text, Spellings spellings) {
+    Matcher fields = YEAR_LAST.matcher(text);
+    if (fields.lookingAt() && Integer.parseInt(fields.group("month")) > MONTH_COUNT) {
+      spellings.addEvidence(Spellings.Evidence.MONTH_FIRST, column);
+    }
   }
 
   /** Returns the value of a DATE or TIMESTAMP column. A time without an offset is UTC. */
@@ -86,7 +96,8 @@ final class DateText {
           order != null
               || day == month
               || Math.max(day, month) > MONTH_COUNT
-              || fields.group("separator").equals(".");
+              || (fields.group("separator").equals(".")
+                  && !spellings.get().hasEvidence(Spellings.Evidence.MONTH_FIRST));
       checkArgument(
           isDecided,
           "column '%s' has the ambiguous date '%s'; pass --date-order dmy or --date-order mdy",

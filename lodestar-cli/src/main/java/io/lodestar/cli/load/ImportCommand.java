@@ -78,22 +78,27 @@ public final class ImportCommand implements Callable<Integer> {
     Exception readFailure = null;
     try (ProgressBar progress = new ProgressBar(output.getStreams())) {
       RowBuilder row = new RowBuilder(schema);
+      RowBuilder noIncrements = new RowBuilder(schema);
       ByteWriter operation = new ByteWriter();
       while (uploader.getFailure() == null && source.readRow(row.clear())) {
         operation.clear();
-        OperationWriter.writeUpsert(operation, row, List.of());
+        if (inputOptions.missingColumns == InputOptions.MissingColumns.KEEP) {
+          OperationWriter.writeUpdate(operation, row, noIncrements, List.of());
+        } else {
+          OperationWriter.writeUpsert(operation, row, List.of());
+        }
         if (!dryRun) {
-          uploader.addWrite(operation, source.getPosition());
+          uploader.addWrite(operation, source.fields().getPosition());
         }
         if (++readCount % ROWS_PER_PROGRESS_UPDATE == 0) {
-          progress.update(source.getProgress(), readCount);
+          progress.update(source.fields().getProgress(), readCount);
         }
       }
     } catch (IOException | IllegalArgumentException e) {
       readFailure = e;
     }
     uploader.awaitResults();
-    String unit = source.getPositionUnit();
+    String unit = source.fields().getPositionUnit();
     RowUploader.Failure failure = uploader.getFailure();
     if (failure != null) {
       throw new LodestarException(
@@ -117,7 +122,7 @@ public final class ImportCommand implements Callable<Integer> {
               "%s: %s %d: %s. %s",
               file,
               unit,
-              source.getPosition(),
+              source.fields().getPosition(),
               Objects.requireNonNullElse(problem, readFailure.getMessage()),
               count == 0
                   ? "Nothing was written."

@@ -22,6 +22,34 @@ final class InputOptions {
     COMMA
   }
 
+  enum Dialect {
+    CSV,
+    POSTGRES
+  }
+
+  enum MissingColumns {
+    KEEP,
+    NULL
+  }
+
+  @Option(
+      names = "--missing-columns",
+      paramLabel = "keep|null",
+      description =
+          "If the file lacks columns: updates rows and keeps those values, or replaces rows and sets them to null.")
+  @Nullable MissingColumns missingColumns;
+
+  @Option(
+      names = "--dialect",
+      paramLabel = "csv|postgres",
+      description = "Decides between CSV and the text format of PostgreSQL's COPY.")
+  @Nullable Dialect dialect;
+
+  @Option(
+      names = "--truncate-timestamps",
+      description = "Drops the digits below a microsecond, instead of failing.")
+  boolean truncatesTimestamps;
+
   @Option(
       names = "--encoding",
       paramLabel = "CHARSET",

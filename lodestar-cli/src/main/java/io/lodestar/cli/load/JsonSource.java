@@ -2,21 +2,22 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.lodestar.core.json.JsonValues;
-import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
+import java.util.BitSet;
 
 /** The rows of JSON Lines, or of one JSON array of objects. */
-final class JsonSource implements RowSource {
+final class JsonSource implements FieldSource {
   private final TextInput input;
   private final Schema schema;
   private final ColumnMatcher matcher;
-  private final TextConverter converter;
+  private final BitSet presentColumns = new BitSet();
   private final JsonParser parser;
   private long line = 1;
 
@@ -24,12 +25,15 @@ final class JsonSource implements RowSource {
     this.input = input;
     this.schema = schema;
     matcher = new ColumnMatcher(schema, options);
-    converter = new TextConverter(options, /* suspectsDecimalComma= */ false);
-    parser = new JsonFactory().createParser(input.getReader());
+    parser =
+        new JsonFactoryBuilder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+            .build()
+            .createParser(input.getReader());
   }
 
   @Override
-  public boolean readRow(RowBuilder row) throws IOException {
+  public boolean readRow(Sink sink) throws IOException {
     JsonToken token;
     try {
       do {
@@ -43,6 +47,7 @@ final class JsonSource implements RowSource {
       return false;
     }
     checkArgument(token == JsonToken.START_OBJECT, "expected a JSON object with the row's columns");
+    presentColumns.clear();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       int index = matcher.resolveColumn(name);
       boolean isText = parser.nextToken() == JsonToken.VALUE_STRING;
@@ -51,11 +56,17 @@ final class JsonSource implements RowSource {
         continue;
       }
       Column column = schema.getColumn(index);
-      checkArgument(!row.isAssigned(index), "column '%s' appears twice", column.name());
-      row.set(
+      checkArgument(!presentColumns.get(index), "column '%s' appears twice", column.name());
+      presentColumns.set(index);
+      sink.acceptField(
           index,
-          isText ? converter.convert(column, parser.getText()) : JsonValues.read(parser, column));
+          isText
+              ? parser.getText()
+              : parser.isNaN()
+                  ? (Object) parser.getDoubleValue()
+                  : JsonValues.read(parser, column));
     }
+    matcher.checkMissingColumns(presentColumns, "row");
     return true;
   }
 

@@ -3,9 +3,11 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.cli.load.InputOptions.DecimalSeparator;
+import io.lodestar.cli.load.Spellings.Evidence;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * two readings.
  */
 final class NumberText {
-  private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}([.,])\\d{3}");
+  private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
   private static final Pattern WITH_DECIMAL_POINT = compileSyntax(',', '.');
   private static final Pattern WITH_DECIMAL_COMMA = compileSyntax('.', ',');
   private static final Pattern NON_DIGIT = Pattern.compile("[^\\d+-]");
@@ -26,57 +28,64 @@ final class NumberText {
   /** Whether the file may come from a locale in which 1.234 is above a thousand. */
   private final boolean suspectsDecimalComma;
 
-  // What the unambiguous numbers so far have shown.
-  private boolean sawDecimalPoint;
-  private boolean sawDecimalComma;
+  private final Supplier<Spellings> spellings;
 
-  NumberText(InputOptions options, boolean suspectsDecimalComma) {
+  NumberText(InputOptions options, boolean suspectsDecimalComma, Supplier<Spellings> spellings) {
     declared = options.decimalSeparator;
     this.suspectsDecimalComma = suspectsDecimalComma;
+    this.spellings = spellings;
+  }
+
+  static void collectEvidence(Column column, String text, Spellings spellings) {
+    String signed = normalizeSymbols(text);
+    boolean hasComma = signed.indexOf(',') >= 0;
+    if (text.length() > MAX_LENGTH || (!hasComma && signed.indexOf('.') < 0)) {
+      return;
+    }
+    if (isAmbiguous(signed)) {
+      if (hasComma || isInteger(column)) {
+        spellings.addEvidence(Evidence.LOCALIZED_NUMBER, column);
+      }
+    } else if (isPlain(signed) || WITH_DECIMAL_POINT.matcher(signed).matches()) {
+      spellings.addEvidence(Evidence.DECIMAL_POINT, column);
+    } else if (WITH_DECIMAL_COMMA.matcher(signed).matches()) {
+      spellings.addEvidence(Evidence.DECIMAL_COMMA, column);
+    } else if (hasComma) {
+      spellings.addEvidence(Evidence.LOCALIZED_NUMBER, column);
+    }
   }
 
   /** Returns the plain form of {@code text}, or the text itself if it is no number. */
   String normalize(Column column, String text) {
-    boolean isInteger = column.type().equals(DataType.INT) || column.type().equals(DataType.BIGINT);
-    int pointCount = 0;
-    boolean isPlain = true;
-    for (int index = 0; index < text.length(); index++) {
-      char next = text.charAt(index);
-      pointCount += next == '.' ? 1 : 0;
-      isPlain &= (next >= '0' && next <= '9') || next == '.' || next == '-';
+    String signed = normalizeSymbols(text);
+    boolean isPlain = isPlain(signed);
+    boolean hasPoint = signed.indexOf('.') >= 0;
+    if (text.length() > MAX_LENGTH || (isPlain && !hasPoint)) {
+      return signed;
     }
-    if (text.length() > MAX_LENGTH || (isPlain && pointCount == 0)) {
-      return text;
-    }
-    DecimalSeparator known = findSeparator();
-    boolean pointIsDefault = !isInteger && !suspectsDecimalComma && !sawDecimalComma;
-    if (isPlain
-        && pointCount == 1
-        && (known == null ? pointIsDefault : known == DecimalSeparator.POINT)) {
-      sawDecimalPoint = true;
-      return text;
-    }
-    String signed = text.replace('\u2212', '-');
     DecimalSeparator separator = declared;
-    if (AMBIGUOUS.matcher(signed).matches()) {
+    if (separator == null && isAmbiguous(signed)) {
+      separator = inferSeparator(column, hasPoint);
       checkArgument(
-          known != null,
+          separator != null,
           "column '%s' has the ambiguous number '%s'; pass --decimal-separator point or --decimal-separator comma",
           column.name(),
           text);
-      separator = known;
     } else if (separator == null) {
       separator =
-          WITH_DECIMAL_POINT.matcher(signed).matches()
+          isPlain || WITH_DECIMAL_POINT.matcher(signed).matches()
               ? DecimalSeparator.POINT
               : DecimalSeparator.COMMA;
+    }
+    if (isPlain && separator == DecimalSeparator.POINT) {
+      return signed;
     }
     Matcher number =
         (separator == DecimalSeparator.COMMA ? WITH_DECIMAL_COMMA : WITH_DECIMAL_POINT)
             .matcher(signed);
     if (!number.matches()) {
       checkArgument(
-          declared != DecimalSeparator.COMMA || pointCount == 0,
+          declared != DecimalSeparator.COMMA || !hasPoint,
           "column '%s' has '%s', which is no number with a decimal comma",
           column.name(),
           text);
@@ -84,23 +93,71 @@ final class NumberText {
     }
     String exponent = Objects.requireNonNullElse(number.group("exponent"), "");
     checkArgument(
-        exponent.isEmpty() || !isInteger,
+        exponent.isEmpty() || !isInteger(column),
         "column '%s' has the integer '%s' in scientific notation, in which a spreadsheet drops digits",
         column.name(),
         text);
     String fraction = number.group("fraction");
-    sawDecimalPoint |= fraction != null && separator == DecimalSeparator.POINT;
-    sawDecimalComma |= fraction != null && separator == DecimalSeparator.COMMA;
     return NON_DIGIT.matcher(number.group("integer")).replaceAll("")
         + (fraction == null ? "" : "." + fraction)
         + exponent;
   }
 
-  private @Nullable DecimalSeparator findSeparator() {
-    if (declared != null || sawDecimalPoint == sawDecimalComma) {
-      return declared;
+  /** Decides a number such as 1.234 or 1,234 by the whole file, or returns null. */
+  private @Nullable DecimalSeparator inferSeparator(Column column, boolean hasPoint) {
+    Spellings file = spellings.get();
+    boolean columnHasPoint = file.hasEvidence(Evidence.DECIMAL_POINT, column);
+    if (columnHasPoint != file.hasEvidence(Evidence.DECIMAL_COMMA, column)) {
+      return columnHasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
     }
-    return sawDecimalPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
+    boolean fileHasPoint = file.hasEvidence(Evidence.DECIMAL_POINT);
+    if (fileHasPoint != file.hasEvidence(Evidence.DECIMAL_COMMA)) {
+      // A price of 2,50 does not prove that a latitude of 52.520 is above a thousand.
+      if (!isInteger(column) && fileHasPoint != hasPoint) {
+        return null;
+      }
+      return fileHasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
+    }
+    boolean isInDoubt =
+        fileHasPoint || suspectsDecimalComma || file.hasEvidence(Evidence.LOCALIZED_NUMBER);
+    return hasPoint && !isInteger(column) && !isInDoubt ? DecimalSeparator.POINT : null;
+  }
+
+  private static boolean isAmbiguous(String text) {
+    // Testing the separator's position first spares most numbers the regular expression.
+    char separator = text.length() > 4 ? text.charAt(text.length() - 4) : '0';
+    return (separator == '.' || separator == ',') && AMBIGUOUS.matcher(text).matches();
+  }
+
+  /** Returns whether {@code text} has only digits, minus signs and at most one point. */
+  private static boolean isPlain(String text) {
+    int pointIndex = text.indexOf('.');
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if ((next < '0' || next > '9') && next != '-' && index != pointIndex) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isInteger(Column column) {
+    return column.type().equals(DataType.INT) || column.type().equals(DataType.BIGINT);
+  }
+
+  /** Rewrites full-width characters to ASCII, and the negative numbers (3) and 3- to -3. */
+  private static String normalizeSymbols(String text) {
+    String ascii = text.replace('\u2212', '-');
+    for (int index = 0; index < text.length(); index++) {
+      char next = ascii.charAt(index);
+      if (next >= '！' && next <= '～') {
+        ascii = ascii.replace(next, (char) (next - '！' + '!'));
+      }
+    }
+    if (ascii.startsWith("(") && ascii.endsWith(")")) {
+      return "-" + ascii.substring(1, ascii.length() - 1);
+    }
+    return ascii.endsWith("-") ? "-" + ascii.substring(0, ascii.length() - 1) : ascii;
   }
 
   private static Pattern compileSyntax(char groupSeparator, char decimalSeparator) {

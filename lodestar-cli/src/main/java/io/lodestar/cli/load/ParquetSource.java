@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.lodestar.cli.sql.EmbeddedDatabase;
-import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * encodings that it writes. Its driver converts values slowly, so several threads fetch consecutive
  * pages of rows ahead.
  */
-final class ParquetSource implements RowSource {
+final class ParquetSource implements FieldSource {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 6);
@@ -41,8 +39,6 @@ final class ParquetSource implements RowSource {
 
   private final EmbeddedDatabase database;
   private final String path;
-  private final Schema schema;
-  private final TextConverter converter;
   private final int[] columns;
   private final long rowCount;
   private final long pageRowCount;
@@ -53,17 +49,10 @@ final class ParquetSource implements RowSource {
   private long position;
 
   /** Takes ownership of {@code database} if it succeeds. */
-  private ParquetSource(
-      EmbeddedDatabase database,
-      Path file,
-      Schema schema,
-      InputOptions options,
-      Consumer<String> notes)
+  private ParquetSource(EmbeddedDatabase database, Path file, Schema schema, InputOptions options)
       throws SQLException {
     this.database = database;
-    this.schema = schema;
     path = GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
-    converter = new TextConverter(options, /* suspectsDecimalComma= */ false);
     database.execute("SET GLOBAL parquet_metadata_cache = true");
     Connection connection = database.getConnection();
     rowCount = queryNumber(connection, "SELECT num_rows FROM parquet_file_metadata(?)");
@@ -80,15 +69,18 @@ final class ParquetSource implements RowSource {
         names.add(fields.getString(1));
       }
     }
-    columns = new ColumnMatcher(schema, options).resolveHeader(names, notes);
+    var matcher = new ColumnMatcher(schema, options);
+    columns = matcher.resolveHeader(names);
+    if (!options.truncatesTimestamps) {
+      checkKeyPrecision(schema, matcher);
+    }
   }
 
-  static ParquetSource open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
-      throws IOException {
+  static ParquetSource open(Path file, Schema schema, InputOptions options) throws IOException {
     try {
       EmbeddedDatabase database = new EmbeddedDatabase();
       try {
-        return new ParquetSource(database, file, schema, options, notes);
+        return new ParquetSource(database, file, schema, options);
       } catch (SQLException | RuntimeException e) {
         database.close();
         throw e;
@@ -99,7 +91,7 @@ final class ParquetSource implements RowSource {
   }
 
   @Override
-  public boolean readRow(RowBuilder row) {
+  public boolean readRow(Sink sink) {
     if (position++ == rowCount) {
       return false;
     }
@@ -109,11 +101,7 @@ final class ParquetSource implements RowSource {
     @Nullable Object[] values = rows.next();
     for (int field = 0; field < columns.length; field++) {
       if (columns[field] != ColumnMatcher.NO_COLUMN) {
-        row.set(
-            columns[field],
-            values[field] instanceof String text
-                ? converter.convert(schema.getColumn(columns[field]), text)
-                : values[field]);
+        sink.acceptField(columns[field], values[field]);
       }
     }
     return true;
@@ -180,6 +168,23 @@ final class ParquetSource implements RowSource {
         "the file is damaged: its footer announces %s rows",
         rowCount);
     return page;
+  }
+
+  /** DuckDB truncates UTC nanoseconds as it reads them, which could merge distinct keys unseen. */
+  private void checkKeyPrecision(Schema schema, ColumnMatcher matcher) throws SQLException {
+    String query =
+        "SELECT name FROM parquet_schema(?) WHERE logical_type LIKE '%isAdjustedToUTC=1%NanoSeconds%'";
+    try (PreparedStatement statement = database.getConnection().prepareStatement(query)) {
+      statement.setString(1, path);
+      for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
+        int column = matcher.findColumn(fields.getString(1));
+        checkArgument(
+            column == ColumnMatcher.NO_COLUMN || !schema.isKeyColumn(column),
+            "key column '%s' has nanoseconds in the file and microseconds in the table, so distinct keys"
+                + " may merge; pass --truncate-timestamps",
+            fields.getString(1));
+      }
+    }
   }
 
   private long queryNumber(Connection connection, String query) throws SQLException {

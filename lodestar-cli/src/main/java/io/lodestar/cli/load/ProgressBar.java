@@ -22,7 +22,6 @@ final class ProgressBar implements AutoCloseable {
     intervalNanos = TimeUnit.MILLISECONDS.toNanos(streams.terminal() ? 200 : 2000);
   }
 
-  /** {@code fraction} is NaN if the input's length is unknown. */
   void update(double fraction, long rowCount) {
     long nowNanos = System.nanoTime();
     if (nowNanos - lastUpdateNanos < intervalNanos) {
@@ -31,14 +30,12 @@ final class ProgressBar implements AutoCloseable {
     lastUpdateNanos = nowNanos;
     int filledWidth = (int) (Math.min(fraction, 1) * WIDTH);
     String bar =
-        Double.isNaN(fraction)
-            ? ""
-            : String.format(
-                Locale.ROOT,
-                "[%s%s] %3.0f%%  ",
-                "#".repeat(filledWidth),
-                " ".repeat(WIDTH - filledWidth),
-                100 * Math.min(fraction, 1));
+        String.format(
+            Locale.ROOT,
+            "[%s%s] %3.0f%%  ",
+            "#".repeat(filledWidth),
+            " ".repeat(WIDTH - filledWidth),
+            100 * Math.min(fraction, 1));
     String line =
         String.format(
             Locale.ROOT,

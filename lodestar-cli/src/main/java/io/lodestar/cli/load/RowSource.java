@@ -1,25 +1,45 @@
 package io.lodestar.cli.load;
 
 import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.Values;
+import io.lodestar.core.schema.Column;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of an input file. Invalid input throws {@link IllegalArgumentException}, which names the
- * column.
- */
-interface RowSource extends Closeable {
-  /** Assigns the next row's values to the cleared {@code row}, or returns false after the last. */
-  boolean readRow(RowBuilder row) throws IOException;
-
-  /** Returns the number, from 1, of the line or row that was read last or that failed. */
-  long getPosition();
-
-  /** Returns what {@link #getPosition} counts. */
-  default String getPositionUnit() {
-    return "line";
+/** The rows of an input file in any format, as values of the table's columns. */
+record RowSource(InputFile file, FieldSource fields, TextConverter converter, InputOptions options)
+    implements Closeable {
+  /**
+   * Assigns the next row's values to the cleared {@code row}, or returns false after the last. An
+   * invalid value throws {@link IllegalArgumentException}, which names the column.
+   */
+  boolean readRow(RowBuilder row) throws IOException {
+    return fields.readRow(
+        (column, value) -> row.set(column, convertValue(row.getSchema().getColumn(column), value)));
   }
 
-  /** Returns the fraction of the file that has been read, or NaN if its length is unknown. */
-  double getProgress();
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      fields.close();
+    }
+  }
+
+  private @Nullable Object convertValue(Column column, @Nullable Object field) {
+    Object value = field instanceof String text ? converter.convert(column, text) : field;
+    if (value instanceof Instant time) {
+      if (options.truncatesTimestamps) {
+        return time.truncatedTo(ChronoUnit.MICROS);
+      }
+      try {
+        Values.checkTimestampPrecision(column, time);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(e.getMessage() + "; pass --truncate-timestamps", e);
+      }
+    }
+    return value;
+  }
 }

@@ -3,15 +3,17 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Suppliers;
 import io.lodestar.core.schema.Schema;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,30 +27,68 @@ final class RowSources {
   /** {@code notes} receives remarks for the user on how the file is read. */
   static RowSource open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
-    checkArgument(!Files.isDirectory(file), "it is a directory");
-    if (Files.isRegularFile(file)) {
-      String start;
-      try (InputStream input = Files.newInputStream(file)) {
-        start = new String(input.readNBytes(4), StandardCharsets.ISO_8859_1);
-      }
-      checkArgument(!start.equals("PK\3\4"), "it is a ZIP archive or a workbook; save it as CSV");
-      checkArgument(
-          !start.startsWith("\u001f\u008b"), "it is compressed; pass it as <(gunzip -c FILE)");
-      if (start.equals("PAR1")) {
-        return ParquetSource.open(file, schema, options, notes);
-      }
-    }
-    // Unlike a channel's stream, FileInputStream also reads a pipe.
-    long length = Files.size(file);
-    InputStream bytes = new FileInputStream(file.toFile());
+    InputFile input = InputFile.open(file);
     try {
-      TextInput input = new TextInput(bytes, length, options.encoding);
+      FieldSource fields = openFields(input.path(), schema, options, notes);
+      // Most files have no ambiguous value, and so need no second pass.
+      Supplier<Spellings> spellings =
+          Suppliers.memoize(() -> collectSpellings(input.path(), schema, options));
+      return new RowSource(
+          input,
+          fields,
+          new TextConverter(options, fields.suggestsDecimalComma(), spellings),
+          options);
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  private static FieldSource openFields(
+      Path file, Schema schema, InputOptions options, Consumer<String> notes) throws IOException {
+    String start;
+    try (InputStream input = Files.newInputStream(file)) {
+      start = new String(input.readNBytes(4), StandardCharsets.ISO_8859_1);
+    }
+    checkArgument(!start.equals("PK\3\4"), "it is a ZIP archive or a workbook; save it as CSV");
+    checkArgument(
+        !start.startsWith("\u001f\u008b"), "it is compressed; pass it as <(gunzip -c FILE)");
+    if (start.equals("PAR1")) {
+      return ParquetSource.open(file, schema, options);
+    }
+    TextInput input = TextInput.open(file, options.encoding);
+    try {
       return JSON_START.matcher(input.peekText(SAMPLE_LENGTH)).lookingAt()
           ? new JsonSource(input, schema, options)
-          : new CsvSource(input, schema, options, notes);
+          : new CsvSource(file, input, schema, options, notes);
     } catch (IOException | RuntimeException e) {
-      bytes.close();
+      input.close();
       throw e;
+    }
+  }
+
+  private static Spellings collectSpellings(Path file, Schema schema, InputOptions options) {
+    var spellings = new Spellings();
+    FieldSource.Sink sink =
+        (column, value) -> {
+          if (value instanceof String text) {
+            TextConverter.collectEvidence(schema.getColumn(column), text, spellings);
+          }
+        };
+    try (FieldSource fields = openFields(file, schema, options, _ -> {})) {
+      try {
+        while (fields.readRow(sink)) {
+          // The sink collects the evidence.
+        }
+        return spellings;
+      } catch (JsonProcessingException | CharacterCodingException | IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "the rest of the file decides how to read a value here, but %s %s is invalid: %s"
+                .formatted(fields.getPositionUnit(), fields.getPosition(), describeInvalidInput(e)),
+            e);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -58,7 +98,7 @@ final class RowSources {
       case IllegalArgumentException e -> e.getMessage();
       case JsonProcessingException e -> e.getOriginalMessage().replaceFirst(": enable `.*", "");
       case CharacterCodingException _ ->
-          "the text from here on is not in the expected encoding; save the file as UTF-8, or name its encoding, as in --encoding windows-1252";
+          "the text is not in the expected encoding; save the file as UTF-8, or name its encoding, as in --encoding windows-1252";
       default -> null;
     };
   }

@@ -5,8 +5,11 @@ import com.google.common.primitives.Longs;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a field to a value of its column. */
@@ -14,12 +17,25 @@ final class TextConverter {
   private static final Set<String> NULL_WORDS =
       Set.of("", "NULL", "null", "\\N", "NA", "N/A", "n/a");
 
+  /** PostgreSQL's form of bytes. */
+  private static final Pattern HEX_BYTES = Pattern.compile("\\\\x\\p{XDigit}*");
+
   private final NumberText numbers;
   private final DateText dates;
 
-  TextConverter(InputOptions options, boolean suspectsDecimalComma) {
-    numbers = new NumberText(options, suspectsDecimalComma);
-    dates = new DateText(options);
+  TextConverter(InputOptions options, boolean suspectsDecimalComma, Supplier<Spellings> spellings) {
+    numbers = new NumberText(options, suspectsDecimalComma, spellings);
+    dates = new DateText(options, spellings);
+  }
+
+  /** Adds what {@code field} reveals about its file to {@code spellings}. */
+  static void collectEvidence(Column column, String field, Spellings spellings) {
+    DataType type = column.type();
+    if (type.isNumeric()) {
+      NumberText.collectEvidence(column, CharMatcher.whitespace().trimFrom(field), spellings);
+    } else if (type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP)) {
+      DateText.collectEvidence(column, CharMatcher.whitespace().trimFrom(field), spellings);
+    }
   }
 
   /**
@@ -32,7 +48,9 @@ final class TextConverter {
     }
     String text = CharMatcher.whitespace().trimFrom(field);
     if (column.type().equals(DataType.BYTES)) {
-      return Values.parse(column, text);
+      return text.length() % 2 == 0 && HEX_BYTES.matcher(text).matches()
+          ? HexFormat.of().parseHex(text, 2, text.length())
+          : Values.parse(column, text);
     }
     if (text.length() <= "NULL".length() && NULL_WORDS.contains(text)) {
       return null;
@@ -48,7 +66,14 @@ final class TextConverter {
         Long plain = Longs.tryParse(text);
         yield plain != null ? plain : Values.parse(column, numbers.normalize(column, text));
       }
-      case FLOAT, DOUBLE, DECIMAL -> Values.parse(column, numbers.normalize(column, text));
+      case FLOAT, DOUBLE ->
+          switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan" -> Double.NaN;
+            case "inf", "+inf", "infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            default -> Values.parse(column, numbers.normalize(column, text));
+          };
+      case DECIMAL -> Values.parse(column, numbers.normalize(column, text));
       case DATE, TIMESTAMP -> dates.parse(column, text);
       default -> Values.parse(column, text);
     };

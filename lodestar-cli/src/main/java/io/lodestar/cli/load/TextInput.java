@@ -9,9 +9,11 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 
-/** A text file or pipe, decoded strictly and without its byte-order mark. */
+/** A text file, decoded strictly and without its byte-order mark. */
 final class TextInput implements Closeable {
   private static final int BUFFER_SIZE = 64 << 10;
 
@@ -19,7 +21,7 @@ final class TextInput implements Closeable {
   private final CountingInputStream bytes;
   private final BufferedReader reader;
 
-  TextInput(InputStream input, long length, Charset defaultCharset) throws IOException {
+  private TextInput(InputStream input, long length, Charset defaultCharset) throws IOException {
     this.length = length;
     bytes = new CountingInputStream(new BufferedInputStream(input, BUFFER_SIZE));
     bytes.mark(3);
@@ -33,6 +35,33 @@ final class TextInput implements Closeable {
     if (start.equals("efbbbf")) {
       bytes.skipNBytes(3);
     }
+  }
+
+  static TextInput open(Path file, Charset defaultCharset) throws IOException {
+    InputStream input = Files.newInputStream(file);
+    try {
+      return new TextInput(input, Files.size(file), defaultCharset);
+    } catch (IOException | RuntimeException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  void skipLines(int lineCount) throws IOException {
+    for (int line = 0; line < lineCount; line++) {
+      reader.readLine();
+    }
+  }
+
+  /** Reads to some position after the next {@code character}, or returns false if there is none. */
+  boolean skipPast(char character) throws IOException {
+    char[] text = new char[BUFFER_SIZE];
+    for (int count; (count = reader.read(text)) >= 0; ) {
+      if (new String(text, 0, count).indexOf(character) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   BufferedReader getReader() {
@@ -52,7 +81,7 @@ final class TextInput implements Closeable {
   }
 
   double getProgress() {
-    return length == 0 ? Double.NaN : (double) bytes.getCount() / length;
+    return (double) bytes.getCount() / length;
   }
 
   @Override

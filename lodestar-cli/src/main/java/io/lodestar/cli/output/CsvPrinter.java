@@ -59,8 +59,9 @@ final class CsvPrinter extends ResultPrinter {
       text = "'" + text;
     }
     boolean isEmptyValue = text.isEmpty() && value != null && !ABSENT.equals(value);
+    // Without quotes, \N is the null of PostgreSQL's text format.
     writer.write(
-        isEmptyValue || NEEDS_QUOTES.matchesAnyOf(text)
+        isEmptyValue || text.equals("\\N") || NEEDS_QUOTES.matchesAnyOf(text)
             ? '"' + text.replace("\"", "\"\"") + '"'
             : text);
   }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,11 @@ class RowSourcesTest {
 
   @TempDir Path directory;
   private final InputOptions options = new InputOptions();
+
+  @BeforeEach
+  void allowMissingColumns() {
+    options.missingColumns = InputOptions.MissingColumns.NULL;
+  }
 
   static List<String> listEquivalentFiles() {
     return List.of(
@@ -151,10 +157,16 @@ class RowSourcesTest {
       DOUBLE    @ 0,125                     @ 0.125
       DOUBLE    @ -1,5e3                    @ -1500.0
       BIGINT    @ 1.234.567                 @ 1234567
+      DOUBLE    @ (1,234.50)                @ -1234.5
+      INT       @ 3-                        @ -3
+      DOUBLE    @ １．８９                   @ 1.89
+      FLOAT     @ -inf                      @ -Infinity
       BOOLEAN   @ Yes                       @ true
       """)
   void convertsUnambiguousSpellings(String type, String text, String expected) {
-    assertThat(new TextConverter(options, false).convert(Column.parse("value " + type), text))
+    assertThat(
+            new TextConverter(options, false, Spellings::new)
+                .convert(Column.parse("value " + type), text))
         .hasToString(expected);
   }
 
@@ -162,13 +174,15 @@ class RowSourcesTest {
   void resolvesAmbiguousSpellingsOnlyByOption() {
     Column date = Column.parse("due DATE");
     Column number = Column.parse("weight DOUBLE");
-    assertThatThrownBy(() -> new TextConverter(options, false).convert(date, "01/02/2027"))
+    assertThatThrownBy(
+            () -> new TextConverter(options, false, Spellings::new).convert(date, "01/02/2027"))
         .hasMessageContaining("--date-order");
-    assertThatThrownBy(() -> new TextConverter(options, false).convert(number, "1,234"))
+    assertThatThrownBy(
+            () -> new TextConverter(options, false, Spellings::new).convert(number, "1,234"))
         .hasMessageContaining("--decimal-separator");
     options.dateOrder = InputOptions.DateOrder.MDY;
     options.decimalSeparator = InputOptions.DecimalSeparator.COMMA;
-    TextConverter converter = new TextConverter(options, false);
+    TextConverter converter = new TextConverter(options, false, Spellings::new);
     assertThat(converter.convert(date, "01/02/2027")).isEqualTo(LocalDate.of(2027, 1, 2));
     assertThatThrownBy(() -> converter.convert(date, "13/01/2027"))
         .hasMessageContaining("invalid DATE");
@@ -224,7 +238,7 @@ class RowSourcesTest {
         }
       } catch (IOException | IllegalArgumentException e) {
         throw new IllegalArgumentException(
-            "line " + source.getPosition() + ": " + RowSources.describeInvalidInput(e), e);
+            "line " + source.fields().getPosition() + ": " + RowSources.describeInvalidInput(e), e);
       }
     }
     return rows;

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportIT {
   @TempDir static Path directory;
@@ -226,6 +228,41 @@ class SqlAndImportIT {
     assertThat(runCommand("import", "partial", file).expectExitCode(2).err())
         .contains("line 4: column 'stock'", "The 2 rows before it were written");
     assertThat(runQuery("FROM partial").out()).isEqualTo("{\"sku\":\"a\",\"stock\":2}\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void requiresAChoiceForMissingColumns(String format) {
+    String name = "orders_" + format;
+    createTable(name, "id INT, status STRING, total INT", "id")
+        .upsertRow(Row.of("id", 1).withValue("status", "open").withValue("total", 5));
+    String file = directory.resolve("status." + format).toString();
+    runQuery("COPY (FROM (VALUES (1, 'paid'), (2, 'new')) v(id, status)) TO '" + file + "'");
+    String query = "SELECT concat(status, total) AS text FROM " + name + " ORDER BY id";
+
+    assertThat(runCommand("import", name, file).expectExitCode(2).err())
+        .contains("[total]", "--missing-columns keep", "Nothing was written");
+    assertThat(runQuery(query).getField("text")).containsExactly("open5");
+    runCommand("import", name, file, "--missing-columns", "keep").expectExitCode(0);
+    assertThat(runQuery(query).getField("text")).containsExactly("paid5", "new");
+    runCommand("import", name, file, "--missing-columns", "null").expectExitCode(0);
+    assertThat(runQuery(query).getField("text")).containsExactly("paid", "new");
+  }
+
+  @Test
+  void updatesButCannotInsertRowsWithoutARequiredColumn() throws IOException {
+    createTable("required", "id INT, status STRING, total INT NOT NULL", "id")
+        .upsertRow(Row.of("id", 1).withValue("status", "open").withValue("total", 5));
+    String file =
+        Files.writeString(directory.resolve("required.csv"), "id,status\n1,\n2,new\n").toString();
+
+    assertThat(
+            runCommand("import", "required", file, "--missing-columns=keep")
+                .expectExitCode(2)
+                .err())
+        .contains("line 3", "'total' is NOT NULL");
+    assertThat(runQuery("FROM required").out())
+        .isEqualTo("{\"id\":1,\"status\":null,\"total\":5}\n");
   }
 
   private static Table createTable(String name, String columns, String key) {

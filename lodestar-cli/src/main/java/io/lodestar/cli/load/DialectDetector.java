@@ -1,0 +1,142 @@
+package io.lodestar.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import io.lodestar.cli.load.InputOptions.Dialect;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells CSV from the text format of PostgreSQL's {@code COPY}, by the whole file. */
+final class DialectDetector {
+  private static final int MAX_QUOTED_LENGTH = 40;
+
+  private final CsvHeader header;
+  private final Schema schema;
+  private final int[] columns;
+
+  /** Whether a field is {@code \N} or escaped hexadecimal bytes. */
+  private boolean hasPostgresSyntax;
+
+  /** Whether the file has something that {@code COPY TO} never writes. */
+  private boolean hasCsvSyntax;
+
+  /** Whether a record is short or has an empty number or date, as in a damaged file of either. */
+  private boolean hasIncompleteRecord;
+
+  // The locations of the first fields that the two dialects read differently.
+  private @Nullable String firstNullMarker;
+  private @Nullable String firstEscape;
+  private @Nullable String firstQuotedField;
+  private @Nullable String firstEmptyField;
+
+  /** {@code columns} has the table column of each field. */
+  DialectDetector(CsvHeader header, Schema schema, int[] columns) {
+    this.header = header;
+    this.schema = schema;
+    this.columns = columns;
+    hasCsvSyntax = header.isQuoted();
+  }
+
+  /** Throws {@link IllegalArgumentException} if the dialect is in doubt and changes a value. */
+  Dialect detectDialect(Path file, InputOptions options) throws IOException {
+    try (TextInput input = TextInput.open(file, options.encoding)) {
+      if (!input.skipPast('\\')) {
+        return Dialect.CSV;
+      }
+    }
+    try (TextInput input = TextInput.open(file, options.encoding)) {
+      input.skipLines(header.lineIndex() + 1);
+      inspectRecords(new PostgresRecords(input.getReader(), header.delimiter()));
+    }
+    boolean hasTabs = header.delimiter() == '\t';
+    if (hasTabs
+        && hasPostgresSyntax
+        && !hasCsvSyntax
+        && !hasIncompleteRecord
+        && firstQuotedField == null) {
+      return Dialect.POSTGRES;
+    }
+    if (options.nullText == null) {
+      refuseField(firstNullMarker);
+    }
+    if (hasPostgresSyntax || (!hasCsvSyntax && (hasTabs || header.delimiter() == '|'))) {
+      refuseField(firstEscape);
+    }
+    if (hasPostgresSyntax && !hasCsvSyntax) {
+      refuseField(firstQuotedField);
+      refuseField(firstEmptyField);
+    }
+    return Dialect.CSV;
+  }
+
+  private static void refuseField(@Nullable String location) {
+    checkArgument(
+        location == null,
+        "%s, which CSV and PostgreSQL's COPY text format read differently; pass --dialect postgres or"
+            + " --dialect csv (with --null '\\N' if that means null)",
+        location);
+  }
+
+  private void inspectRecords(PostgresRecords records) throws IOException {
+    for (List<String> fields = records.readEscapedRecord();
+        !fields.isEmpty();
+        fields = records.readEscapedRecord()) {
+      if (PostgresRecords.isEndMarker(fields)) {
+        hasPostgresSyntax = true;
+      } else if (!fields.equals(List.of(""))) {
+        long line = header.lineIndex() + 1 + records.getLine();
+        for (int index = 0; index < Math.min(fields.size(), columns.length); index++) {
+          hasPostgresSyntax |= fields.get(index).equals(PostgresRecords.NULL_MARKER);
+          if (columns[index] != ColumnMatcher.NO_COLUMN) {
+            inspectField(schema.getColumn(columns[index]), fields.get(index), line);
+          }
+        }
+        hasIncompleteRecord |= fields.size() < columns.length;
+        // A delimiter within quotes shifts the fields, so a marker may belong to any column.
+        if (fields.size() > columns.length) {
+          hasCsvSyntax = true;
+          if (firstNullMarker == null && fields.contains(PostgresRecords.NULL_MARKER)) {
+            firstNullMarker = "line " + line + " has '\\N'";
+          }
+        }
+      }
+    }
+  }
+
+  private void inspectField(Column column, String text, long line) {
+    if (column.type().getWidth() != DataType.VARIABLE_WIDTH) {
+      hasIncompleteRecord |= text.isEmpty();
+      hasCsvSyntax |= text.startsWith("\"");
+    } else if (text.isEmpty()) {
+      firstEmptyField = keepFirst(firstEmptyField, column, text, line);
+    } else if (text.equals(PostgresRecords.NULL_MARKER)) {
+      firstNullMarker = keepFirst(firstNullMarker, column, text, line);
+    } else {
+      hasPostgresSyntax |= column.type().equals(DataType.BYTES) && text.startsWith("\\\\x");
+      if (text.startsWith("\"") && text.endsWith("\"")) {
+        firstQuotedField = keepFirst(firstQuotedField, column, text, line);
+      }
+      for (int index = text.indexOf('\\'); index >= 0; index = text.indexOf('\\', index + 2)) {
+        char escaped = index + 1 < text.length() ? text.charAt(index + 1) : '\0';
+        if (escaped == header.delimiter() ? escaped != '\t' : "\\bfnrtv".indexOf(escaped) >= 0) {
+          firstEscape = keepFirst(firstEscape, column, text, line);
+        } else {
+          hasCsvSyntax = true;
+        }
+      }
+    }
+  }
+
+  private static String keepFirst(@Nullable String first, Column column, String text, long line) {
+    return first != null
+        ? first
+        : "line %s: column '%s' has '%s'"
+            .formatted(line, column.name(), Ascii.truncate(text, MAX_QUOTED_LENGTH, "..."));
+  }
+}

@@ -1,0 +1,196 @@
+package io.lodestar.cli.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Collections2;
+import io.lodestar.cli.load.InputOptions.Dialect;
+import io.lodestar.cli.sql.EmbeddedDatabase;
+import io.lodestar.client.Row;
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AmbiguousInputTest {
+  private static final String NOTE_COLUMNS = "v STRING, stock INT";
+
+  @TempDir Path directory;
+  private final InputOptions options = new InputOptions();
+
+  /** The rows of the last file, up to its end or its failure. */
+  private final List<Row> rows = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DOUBLE | 1.234 2,50 1.234,50   | 1234.0 2.5 1234.5
+      DOUBLE | 1,234 2.50 1.234      | 1234.0 2.5 1.234
+      DOUBLE | 1.234 5.678 -0.0      | 1.234 5.678 -0.0
+      INT    | 1.234 1.234.567       | 1234 1234567
+      DATE   | 01.02.2027 13.02.2027 | 2027-02-01 2027-02-13
+      """)
+  void readsTheSameValuesInEveryRowOrder(String type, String texts, String expected)
+      throws IOException {
+    for (List<String> order : Collections2.permutations(splitWords(texts))) {
+      assertThat(readRows("v " + type, "id\tv\n1\t" + String.join("\n1\t", order)))
+          .map(row -> String.valueOf(row.getValue("v")))
+          .containsExactlyInAnyOrderElementsOf(splitWords(expected));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DOUBLE | 1.234 2,50 2.50       | --decimal-separator
+      DOUBLE | 1.234 5,678           | --decimal-separator
+      DOUBLE | 1.234 "7 2,50         | line 3
+      DATE   | 01.02.2027 01.13.2027 | --date-order
+      """)
+  void refusesTheFirstRowIfALaterOneMakesItAmbiguous(String type, String texts, String message) {
+    assertThatThrownBy(() -> readRows("v " + type, "id\tv\n1\t" + texts.replace(" ", "\n1\t")))
+        .hasMessageContaining(message);
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
+  void doesNotScaleAFractionByAnotherColumnsSeparator() {
+    assertThatThrownBy(
+            () -> readRows("latitude DOUBLE, price DOUBLE", "id;price;latitude\n1;2,50;52.520\n"))
+        .hasMessageContainingAll("latitude", "--decimal-separator");
+  }
+
+  /** The fields are as PostgreSQL 18 writes them with {@code COPY ... TO ... (HEADER)}. */
+  @Test
+  void readsPostgresText() throws IOException {
+    String text =
+        """
+        id|v|payload|seen
+        1||\\\\x|1900-01-01 05:21:10+05:21:10
+        2|x\\ty\\nz\\r\\\\N \\b\\f\\v "q" è|\\\\x00ff|2027-01-02 08:34:05.000006+05:30
+        3|\\\\N|\\N|\\N
+        4|"c|\\N|\\N
+        5|\\N|\\N|\\N
+        \\.
+        """;
+    assertThat(readRows("v STRING, payload BYTES, seen TIMESTAMP", text.replace('|', '\t')))
+        .map(row -> row.getValue("v"))
+        .containsExactly("", "x\ty\nz\r\\N \b\f\013 \"q\" è", "\\N", "\"c", null);
+    assertThat(rows.get(0).getValue("seen")).isEqualTo(Instant.parse("1900-01-01T00:00:00Z"));
+    assertThat(rows)
+        .map(row -> row.getValue("payload"))
+        .startsWith(new byte[0], new byte[] {0, -1}, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tv\tstock\n1\tC:\\temp\t1\n",
+        "id\tv\tstock\n1\t\"a\"\t\\N\n",
+        "id\tv\tstock\n1\ta\\tb\t\\N\n2\tC:\\Users\t1\n",
+        "id\tv\tstock\n1\ta\\tb\t\\N\n2\ttruncat",
+        "id,v,stock\n1,\\N,1\n",
+        "id|v|stock\n1||\\N\n"
+      })
+  void refusesTextThatTheDialectsReadDifferently(String text) {
+    assertThatThrownBy(() -> readRows(NOTE_COLUMNS, text))
+        .hasMessageContainingAll("line 2", "--dialect");
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
+  void keepsBackslashesInCsvUnlessToldOtherwise() throws IOException {
+    assertThat(readRows(NOTE_COLUMNS, "id\tv\tstock\n1\tC:\\temp\t1\n2\tC:\\Users\t1\n"))
+        .map(row -> row.getValue("v"))
+        .containsExactly("C:\\temp", "C:\\Users");
+    String text = "id,v,stock\n1,C:\\temp,1\n";
+    assertThat(readRows(NOTE_COLUMNS, text).getFirst().getValue("v")).isEqualTo("C:\\temp");
+    options.dialect = Dialect.POSTGRES;
+    assertThat(readRows(NOTE_COLUMNS, text).getFirst().getValue("v")).isEqualTo("C:\temp");
+    options.dialect = Dialect.CSV;
+    assertThat(readRows(NOTE_COLUMNS, "id\tv\tstock\n1\t\\N\t1").getFirst().getValue("v"))
+        .isEqualTo("\\N");
+  }
+
+  @Test
+  void truncatesTimestampsOnlyByOption() throws IOException {
+    String text = "id,v\n1,1970-01-01 00:00:00.0000015\n";
+    assertThatThrownBy(() -> readRows("v TIMESTAMP", text))
+        .hasMessageContaining("--truncate-timestamps");
+    options.truncatesTimestamps = true;
+    assertThat(readRows("v TIMESTAMP", text).getFirst().getValue("v"))
+        .isEqualTo(Instant.EPOCH.plusNanos(1000));
+  }
+
+  @Test
+  void refusesParquetKeysWithNanoseconds() throws Exception {
+    Path file = directory.resolve("nanos.parquet");
+    try (EmbeddedDatabase database = new EmbeddedDatabase()) {
+      database.execute("COPY (SELECT make_timestamp_ns(1500) AS seen) TO '" + file + "'");
+    }
+    // DuckDB cannot write UTC nanoseconds, so this sets isAdjustedToUTC in the footer.
+    String bytes = Files.readString(file, ISO_8859_1);
+    Files.writeString(file, bytes.replace("\214\022\034\074", "\214\021\034\074"), ISO_8859_1);
+
+    assertThatThrownBy(
+            () -> RowSources.open(file, Schema.parse("seen TIMESTAMP", "seen"), options, _ -> {}))
+        .hasMessageContainingAll("key column 'seen'", "--truncate-timestamps");
+  }
+
+  @Test
+  void readsNonFiniteNumbersAsPythonWritesThemButNoOverflow() throws IOException {
+    assertThat(readRows("v DOUBLE", "{\"id\":1,\"v\":NaN}\n{\"id\":2,\"v\":-Infinity,}"))
+        .map(row -> row.getValue("v"))
+        .containsExactly(Double.NaN, Double.NEGATIVE_INFINITY);
+    assertThatThrownBy(() -> readRows("v DOUBLE", "{\"id\":1,\"v\":1e999}"))
+        .hasMessageContaining("cannot hold");
+  }
+
+  @Test
+  void readsAPipeLikeAFile() throws Exception {
+    Path pipe = directory.resolve("pipe");
+    Path file = Files.writeString(directory.resolve("input"), "id\tv\n1\t1.234\n2\t2,50\n");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process writer = new ProcessBuilder("cp", file.toString(), pipe.toString()).start();
+
+    assertThat(readRows("v DOUBLE", pipe))
+        .map(row -> row.getValue("v"))
+        .containsExactly(1234.0, 2.5);
+    assertThat(writer.waitFor()).isZero();
+  }
+
+  private static List<String> splitWords(String text) {
+    return Splitter.on(' ').splitToList(text);
+  }
+
+  private List<Row> readRows(String valueColumns, String text) throws IOException {
+    return readRows(valueColumns, Files.writeString(directory.resolve("input"), text));
+  }
+
+  private List<Row> readRows(String valueColumns, Path file) throws IOException {
+    Schema schema = Schema.parse("id INT, " + valueColumns, "id");
+    rows.clear();
+    try (RowSource source = RowSources.open(file, schema, options, _ -> {})) {
+      for (RowBuilder row = new RowBuilder(schema); source.readRow(row.clear()); ) {
+        rows.add(Row.copyOf(new RowReader(schema).wrap(row.toKey(), row.toValue())));
+      }
+    }
+    return rows;
+  }
+}
