@@ -63,7 +63,7 @@ class TlsTransportTest {
     CliRun issued = runCerts("issue", "analyst", "--grant", "read:sales_*", "--token");
     assertThat(call(address, "shop", "")).contains("name=shop", "write:orders", "read:inventory");
     assertThat(call(address, "analyst", ""))
-        .startsWith("Caller[name=analyst, grants=[read:sales_*], expiry=");
+        .startsWith("Caller[name=analyst, grants=[read:sales_*], expiryEpochSecond=");
     assertThat(call(address, "node", "")).contains("node:*");
     assertThat(call(address, "admin", "x".repeat(3 << 20))).hasSizeGreaterThan(3 << 20);
     Credentials credentials = Credentials.load(directory.resolve("analyst"));

@@ -95,7 +95,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     requestFlush();
     if (!established.isActive()) {
       abort(null);
-    } else if (!caller.expiry().equals(Instant.MAX)) {
+    } else if (caller.expiryEpochSecond() != Caller.NO_EXPIRY) {
       checkExpiry();
     }
   }

@@ -66,7 +66,7 @@ public final class Authenticator {
       // TLS has checked a node's certificate. A wrong clock must not cut its established links.
       return caller.isNode()
           ? caller
-          : new Caller(name, grants, certificate.getNotAfter().toInstant());
+          : new Caller(name, grants, certificate.getNotAfter().toInstant().getEpochSecond());
     } catch (SSLPeerUnverifiedException e) {
       throw new AuthenticationException(
           "the caller presented neither a token nor a certificate of this cluster's authority");

@@ -8,9 +8,11 @@ import java.util.Locale;
 /**
  * The authenticated identity on the other side of a connection.
  *
- * @param expiry when its access ends, also on an open connection
+ * @param expiryEpochSecond when its access ends, also on an open connection
  */
-public record Caller(String name, List<Grant> grants, Instant expiry) {
+public record Caller(String name, List<Grant> grants, long expiryEpochSecond) {
+  public static final long NO_EXPIRY = Long.MAX_VALUE;
+
   /** Every caller of a node that runs without TLS. */
   public static final Caller UNRESTRICTED = ofNode("anonymous");
 
@@ -20,7 +22,7 @@ public record Caller(String name, List<Grant> grants, Instant expiry) {
 
   /** Creates a caller whose access never ends. */
   public Caller(String name, List<Grant> grants) {
-    this(name, grants, Instant.MAX);
+    this(name, grants, NO_EXPIRY);
   }
 
   /** Returns a node of the cluster, which holds every permission. */
@@ -51,17 +53,22 @@ public record Caller(String name, List<Grant> grants, Instant expiry) {
   }
 
   public boolean isExpired(Instant now) {
-    return !now.isBefore(expiry);
+    return now.getEpochSecond() >= expiryEpochSecond;
   }
 
   /** Returns {@code duration}, or the time from {@code now} to the expiry if that is shorter. */
   public Duration limitToExpiry(Instant now, Duration duration) {
-    return isExpired(now.plus(duration)) ? Duration.between(now, expiry) : duration;
+    return isExpired(now.plus(duration))
+        ? Duration.between(now, Instant.ofEpochSecond(expiryEpochSecond))
+        : duration;
   }
 
   /** Returns the error message for an access after the expiry. */
   public String formatExpiry() {
-    return "the credentials of '" + name + "' expired at " + expiry;
+    return "the credentials of '"
+        + name
+        + "' expired at "
+        + Instant.ofEpochSecond(expiryEpochSecond);
   }
 
   /** Returns the error message for a refused operation. */

@@ -47,8 +47,7 @@ public final class Tokens {
     Claims claims = Json.decode(Base64.getUrlDecoder().decode(parts.get(1)), Claims.class);
 
     var grants = Splitter.on(' ').omitEmptyStrings().splitToStream(claims.scope());
-    return new Caller(
-        claims.sub(), grants.map(Grant::parse).toList(), Instant.ofEpochSecond(claims.exp()));
+    return new Caller(claims.sub(), grants.map(Grant::parse).toList(), claims.exp());
   }
 
   private static boolean isSignedBy(PublicKey key, List<String> parts) {
