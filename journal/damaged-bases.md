@@ -18,3 +18,6 @@ repair verifies the base itself, so a wrong report costs one read.
 
 A restore verifies the copy instead of the bytes in transit. That costs a second read, and also covers the upload. The source is verified only
 after a failure, to name the right file.
+
+Expiry would turn recoverable damage into a loss, because nothing may have read a base since it was written. It therefore verifies each base before it
+removes the changes below it. That reads each such base once more, in tasks beside compaction.

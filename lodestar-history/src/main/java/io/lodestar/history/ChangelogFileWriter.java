@@ -1,5 +1,8 @@
 package io.lodestar.history;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
@@ -67,7 +70,13 @@ public final class ChangelogFileWriter implements AutoCloseable {
             copier.copySlices(source.findSlices(chunk.getFirst()));
             return true;
           });
-      return writer.finish();
+      ChangelogFile file = writer.finish();
+      List<OffsetRange> copied =
+          Lists.transform(
+              file.ranges(),
+              range -> new OffsetRange(range.bucket(), range.startOffset(), range.endOffset()));
+      checkState(copied.equals(ranges), "%s has the ranges %s; expected %s", name, copied, ranges);
+      return file;
     }
   }
 
@@ -95,7 +104,14 @@ public final class ChangelogFileWriter implements AutoCloseable {
               range.minTimestampMicros(),
               range.maxTimestampMicros()));
     }
-    return new ChangelogFile(name, summary.length(), 0, ranges);
+    var file = new ChangelogFile(name, summary.length(), 0, ranges);
+    checkState(
+        file.countChanges() == summary.rowCount(),
+        "%s has %s rows for %s offsets",
+        name,
+        summary.rowCount(),
+        file.countChanges());
+    return file;
   }
 
   /** Before {@link #finish}, this leaves an incomplete object for the collector. */

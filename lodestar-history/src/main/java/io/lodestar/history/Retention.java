@@ -24,12 +24,6 @@ public record Retention(long micros) {
     public boolean isAfter(long baseTimestampMicros, long baseClusterAgeMicros) {
       return baseTimestampMicros < timestampMicros && baseClusterAgeMicros < clusterAgeMicros;
     }
-
-    public Cutoff limitTo(Cutoff max) {
-      return new Cutoff(
-          Math.min(timestampMicros, max.timestampMicros),
-          Math.min(clusterAgeMicros, max.clusterAgeMicros));
-    }
   }
 
   public static Retention of(TableInfo table) {

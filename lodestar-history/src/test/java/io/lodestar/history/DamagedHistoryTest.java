@@ -105,8 +105,7 @@ class DamagedHistoryTest {
   void baseWhoseChangesExpiredFailsWithItsName() throws IOException {
     table.info = table.info.withOptions(Map.of(Retention.OPTION, "1s"));
     table.nowMicros += TimeUnit.HOURS.toMicros(1);
-    table.commitUpdate(
-        new HistoryUpdate.ExpireHistory(new Retention.Cutoff(Long.MAX_VALUE, Long.MAX_VALUE)));
+    table.expireHistory();
     String name = getNewestBase(1).files().getFirst().name();
     damageFile(name, Damage.DELETED);
     String[] expectedParts = {table.store.getLocation(name), "cannot be recomputed"};

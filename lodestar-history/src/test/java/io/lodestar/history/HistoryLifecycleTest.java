@@ -11,6 +11,7 @@ import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.maintenance.ExpiryPolicy;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
@@ -162,7 +163,11 @@ class HistoryLifecycleTest {
     }
     table.commitUpdate(
         new HistoryUpdate.ExpireHistory(
-            Retention.parse("6m").getCutoff(table.nowMicros, table.nowMicros)));
+            ExpiryPolicy.selectBases(
+                table.store,
+                table.getHead(),
+                Retention.parse("6m").getCutoff(table.nowMicros, table.nowMicros),
+                List.of(0, 1, 2, 3))));
 
     assertThat(table.getHead().basePages()).isNotEmpty();
     assertThat(table.getHead().earliestOffsets()).containsOnly(0);

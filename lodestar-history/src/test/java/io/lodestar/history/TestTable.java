@@ -25,6 +25,7 @@ import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
 import io.lodestar.history.maintenance.CopyTask;
+import io.lodestar.history.maintenance.ExpiryPolicy;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -172,9 +173,15 @@ public final class TestTable {
       var task = new BaseTask(info, getHead().sequence(), buckets, options.targetFileBytes());
       commitUpdate(new HistoryUpdate.AddBases(runTask(task).bases()));
     }
-    if (!Retention.of(info).equals(Retention.FOREVER)) {
+    expireHistory();
+  }
+
+  public void expireHistory() {
+    Retention.Cutoff cutoff = Retention.of(info).getCutoff(nowMicros, nowMicros);
+    for (List<Integer> buckets : ExpiryPolicy.selectBuckets(getHead(), cutoff, 10)) {
       commitUpdate(
-          new HistoryUpdate.ExpireHistory(Retention.of(info).getCutoff(nowMicros, nowMicros)));
+          new HistoryUpdate.ExpireHistory(
+              ExpiryPolicy.selectBases(store, getHead(), cutoff, buckets)));
     }
   }
 

@@ -89,26 +89,24 @@ final class BaseEditor {
     writePages(edits, true);
   }
 
-  void expireBases(Retention.Cutoff maxCutoff) {
+  void expireBases(SortedMap<Integer, Long> endOffsets) {
     // The retention may have been extended since the update was queued.
     Retention.Cutoff cutoff =
-        Retention.of(context.table())
-            .getCutoff(context.nowMicros(), context.clusterAgeMicros())
-            .limitTo(maxCutoff);
+        Retention.of(context.table()).getCutoff(context.nowMicros(), context.clusterAgeMicros());
     SortedMap<Integer, List<Base>> edits = new TreeMap<>();
-    for (int bucket = 0; bucket < summaries.size(); bucket++) {
-      BaseSummary summary = summaries.get(bucket);
-      if (summary.hasExpiredBase(cutoff)) {
-        List<Base> bases = readBases(bucket);
-        while (bases.size() > 1
-            && cutoff.isAfter(bases.get(1).timestamp(), bases.get(1).clusterAgeMicros())) {
-          bases.removeFirst();
-        }
-        earliestOffsets[bucket] = bases.getFirst().endOffset();
-        summaries.set(bucket, summarizeBases(bases, summary.createdMicros()));
-        edits.put(bucket, bases);
-      }
-    }
+    endOffsets.forEach(
+        (bucket, endOffset) -> {
+          List<Base> bases = readBases(bucket);
+          bases.removeIf(base -> base.endOffset() < endOffset);
+          Base oldest = bases.getFirst();
+          // If the base has been pruned, its successor is not verified.
+          if (oldest.endOffset() == endOffset
+              && cutoff.isAfter(oldest.timestamp(), oldest.clusterAgeMicros())) {
+            earliestOffsets[bucket] = endOffset;
+            summaries.set(bucket, summarizeBases(bases, summaries.get(bucket).createdMicros()));
+            edits.put(bucket, bases);
+          }
+        });
     writePages(edits, false);
   }
 

@@ -66,7 +66,7 @@ public record Commit(String headName, Head head) {
             yield DataOperations.REPLACE;
           }
           case HistoryUpdate.ExpireHistory expire -> {
-            bases.expireBases(expire.cutoff());
+            bases.expireBases(expire.endOffsets());
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.DELETE;
           }

@@ -2,7 +2,6 @@ package io.lodestar.history.commit;
 
 import com.google.common.collect.Lists;
 import io.lodestar.core.history.EpochHistory;
-import io.lodestar.history.Retention;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.ObjectNames;
@@ -48,8 +47,13 @@ public sealed interface HistoryUpdate {
   /** Gives the bases with the same buckets and end offsets the files of {@code bases}. */
   record ReplaceBases(List<Base> bases) implements HistoryUpdate {}
 
-  /** Removes what lies below each bucket's newest base that is older than {@code cutoff}. */
-  record ExpireHistory(Retention.Cutoff cutoff) implements HistoryUpdate {}
+  /**
+   * Removes what lies below one base of each of some buckets, if it is still older than the
+   * retention.
+   *
+   * @param endOffsets the end offset of the base, by bucket
+   */
+  record ExpireHistory(SortedMap<Integer, Long> endOffsets) implements HistoryUpdate {}
 
   private static List<String> listFileNames(List<Base> bases) {
     return bases.stream().flatMap(base -> base.files().stream().map(Base.BaseFile::name)).toList();

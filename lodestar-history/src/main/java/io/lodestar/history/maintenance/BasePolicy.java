@@ -42,6 +42,11 @@ public final class BasePolicy {
             .boxed()
             .sorted(Comparator.comparingLong(bucket -> bases.get(bucket).createdMicros()))
             .toList();
+    return divideBuckets(head, dueBuckets, maxTaskCount);
+  }
+
+  /** Divides a prefix of {@code dueBuckets} into at most {@code maxTaskCount} tasks. */
+  static List<List<Integer>> divideBuckets(Head head, List<Integer> dueBuckets, int maxTaskCount) {
     List<List<Integer>> tasks = new ArrayList<>();
     long rowCount = 0;
     for (int bucket : dueBuckets) {

@@ -1,10 +1,12 @@
 package io.lodestar.history.maintenance;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BaseSummary;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.ObjectNames;
@@ -90,6 +92,16 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
     var output = new BaseFiles.Output(index.getStore(), names, targetFileBytes);
     List<Base.BaseFile> files =
         BaseFiles.writeFiles(index.getHead().table().schema(), bucket, endOffset, rows, output);
-    return Base.of(bucket, endOffset, tiered.timestamps()[bucket], files);
+    Base base = Base.of(bucket, endOffset, tiered.timestamps()[bucket], files);
+    BaseSummary previous = index.getHead().baseSummaries().get(bucket);
+    checkState(
+        Math.abs(base.countRows() - previous.rowCount()) <= endOffset - previous.endOffset(),
+        "bucket %s has %s rows at offset %s, but had %s at offset %s",
+        bucket,
+        base.countRows(),
+        endOffset,
+        previous.rowCount(),
+        previous.endOffset());
+    return base;
   }
 }

@@ -1,5 +1,7 @@
 package io.lodestar.history.maintenance;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.lodestar.history.HistoryReader;
@@ -22,6 +24,7 @@ public record CollectionTask(UUID tableUuid, String head, long fence) implements
   @Override
   public Result run(HistoryReader reader, long seed) {
     TableStore store = reader.getStore().getTable(tableUuid);
+    checkPublished(store);
     // Hashes keep ten million names in 128 MiB. A collision only keeps an object.
     var reachable = new LongOpenHashSet();
     store.forEachReachable(head, name -> reachable.add(hashName(name)));
@@ -36,6 +39,22 @@ public record CollectionTask(UUID tableUuid, String head, long fence) implements
             });
     Iterables.partition(garbage, DELETE_BATCH_SIZE).forEach(store::delete);
     return Result.EMPTY;
+  }
+
+  /**
+   * Another head, or a higher fence, would make objects of the published commits look unreachable.
+   */
+  private void checkPublished(TableStore store) {
+    long sequence = store.readHead(head).sequence();
+    checkState(
+        fence <= sequence, "fence %s exceeds the sequence %s of head %s", fence, sequence, head);
+    String publishedHead = store.readMarker(sequence).head();
+    checkState(
+        publishedHead.equals(head),
+        "commit %s has head %s; expected %s",
+        sequence,
+        publishedHead,
+        head);
   }
 
   private static long hashName(String name) {

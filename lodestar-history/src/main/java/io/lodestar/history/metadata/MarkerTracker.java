@@ -50,7 +50,11 @@ public final class MarkerTracker {
       sequence = table.probeLatestSequence(knownSequence);
     }
     if (sequence > knownSequence) {
-      marker = table.readMarker(sequence);
+      Marker newer = table.readMarker(sequence);
+      if (marker != null) {
+        marker.checkSuccessor(newer);
+      }
+      marker = newer;
     }
     observations.put(tableUuid, new Observation(marker, listedAtNanos));
     return marker;

@@ -1,5 +1,6 @@
 package io.lodestar.history.metadata;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -157,7 +158,11 @@ public final class TableStore {
   }
 
   public Marker readMarker(long sequence) {
-    return readDocument(ObjectNames.getMarkerName(sequence), Marker.class);
+    String name = ObjectNames.getMarkerName(sequence);
+    Marker marker = readDocument(name, Marker.class);
+    checkState(
+        marker.sequence() == sequence, "%s has sequence %s", getLocation(name), marker.sequence());
+    return marker;
   }
 
   /** Stores {@code marker}. All writers of one sequence write the same content. */

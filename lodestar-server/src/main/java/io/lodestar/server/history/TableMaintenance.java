@@ -31,6 +31,7 @@ final class TableMaintenance {
   private final TreeMultiset<Long> jobStamps = TreeMultiset.create();
   private final BitSet busyBuckets = new BitSet();
   private final BaseRepairer repairer;
+  private final ExpiryPreparer expiry;
   private int baseJobCount;
   private boolean compacting;
   private boolean expiring;
@@ -41,6 +42,7 @@ final class TableMaintenance {
     this.publisher = publisher;
     this.dispatcher = dispatcher;
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
+    expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
     compactionBackoff = new Backoff(context.getLoop(), "Compaction" + suffix, tickNanos);
@@ -86,14 +88,11 @@ final class TableMaintenance {
     Retention.Cutoff cutoff =
         Retention.of(publisher.getTable())
             .getCutoff(nowMicros, context.getController().getAgeMicros());
-    boolean isExpiryDue =
-        head.baseSummaries().stream().anyMatch(base -> base.hasExpiredBase(cutoff));
-    if (isExpiryDue && (segments.isEmpty() || !expiredLast)) {
+    expiry.poll(head, cutoff, Math.ceilDiv(dispatcher.countWorkers(), 4));
+    if (expiry.hasUpdate() && (segments.isEmpty() || !expiredLast)) {
       expiring = true;
       expiredLast = true;
-      publisher
-          .submitUpdate(new HistoryUpdate.ExpireHistory(cutoff))
-          .whenComplete((_, _) -> expiring = false);
+      publisher.submitUpdate(expiry.takeUpdate()).whenComplete((_, _) -> expiring = false);
     } else if (!segments.isEmpty()) {
       expiredLast = false;
       startCompaction(head, segments);

@@ -1,11 +1,13 @@
 package io.lodestar.server.tiering;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.TableStore;
 import java.io.IOException;
@@ -49,7 +51,7 @@ final class FileJob {
   private final ArrayDeque<Input> unreadInputs;
 
   private final ArrayDeque<CompletableFuture<ChangeRun>> firstReads = new ArrayDeque<>();
-  private final List<Backlog> written = new ArrayList<>();
+  private final List<Input> written = new ArrayList<>();
   private final List<Backlog> remaining = new ArrayList<>();
   private final SortedMap<Integer, LogSummary> logs = new TreeMap<>();
   private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -100,9 +102,34 @@ final class FileJob {
       return;
     }
     inputs.forEach(input -> remaining.add(input.backlog()));
-    var outcome =
-        new Result(writer == null ? null : writer.finish().withLogs(logs), written, remaining);
+    ChangelogFile file = writer == null ? null : writer.finish().withLogs(logs);
+    if (file != null) {
+      checkRanges(file);
+    }
+    var outcome = new Result(file, written.stream().map(Input::backlog).toList(), remaining);
     context.loop().execute(() -> result.complete(outcome));
+  }
+
+  /** The offer pairs each range with the epoch of the input at the same index. */
+  private void checkRanges(ChangelogFile file) {
+    checkState(
+        file.ranges().size() == written.size(),
+        "%s has %s ranges for %s buckets",
+        name,
+        file.ranges().size(),
+        written.size());
+    for (int index = 0; index < written.size(); index++) {
+      FileRange range = file.ranges().get(index);
+      Input input = written.get(index);
+      checkState(
+          range.bucket() == input.backlog().getBucket()
+              && range.startOffset() == input.startOffset(),
+          "%s has %s; expected bucket %s from offset %s",
+          name,
+          range,
+          input.backlog().getBucket(),
+          input.startOffset());
+    }
   }
 
   /**
@@ -185,8 +212,8 @@ final class FileJob {
     }
     byteCount += inputBytes;
     logs.put(backlog.getBucket(), new LogSummary(logChecksum, backlog.unreliableTimes()));
-    if (written.isEmpty() || written.getLast().groupId() != backlog.groupId()) {
-      written.add(backlog);
+    if (written.isEmpty() || written.getLast().backlog().groupId() != backlog.groupId()) {
+      written.add(inputs.element());
     }
     return true;
   }

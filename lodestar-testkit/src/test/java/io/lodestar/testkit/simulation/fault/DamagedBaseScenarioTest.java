@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.metadata.Base;
 import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.FileVerifier;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +64,28 @@ class DamagedBaseScenarioTest {
     scenario.cluster.pollUntil(
         "the bases are replaced", () -> Collections.disjoint(listBaseLocations(), damaged));
     scenario.verify();
+  }
+
+  @Test
+  void expiryRepairsBasesBeforeItRemovesTheirChanges() throws IOException {
+    scenario.stopLoad();
+    scenario.runMillis(10_000);
+    damageBases(/* deletes= */ false);
+    scenario.await(
+        scenario
+            .workload
+            .getAdminClient()
+            .getAdmin()
+            .setTableOptionsAsync(scenario.workload.getTable().name(), Map.of("retention", "1s")));
+    scenario.cluster.pollUntil(
+        "all changes have expired", () -> openIndex().getHead().segments().isEmpty());
+    RangeIndex index = openIndex();
+    for (Base base : index.getStore().readBasePage(index.getHead(), 0).bases()) {
+      for (FileSlice slice : index.getStore().getSlices(base.bucket(), base.files())) {
+        FileVerifier.verifyFile(index.createOpener(), slice);
+      }
+    }
+    assertThat(index.getHead().earliestOffsets()).isEqualTo(index.getHead().tiered().offsets());
   }
 
   @CanIgnoreReturnValue
