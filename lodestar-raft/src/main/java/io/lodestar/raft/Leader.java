@@ -103,9 +103,10 @@ final class Leader {
     }
   }
 
-  void resetProgress(int nodeId) {
+  void resetProgress(int nodeId, boolean awaitsRecovery) {
     Progress follower = replicator.findFollower(nodeId);
     if (follower != null) {
+      follower.awaitingRecovery |= awaitsRecovery;
       follower.resetAcknowledgments(state.log.getLastIndex());
       state.flushNeeded = true;
     }
@@ -137,7 +138,9 @@ final class Leader {
       follower.previousMatchIndex = follower.matchIndex;
     }
     boolean hasQuorum =
-        replicator.getQuorumValue(1, follower -> follower.unreachableTicks == 0 ? 1 : 0) == 1;
+        replicator.getQuorumValue(
+                1, follower -> follower.unreachableTicks == 0 && !follower.awaitingRecovery ? 1 : 0)
+            == 1;
     ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
     if (handoverTarget != NodeInfo.NO_NODE) {
       if (++handoverTicks > state.options.electionTicks() || !canTakeOver(handoverTarget)) {

@@ -24,6 +24,9 @@ final class Progress {
   /** True while entries for this follower are being read from disk. */
   boolean loading;
 
+  /** True while the follower waits for its first recovery round, and so ignores the leader. */
+  boolean awaitingRecovery;
+
   boolean ready;
   long sentCommitIndex;
   long acknowledgedCommitIndex;

@@ -82,6 +82,7 @@ final class Replicator {
         follower.nodeId,
         accepted.verifiedIndex());
     follower.silentTicks = 0;
+    follower.awaitingRecovery = false;
     follower.ready = accepted.ready();
     follower.acknowledgedCommitIndex =
         Math.max(follower.acknowledgedCommitIndex, accepted.commitIndex());
@@ -94,6 +95,7 @@ final class Replicator {
   }
 
   void onRejected(Progress follower, AppendRejected rejected) {
+    follower.awaitingRecovery = false;
     if (follower.probing && rejected.previousIndex() != follower.nextIndex - 1) {
       return;
     }

@@ -97,7 +97,7 @@ final class Roles {
 
   void onPeerReset(int nodeId) {
     if (leader != null) {
-      leader.resetProgress(nodeId);
+      leader.resetProgress(nodeId, /* awaitsRecovery= */ false);
     }
   }
 
@@ -162,8 +162,8 @@ final class Roles {
   private void onRecoveryRequest(int senderId, RecoveryRequest request) {
     discardUnelectableLog();
     recovery.onRequest(senderId, request);
-    if (request.firstRound()) {
-      onPeerReset(senderId);
+    if (request.firstRound() && leader != null) {
+      leader.resetProgress(senderId, /* awaitsRecovery= */ true);
     }
   }
 

@@ -137,8 +137,9 @@ public final class StatusBuilder {
       return;
     }
     awaitedNodes.addAll(downIds);
-    // The new replica of an unfinished move need not vote.
-    if (currentCount + unprovenIds.size() > placement.replicas().size() / 2) {
+    // A node's recovering replicas may all belong to other groups, so every live host counts.
+    if (placement.getHosts().stream().filter(tracker::isLive).count()
+        > placement.replicas().size() / 2) {
       confirmableNodes.addAll(unprovenIds);
     }
   }

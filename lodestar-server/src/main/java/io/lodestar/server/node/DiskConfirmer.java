@@ -42,6 +42,7 @@ final class DiskConfirmer {
   private final NodeContext node;
   private final NodeStart start;
   private final List<LoopHost> hosts = new ArrayList<>();
+  private boolean confirmed;
 
   DiskConfirmer(NodeContext node, StorageOpener.ReplicatedLog controllerLog, List<Shard> shards) {
     this.node = node;
@@ -69,6 +70,9 @@ final class DiskConfirmer {
     if (!request.equals(start)) {
       throw createRefusal("the node has restarted since the command began");
     }
+    if (confirmed) {
+      return completedFuture(new Confirmation(false));
+    }
     return fetchDiskState()
         .thenCompose(
             state ->
@@ -87,7 +91,12 @@ final class DiskConfirmer {
   private CompletableFuture<Confirmation> confirmReplicas() {
     LOG.warn("An operator has confirmed that the disk of node {} is its original", start.nodeId());
     return Futures.collectAll(hosts.stream().map(LoopHost::confirmDisk).toList())
-        .thenApplyAsync(_ -> new Confirmation(true), node.controlLoop());
+        .thenApplyAsync(
+            _ -> {
+              confirmed = true;
+              return new Confirmation(true);
+            },
+            node.controlLoop());
   }
 
   private RpcException createRefusal(String reason) {

@@ -9,6 +9,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
+
+  /** How long a leader takes to notice that it has no quorum, and to report that. */
+  private static final Duration STATUS_DELAY = Duration.ofSeconds(4);
 
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -84,6 +88,7 @@ final class Operator {
     cluster.pollUntil(
         "confirmed disks end the outage",
         () -> {
+          cluster.getSimulation().runFor(STATUS_DELAY);
           List<String> warnings = fetchStatus().warnings();
           for (SimulatedNode node : cluster.getNodes()) {
             if (warnings.toString().contains("confirm-disk " + node.getId() + "'")) {

@@ -63,7 +63,12 @@ final class RepeatedKeys {
     Set<FaultKind> kinds = EnumSet.of(FaultKind.KILL);
     EXTRA_FAULTS.stream().filter(_ -> random.nextInt(3) == 0).forEach(kinds::add);
     var faults = new FaultSchedule(cluster, workload, kinds, Duration.ofMillis(700));
+    if (random.nextInt(4) == 0) {
+      Duration offset = Duration.ofDays(random.nextBoolean() ? 30 : -30);
+      simulation.schedule(Duration.ofSeconds(2), () -> setAllClockOffsets(offset));
+    }
     simulation.runFor(Duration.ofSeconds(random.nextInt(3, 10)));
+    setAllClockOffsets(Duration.ZERO);
     faults.stop();
     cluster.awaitHealthy();
     simulation.runFor(Duration.ofSeconds(1));
@@ -87,6 +92,10 @@ final class RepeatedKeys {
       simulation.runFor(KeyedLoad.SESSION_TIMEOUT.plusSeconds(1));
       keyedLoad.verifyNewKeys();
     }
+  }
+
+  private void setAllClockOffsets(Duration offset) {
+    cluster.getNodes().forEach(node -> node.getHost().setClockOffset(offset));
   }
 
   private void loseNodeAndRebootOthers(List<SimulatedNode> nodes, Operator operator) {

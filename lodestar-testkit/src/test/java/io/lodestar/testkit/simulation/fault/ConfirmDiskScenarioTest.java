@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.DiskRpcs;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
@@ -57,6 +59,20 @@ class ConfirmDiskScenarioTest {
   }
 
   @Test
+  void leaderWhoseOnlyFollowerIsUnprovenStepsDownSoThatTheStatusWarns() {
+    for (Bucket bucket : other.listBuckets()) {
+      makeOtherNodeLead(bucket.getGroupId());
+    }
+    makeOtherNodeLead(GroupIds.CONTROLLER);
+    dead.kill();
+
+    reboot(rebooted);
+
+    assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
+    assertThat(fetchWarnings()).contains("confirm-disk " + rebooted.getId());
+  }
+
+  @Test
   void confirmationDoesNotCoverLaterStart() {
     dead.kill();
     reboot(rebooted);
@@ -99,6 +115,19 @@ class ConfirmDiskScenarioTest {
     assertThat(fetchWarnings()).contains("--lost").doesNotContain("confirm-disk");
     assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
     scenario.verify();
+  }
+
+  private void makeOtherNodeLead(long groupId) {
+    scenario.cluster.pollUntil(
+        other + " leads",
+        () -> {
+          scenario
+              .cluster
+              .findLeader(groupId)
+              .flatMap(leader -> leader.findReplica(groupId))
+              .ifPresent(replica -> replica.transferLeadership(other.getId()));
+          return other.findReplica(groupId).orElseThrow().isLeader();
+        });
   }
 
   private void reboot(SimulatedNode node) {
