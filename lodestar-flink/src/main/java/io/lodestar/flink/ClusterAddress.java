@@ -37,7 +37,8 @@ public record ClusterAddress(
 
   /** Binds the named columns of a table, or all of them if none is named. */
   public TableBinding bindTable(String tableName, String... columnNames) {
-    Schema schema = fetchSchema(tableName);
+    TableDefinition table = fetchDefinition(tableName);
+    Schema schema = table.toSchema();
     List<RowType.RowField> fields = new ArrayList<>();
     for (Column column :
         columnNames.length == 0
@@ -48,12 +49,12 @@ public record ClusterAddress(
       fields.add(
           new RowType.RowField(column.name(), TypeMapping.toFlinkType(column).getLogicalType()));
     }
-    return new TableBinding(this, tableName, new RowType(false, fields));
+    return new TableBinding(this, table, new RowType(false, fields));
   }
 
-  public Schema fetchSchema(String tableName) {
+  public TableDefinition fetchDefinition(String tableName) {
     try (Lodestar client = connect()) {
-      return client.openTable(tableName).getSchema();
+      return TableDefinition.of(client.openTable(tableName).getInfo());
     }
   }
 }

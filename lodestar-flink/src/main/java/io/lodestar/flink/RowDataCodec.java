@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import io.lodestar.client.Row;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
@@ -123,8 +124,14 @@ public final class RowDataCodec {
     return row;
   }
 
-  /** Assigns one field of {@code row} to its column. */
-  public void encodeField(RowData row, int field, RowBuilder builder) {
+  /** Assigns some fields of {@code row} to their columns. */
+  public void encodeFields(RowData row, int[] fields, RowBuilder builder) {
+    for (int field : fields) {
+      encodeField(row, field, builder);
+    }
+  }
+
+  private void encodeField(RowData row, int field, RowBuilder builder) {
     if (kinds[field] == Kind.STRING && !row.isNullAt(field)) {
       byte[] utf8 = row.getString(field).toBytes();
       builder.setBytes(columns[field], utf8, 0, utf8.length);
@@ -172,10 +179,16 @@ public final class RowDataCodec {
     };
   }
 
-  private TimestampData toTimestamp(int field, long micros) {
-    // Flink's binary rows have no room for sub-millisecond digits at these precisions.
-    boolean millisOnly = TimestampData.isCompact(TypeMapping.getTimestampPrecision(types[field]));
+  /** Truncates to the field's precision, as a cast does. */
+  public TimestampData toTimestamp(int field, long micros) {
+    int precision = TypeMapping.getTimestampPrecision(types[field]);
+    long truncated =
+        precision == TypeMapping.MICROSECOND_PRECISION
+            ? micros
+            : micros
+                - Math.floorMod(
+                    micros, IntMath.pow(10, TypeMapping.MICROSECOND_PRECISION - precision));
     return TimestampData.fromEpochMillis(
-        Math.floorDiv(micros, 1000), millisOnly ? 0 : Math.floorMod(micros, 1000) * 1000);
+        Math.floorDiv(truncated, 1000), Math.floorMod(truncated, 1000) * 1000);
   }
 }

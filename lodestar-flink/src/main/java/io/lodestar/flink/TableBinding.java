@@ -6,18 +6,24 @@ import java.io.Serializable;
 import org.apache.flink.table.types.logical.RowType;
 
 /** A table, and the Flink row whose fields stand for its columns of the same names. */
-public record TableBinding(ClusterAddress cluster, String tableName, RowType rowType)
+public record TableBinding(ClusterAddress cluster, TableDefinition table, RowType rowType)
     implements Serializable {
-  public TableBinding withRowType(RowType newRowType) {
-    return new TableBinding(cluster, tableName, newRowType);
+  public String tableName() {
+    return table.name();
   }
 
-  /** Connects to the table. Throws if a field has no column, or one of another type. */
+  public TableBinding withRowType(RowType newRowType) {
+    return new TableBinding(cluster, table, newRowType);
+  }
+
+  /** Connects to the table. Throws if its name now belongs to another one. */
   public TableConnection connect() {
     Lodestar client = cluster.connect();
     try {
-      Table table = client.openTable(tableName);
-      return new TableConnection(client, table, new RowDataCodec(table.getSchema(), rowType));
+      Table opened = client.openTable(table.name());
+      TableDefinition.checkSameTable(table.name(), table.uuid(), opened.getInfo().uuid());
+      return new TableConnection(
+          client, opened, opened.applyWithSchema(schema -> new RowDataCodec(schema, rowType)));
     } catch (RuntimeException e) {
       client.close();
       throw e;

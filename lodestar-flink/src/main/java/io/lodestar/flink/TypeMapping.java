@@ -4,16 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
-import java.util.UUID;
+import io.lodestar.core.schema.Schema;
 import org.apache.flink.table.api.DataTypes;
 import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LocalZonedTimestampType;
 import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.LogicalTypeRoot;
+import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.TimestampType;
+import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
 
 /** Maps column types between Lodestar and Flink. */
 public final class TypeMapping {
-  private static final int MICROSECOND_PRECISION = 6;
+  static final int MICROSECOND_PRECISION = 6;
+  private static final int UUID_LENGTH = 36;
 
   private TypeMapping() {}
 
@@ -66,13 +70,70 @@ public final class TypeMapping {
 
   static void checkCompatible(Column column, LogicalType fieldType) {
     DataType mapped = toColumn(column.name(), fieldType).type();
-    checkArgument(
+    checkDeclaration(
         mapped.equals(column.type())
             || (mapped.equals(DataType.STRING) && column.type().equals(DataType.UUID)),
-        "column '%s' is declared as %s, but the table has %s; declare it as %s",
+        column,
+        fieldType,
+        "the table has " + column.type());
+  }
+
+  /** Checks that each field of a sink's row has a column of its type. */
+  public static void checkWritable(Schema schema, RowType rowType) {
+    for (RowType.RowField field : rowType.getFields()) {
+      checkCompatible(schema.getColumn(schema.getColumnIndex(field.getName())), field.getType());
+    }
+  }
+
+  /**
+   * Checks also that no field promises more than its column does. The planner relies on a source's
+   * types without enforcing them: it removes {@code IS NOT NULL} from a {@code NOT NULL} field.
+   */
+  public static void checkReadable(Schema schema, RowType rowType) {
+    checkWritable(schema, rowType);
+    for (RowType.RowField field : rowType.getFields()) {
+      int index = schema.getColumnIndex(field.getName());
+      Column column = schema.getColumn(index);
+      LogicalType type = field.getType();
+      checkDeclaration(type.isNullable() || !column.nullable(), column, type, "it can be null");
+      switch (column.type().kind()) {
+        case STRING, BYTES ->
+            checkDeclaration(
+                isVariableLength(type) && LogicalTypeChecks.getLength(type) == Integer.MAX_VALUE,
+                column,
+                type,
+                "its values can have any length");
+        case UUID ->
+            checkDeclaration(
+                isVariableLength(type)
+                    ? LogicalTypeChecks.getLength(type) >= UUID_LENGTH
+                    : LogicalTypeChecks.getLength(type) == UUID_LENGTH,
+                column,
+                type,
+                "a UUID has " + UUID_LENGTH + " characters");
+        case TIMESTAMP ->
+            checkDeclaration(
+                !schema.isKeyColumn(index) || getTimestampPrecision(type) == MICROSECOND_PRECISION,
+                column,
+                type,
+                "keys that differ by a microsecond would merge");
+        default -> {}
+      }
+    }
+  }
+
+  private static boolean isVariableLength(LogicalType type) {
+    return type.isAnyOf(LogicalTypeRoot.VARCHAR, LogicalTypeRoot.VARBINARY);
+  }
+
+  private static void checkDeclaration(
+      boolean isValid, Column column, LogicalType fieldType, String reason) {
+    checkArgument(
+        isValid,
+        "column '%s' is declared as %s, but %s; declare it as %s",
         column.name(),
         fieldType,
-        column.type(),
+        reason,
         toFlinkType(column));
   }
 

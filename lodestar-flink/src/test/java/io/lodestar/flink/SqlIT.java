@@ -7,6 +7,8 @@ import com.google.common.base.Splitter;
 import io.lodestar.client.Assignment;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.schema.Schema;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
 import org.junit.jupiter.api.AfterAll;
@@ -26,6 +29,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class SqlIT {
@@ -39,6 +45,21 @@ class SqlIT {
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
     cluster = new TestCluster(directory);
+    Schema events =
+        Schema.parse(
+            "id INT, created TIMESTAMP, seen TIMESTAMP, note STRING, data BYTES, tag UUID, stock BIGINT, price DECIMAL(10,2), weight DOUBLE",
+            "id",
+            "created");
+    cluster
+        .client
+        .createTable(TableSpec.of("events", events.withBucketKey("id")).withBucketCount(2))
+        .upsertRow(
+            Row.of("id", 1)
+                .withValue("created", Instant.EPOCH)
+                .withValue("seen", Instant.parse("2026-01-01T00:00:00.123456Z"))
+                .withValue("stock", 5)
+                .withValue("price", 2.5)
+                .withValue("weight", 1.5));
   }
 
   @AfterAll
@@ -165,6 +186,101 @@ class SqlIT {
     assertThatThrownBy(() -> streaming.explainSql("SELECT * FROM wrong_key"))
         .rootCause()
         .hasMessageContaining("has [id]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          note STRING NOT NULL | column 'note' is declared as STRING NOT NULL, but it can be null
+          note VARCHAR(3)      | its values can have any length
+          note CHAR(3)         | its values can have any length
+          data BINARY(3)       | its values can have any length
+          tag CHAR(40)         | a UUID has 36 characters
+          created TIMESTAMP(3) | keys that differ by a microsecond would merge
+          """)
+  void sourceRefusesDeclarationThatRowsCanViolate(String column, String expectedMessage) {
+    declareEvents(column, "");
+
+    assertThatThrownBy(() -> streaming.explainSql("SELECT * FROM declared_events"))
+        .hasStackTraceContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'scan.as-of' = '2026-01-01T00:00:00Z'",
+        "'scan.bounded' = 'true'",
+        "'scan.startup.mode' = 'latest'"
+      })
+  void lookupJoinRefusesOptionsThatSelectOtherRows(String option) {
+    declareEvents("id INT", ", " + option);
+
+    assertThatThrownBy(() -> streaming.explainSql(formatLookup("declared_events", "TRUE")))
+        .hasStackTraceContaining("a lookup join reads the current rows of table 'events'");
+  }
+
+  @Test
+  void scanAndLookupTruncateTimestampToDeclaredPrecision() throws Exception {
+    declareEvents("id INT, seen TIMESTAMP(1)", "");
+    String condition = "e.seen = TIMESTAMP '2026-01-01 00:00:00.1'";
+
+    assertThat(collectRows(streaming, "SELECT seen FROM declared_events", 1))
+        .containsExactly("+I[2026-01-01T00:00:00.100]");
+    assertThat(collectRows(streaming, formatLookup("declared_events", condition), 9))
+        .containsExactly("+I[1]");
+  }
+
+  @Test
+  void lookupComparesLiteralsOfOtherNumericTypes() throws Exception {
+    String matching = "e.stock = 5 AND e.price = 2.5 AND e.weight = 1.5";
+
+    assertThat(collectRows(streaming, formatLookup("events", matching), 9))
+        .containsExactly("+I[1]");
+    assertThat(collectRows(streaming, formatLookup("events", "e.price = 2.501"), 9)).isEmpty();
+  }
+
+  @Test
+  void sinkThatDeclaresSomeColumnsNeedsDeleteMode() {
+    String columns = "id INT, created TIMESTAMP_LTZ(6), PRIMARY KEY (id, created) NOT ENFORCED";
+    String statement = "INSERT INTO declared_events %s SELECT id, created FROM events";
+    declareEvents(columns, "");
+
+    assertThatThrownBy(() -> streaming.explainSql(statement.formatted("")))
+        .hasStackTraceContaining("set 'sink.delete-mode'");
+    assertThat(
+            streaming.explainSql(
+                statement.formatted("/*+ OPTIONS('sink.delete-mode' = 'row') */"),
+                ExplainDetail.JSON_EXECUTION_PLAN))
+        .as("a synchronous chain needs no buffer")
+        .contains("Writer")
+        .doesNotContain("RetractionBuffer");
+  }
+
+  @Test
+  void catalogRefusesDefinitionsThatItCannotStore() {
+    assertThatThrownBy(
+            () ->
+                batch.executeSql(
+                    "CREATE TABLE ranged (id INT PRIMARY KEY NOT ENFORCED) DISTRIBUTED BY RANGE(id)"))
+        .hasStackTraceContaining("buckets are hash partitions");
+    assertThatThrownBy(
+            () -> batch.executeSql("ALTER TABLE events ADD (valid INT, invalid INT NOT NULL)"))
+        .hasStackTraceContaining("'invalid'");
+    assertThat(cluster.client.openTable("events").getSchema().hasColumn("valid")).isFalse();
+  }
+
+  private void declareEvents(String columns, String moreOptions) {
+    streaming.executeSql(
+        "CREATE TEMPORARY TABLE declared_events (%s) WITH ('connector' = 'lodestar', 'table' = 'events', 'servers' = '%s'%s)"
+            .formatted(columns, cluster.processes.getServers(), moreOptions));
+  }
+
+  private static String formatLookup(String table, String condition) {
+    return "SELECT e.id FROM (SELECT *, PROCTIME() p FROM (VALUES (1), (2)) v(id)) k JOIN %s FOR SYSTEM_TIME AS OF k.p e ON e.id = k.id AND %s"
+        .formatted(table, condition);
   }
 
   @Test

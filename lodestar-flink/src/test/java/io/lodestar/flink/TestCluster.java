@@ -20,7 +20,10 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.CoreOptions;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 
 /** A three-node cluster whose changes reach cold history, and leave the hot log, within seconds. */
 public final class TestCluster implements AutoCloseable {
@@ -46,12 +49,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Returns an environment on a MiniCluster, with the cluster as its current catalog. */
-  TableEnvironment createEnvironment(Map<String, String> settings) {
+  public TableEnvironment createEnvironment(Map<String, String> settings) {
     Configuration configuration = Configuration.fromMap(settings);
     configuration.set(
         CoreOptions.DEFAULT_PARALLELISM,
         Integer.valueOf(settings.getOrDefault("parallelism.default", "2")));
-    TableEnvironment environment = TableEnvironment.create(configuration);
+    TableEnvironment environment =
+        StreamTableEnvironment.create(
+            settings.containsKey("execution.target")
+                ? new StreamExecutionEnvironment(configuration)
+                : StreamExecutionEnvironment.getExecutionEnvironment(configuration),
+            EnvironmentSettings.newInstance().withConfiguration(configuration).build());
     environment.executeSql(
         "CREATE CATALOG lodestar WITH ('type' = 'lodestar', 'servers' = '"
             + processes.getServers()
@@ -65,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
     return Collections.max(nodes, Comparator.comparingInt(NodeStatus::leaderCount)).node().id();
   }
 
-  Set<Row> scanRows(String table) {
+  public Set<Row> scanRows(String table) {
     Set<Row> rows = new HashSet<>();
     client.openTable(table).newScan().forEachRow(rows::add);
     return rows;

@@ -109,6 +109,15 @@ final class LodestarCatalog extends TableOnlyCatalog {
         schema.getWatermarkSpecs().isEmpty() && !table.isPartitioned(),
         "the catalog stores no watermarks or partitions; declare a TEMPORARY table LIKE '%s' for them",
         name);
+    checkArgument(
+        table.getDistribution().stream()
+            .noneMatch(distribution -> distribution.getKind() == TableDistribution.Kind.RANGE),
+        "table '%s' cannot be DISTRIBUTED BY RANGE; buckets are hash partitions",
+        name);
+    checkArgument(
+        schema.getIndexes().isEmpty() && schema.getImmutableColumns().isEmpty(),
+        "table '%s' cannot have indexes or immutable columns",
+        name);
     Map<String, String> options = new HashMap<>(table.getOptions());
     String replicas = options.remove(REPLICAS_OPTION);
     TableSpec defaults = TableSpec.of(name);
@@ -147,7 +156,8 @@ final class LodestarCatalog extends TableOnlyCatalog {
       List<TableChange> changes,
       boolean ignoreIfNotExists)
       throws TableNotExistException {
-    if (!tableExists(path)) {
+    Schema schema = findSchema(path).orElse(null);
+    if (schema == null) {
       if (ignoreIfNotExists) {
         return;
       }
@@ -158,7 +168,10 @@ final class LodestarCatalog extends TableOnlyCatalog {
       if (!(change instanceof TableChange.AddColumn addition) || addition.getPosition() != null) {
         throw newUnsupportedException("changes to a table other than appending columns");
       }
-      addedColumns.add(toColumn(addition.getColumn()));
+      Column column = toColumn(addition.getColumn());
+      // An invalid column must fail the statement before any column is added.
+      schema = schema.withColumn(column);
+      addedColumns.add(column);
     }
     addedColumns.forEach(column -> getClient().getAdmin().addColumn(path.getObjectName(), column));
   }

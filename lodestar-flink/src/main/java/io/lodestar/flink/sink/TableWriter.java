@@ -1,10 +1,9 @@
 package io.lodestar.flink.sink;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.WriteCallback;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
@@ -19,13 +18,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.operators.ProcessingTimeService;
-import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
 /** One subtask of {@link LodestarSink}. The client's bounded buffer gives it backpressure. */
-final class TableWriter implements SinkWriter<RowData> {
+final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
   /** How long a row waits for others, to share one wake-up of the client's event loop. */
   private static final long LINGER_MILLIS = 2;
 
@@ -39,19 +38,25 @@ final class TableWriter implements SinkWriter<RowData> {
   private final RowBuilder builder;
   private final int[] keyFields;
   private final int[] valueFields;
-  private final boolean partial;
+  private final DeleteMode deleteMode;
   private final Acknowledgments acknowledgments = new Acknowledgments();
 
   /**
    * The keys of the {@code UPDATE_BEFORE} rows that nothing has replaced yet, with their arrival
-   * times. Deleting at once would let lookups see a row vanish in the middle of an update.
+   * times. Deleting at once would let lookups see a row vanish in the middle of an update. Such
+   * rows arrive only with {@link Buffering#NONE}; otherwise {@link RetractionBuffer} has resolved
+   * them.
    */
   private final Map<ByteBuffer, Long> retractions = new LinkedHashMap<>();
 
   private long sentCount;
   private boolean submitScheduled;
 
-  TableWriter(TableConnection connection, int[] writtenFields, ProcessingTimeService timers) {
+  TableWriter(
+      TableConnection connection,
+      int[] writtenFields,
+      DeleteMode deleteMode,
+      ProcessingTimeService timers) {
     this.connection = connection;
     this.timers = timers;
     codec = connection.codec();
@@ -64,12 +69,7 @@ final class TableWriter implements SinkWriter<RowData> {
         Arrays.stream(writtenFields)
             .filter(field -> !schema.isKeyColumn(codec.getColumn(field)))
             .toArray();
-    checkArgument(
-        keyFields.length == schema.getKeyColumnCount(),
-        "a sink of table '%s' must write the primary key %s",
-        connection.table().getInfo().name(),
-        schema.getPrimaryKey());
-    partial = valueFields.length < schema.getValueColumnCount();
+    this.deleteMode = deleteMode;
     requests = connection.table().newRequestBuffer();
     builder = new RowBuilder(schema);
   }
@@ -78,7 +78,7 @@ final class TableWriter implements SinkWriter<RowData> {
   public void write(RowData row, Context context) throws IOException {
     acknowledgments.checkNoFailure();
     builder.clear();
-    encodeFields(row, keyFields);
+    codec.encodeFields(row, keyFields, builder);
     if (row.getRowKind() == RowKind.UPDATE_BEFORE) {
       retractions.putIfAbsent(ByteBuffer.wrap(builder.toKey()), timers.getCurrentProcessingTime());
     } else {
@@ -88,7 +88,7 @@ final class TableWriter implements SinkWriter<RowData> {
       if (row.getRowKind() == RowKind.DELETE) {
         addDelete();
       } else {
-        encodeFields(row, valueFields);
+        codec.encodeFields(row, valueFields, builder);
         // An update also inserts, and unlike an upsert it keeps columns that are added later.
         requests.addUpdate(builder, null, List.of(), acknowledgments);
         sentCount++;
@@ -138,19 +138,13 @@ final class TableWriter implements SinkWriter<RowData> {
 
   private void addDelete() {
     sentCount++;
-    if (partial) {
+    if (deleteMode == DeleteMode.COLUMNS) {
       for (int field : valueFields) {
         builder.set(codec.getColumn(field), null);
       }
       requests.addUpdate(builder, null, List.of(Condition.ROW_EXISTS), acknowledgments);
     } else {
       requests.addDelete(builder, List.of(), acknowledgments);
-    }
-  }
-
-  private void encodeFields(RowData row, int[] fields) {
-    for (int field : fields) {
-      codec.encodeField(row, field, builder);
     }
   }
 
@@ -163,8 +157,17 @@ final class TableWriter implements SinkWriter<RowData> {
   }
 
   @Override
+  public List<WriterState> snapshotState(long checkpointId) {
+    TableInfo table = connection.table().getInfo();
+    return List.of(new WriterState(table.name(), table.uuid(), deleteMode));
+  }
+
+  /** A job that stops with a savepoint releases its last rows after the last flush. */
+  @Override
   public void close() {
-    connection.close();
+    try (connection) {
+      requests.submit();
+    }
   }
 
   private static final class Acknowledgments implements WriteCallback {

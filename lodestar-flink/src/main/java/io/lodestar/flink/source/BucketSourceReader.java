@@ -1,12 +1,17 @@
 package io.lodestar.flink.source;
 
+import io.lodestar.flink.ProgressMarkers;
 import io.lodestar.flink.source.FetchedBatch.Element;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.apache.flink.api.common.eventtime.Watermark;
+import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.connector.base.source.reader.SingleThreadMultiplexSourceReaderBase;
 import org.apache.flink.connector.base.source.reader.splitreader.SplitReader;
+import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.table.data.RowData;
 
 /** Emits fetched rows on the task thread, and advances the positions that checkpoints store. */
@@ -24,12 +29,42 @@ final class BucketSourceReader
     }
   }
 
+  private static final long MARKER_INTERVAL_MILLIS = 50;
+
+  /** A busy reader polls once per record, which is too often to read the clock. */
+  private static final int POLLS_PER_CLOCK_READ = 64;
+
+  private final boolean emitsProgressMarkers;
+  private final LongSupplier clock = ProgressMarkers.createClock();
+  private long nextMarkerMillis;
+  private int pollCount;
+
   BucketSourceReader(
-      Supplier<SplitReader<Element, BucketSplit>> fetchers, SourceReaderContext context) {
+      Supplier<SplitReader<Element, BucketSplit>> fetchers,
+      boolean emitsProgressMarkers,
+      SourceReaderContext context) {
     super(fetchers, BucketSourceReader::emitElement, context.getConfiguration(), context);
+    this.emitsProgressMarkers = emitsProgressMarkers;
   }
 
-  /** No checkpoint falls between the two images of an update, because one call emits both. */
+  /** An idle reader is polled too, because its fetcher keeps delivering empty batches. */
+  @Override
+  public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {
+    InputStatus status = super.pollNext(output);
+    if (emitsProgressMarkers
+        && (status == InputStatus.NOTHING_AVAILABLE || ++pollCount % POLLS_PER_CLOCK_READ == 0)) {
+      long nowMillis = clock.getAsLong();
+      if (nowMillis >= nextMarkerMillis) {
+        nextMarkerMillis = nowMillis + MARKER_INTERVAL_MILLIS;
+        output.emitWatermark(new Watermark(ProgressMarkers.toWatermark(nowMillis)));
+      }
+    }
+    return status;
+  }
+
+  /**
+   * No checkpoint or marker falls between the two images of an update, because one call emits both.
+   */
   private static void emitElement(Element element, SourceOutput<RowData> output, SplitState state) {
     if (element.before() != null) {
       output.collect(element.before(), element.timestampMillis());

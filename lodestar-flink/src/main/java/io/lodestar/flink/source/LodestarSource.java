@@ -9,6 +9,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
+import io.lodestar.flink.TypeMapping;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,35 +38,60 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LodestarSource
     implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
-  private static final long serialVersionUID = 1L;
+  private static final long serialVersionUID = 2L;
 
   private final TableBinding binding;
   private final StartupMode mode;
   private final @Nullable Instant time;
   private final boolean followsChanges;
+  private final boolean emitsProgressMarkers;
+
+  /**
+   * Kept for the enumerator that replaces this job's first one before any checkpoint. A newer start
+   * would skip changes, among them the deletes of rows that the job has already written.
+   */
+  private transient @Nullable List<BucketSplit> plannedSplits;
 
   private LodestarSource(
-      TableBinding binding, StartupMode mode, @Nullable Instant time, boolean followsChanges) {
+      TableBinding binding,
+      StartupMode mode,
+      @Nullable Instant time,
+      boolean followsChanges,
+      boolean emitsProgressMarkers) {
+    TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
     this.binding = binding;
     this.mode = mode;
     this.time = time;
     this.followsChanges = followsChanges;
+    this.emitsProgressMarkers = emitsProgressMarkers;
   }
 
   /** Follows the changes. An update is an {@code UPDATE_BEFORE} and an {@code UPDATE_AFTER}. */
   public static LodestarSource forChanges(TableBinding binding, StartupMode mode) {
     checkArgument(mode != StartupMode.TIMESTAMP, "to start at a time, use forChangesSince");
-    return new LodestarSource(binding, mode, null, true);
+    return new LodestarSource(binding, mode, null, true, false);
   }
 
   /** Follows the changes from the first one at or after {@code time}. */
   public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
-    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true);
+    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false);
   }
 
   /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
   public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
-    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false);
+    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false);
+  }
+
+  /**
+   * Emits {@link ProgressMarkers}, with which a Lodestar sink resolves retractions promptly and
+   * exactly. Use it with {@code WatermarkStrategy.noWatermarks()}.
+   */
+  public LodestarSource withProgressMarkers() {
+    return new LodestarSource(binding, mode, time, followsChanges, true);
+  }
+
+  public boolean emitsProgressMarkers() {
+    return emitsProgressMarkers;
   }
 
   @Override
@@ -75,7 +101,8 @@ public final class LodestarSource
 
   @Override
   public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
-    return new BucketSourceReader(() -> new BucketFetcher(binding, followsChanges), context);
+    return new BucketSourceReader(
+        () -> new BucketFetcher(binding, followsChanges), emitsProgressMarkers, context);
   }
 
   @Override
@@ -105,7 +132,14 @@ public final class LodestarSource
     return InternalTypeInfo.of(binding.rowType());
   }
 
-  List<BucketSplit> planSplits() {
+  synchronized List<BucketSplit> planSplits() {
+    if (plannedSplits == null) {
+      plannedSplits = fetchSplits();
+    }
+    return plannedSplits;
+  }
+
+  private List<BucketSplit> fetchSplits() {
     try (TableConnection connection = binding.connect()) {
       Table table = connection.table();
       UUID uuid = table.getInfo().uuid();

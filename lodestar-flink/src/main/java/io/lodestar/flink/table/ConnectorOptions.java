@@ -1,6 +1,8 @@
 package io.lodestar.flink.table;
 
 import io.lodestar.flink.ClusterAddress;
+import io.lodestar.flink.sink.Buffering;
+import io.lodestar.flink.sink.DeleteMode;
 import io.lodestar.flink.source.StartupMode;
 import java.time.Duration;
 import org.apache.flink.configuration.ConfigOption;
@@ -30,6 +32,11 @@ public final class ConnectorOptions {
       ConfigOptions.key("scan.bounded").booleanType().defaultValue(false);
   static final ConfigOption<String> AS_OF =
       ConfigOptions.key("scan.as-of").stringType().noDefaultValue();
+
+  static final ConfigOption<DeleteMode> DELETE_MODE =
+      ConfigOptions.key("sink.delete-mode").enumType(DeleteMode.class).noDefaultValue();
+  static final ConfigOption<Buffering> BUFFERING =
+      ConfigOptions.key("sink.buffering").enumType(Buffering.class).defaultValue(Buffering.AUTO);
 
   private ConnectorOptions() {}
 

@@ -3,9 +3,10 @@ package io.lodestar.flink.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.sink.Buffering;
+import io.lodestar.flink.sink.DeleteMode;
 import io.lodestar.flink.sink.LodestarSink;
 import java.util.Arrays;
-import java.util.List;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.SinkV2Provider;
@@ -13,20 +14,40 @@ import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriti
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
-/** A table as an upsert sink. {@code INSERT INTO t (columns)} makes partial updates. */
+/** A table as the sink of a query. {@code INSERT INTO t (columns)} makes partial updates. */
 final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
   private final TableBinding binding;
-  private final List<String> primaryKey;
+  private final @Nullable DeleteMode deleteMode;
+  private final Buffering buffering;
   private int @Nullable [] targetFields;
 
-  LodestarTableSink(TableBinding binding, List<String> primaryKey) {
+  /** Null when a compiled plan is loaded, because the planner then does not tell it. */
+  private @Nullable ChangelogMode inputMode;
+
+  LodestarTableSink(
+      TableBinding binding,
+      @Nullable DeleteMode deleteMode,
+      Buffering buffering) {
     this.binding = binding;
-    this.primaryKey = primaryKey;
+    this.deleteMode = deleteMode;
+    this.buffering = buffering;
   }
 
+  /**
+   * Accepts {@code UPDATE_BEFORE} whenever it is offered, unless buffering is turned off. For an
+   * upsert sink the planner drops it at the source, even if a join or a table function can then
+   * drop the {@code UPDATE_AFTER}.
+   *
+   * <p>{@link ChangelogMode#all} would be wrong too. The planner offers a mode without {@code
+   * UPDATE_BEFORE} when it decides on {@code ON CONFLICT} and on the materializer that repairs the
+   * order of shuffled changes, and omits both if the answer contains it.
+   */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
-    return requestedMode.containsOnly(RowKind.INSERT) ? requestedMode : ChangelogMode.upsert();
+    inputMode = requestedMode;
+    return buffering == Buffering.NONE && !requestedMode.containsOnly(RowKind.INSERT)
+        ? ChangelogMode.upsert()
+        : requestedMode;
   }
 
   @Override
@@ -35,26 +56,40 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
       return false;
     }
     targetFields = Arrays.stream(targetColumns).mapToInt(path -> path[0]).toArray();
-    List<String> names =
-        Arrays.stream(targetFields).mapToObj(binding.rowType().getFieldNames()::get).toList();
-    checkArgument(
-        names.containsAll(primaryKey),
-        "the columns %s must include the primary key %s",
-        names,
-        primaryKey);
     return true;
   }
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
-    return SinkV2Provider.of(
-        targetFields == null ? new LodestarSink(binding) : new LodestarSink(binding, targetFields));
+    boolean isInsertOnly =
+        context.isBounded() || (inputMode != null && inputMode.containsOnly(RowKind.INSERT));
+    LodestarSink sink =
+        targetFields == null ? new LodestarSink(binding) : new LodestarSink(binding, targetFields);
+    if (deleteMode != null) {
+      sink = sink.withDeleteMode(deleteMode);
+    } else if (!isInsertOnly) {
+      checkDeleteModeIsImplied();
+    }
+    return SinkV2Provider.of(sink.withBuffering(isInsertOnly ? Buffering.NONE : buffering));
+  }
+
+  /** A declaration may omit a column on purpose, or because the column was added after it. */
+  private void checkDeleteModeIsImplied() {
+    int declaredCount = binding.rowType().getFieldCount();
+    checkArgument(
+        declaredCount == binding.table().columnDefinitions().size()
+            || (targetFields != null && targetFields.length < declaredCount),
+        "the sink declares only the columns %s of table '%s'; set 'sink.delete-mode' to 'row' to"
+            + " delete whole rows, or to 'columns' to set only these columns to null",
+        binding.rowType().getFieldNames(),
+        binding.tableName());
   }
 
   @Override
   public DynamicTableSink copy() {
-    var copy = new LodestarTableSink(binding, primaryKey);
+    var copy = new LodestarTableSink(binding, deleteMode, buffering);
     copy.targetFields = targetFields;
+    copy.inputMode = inputMode;
     return copy;
   }
 

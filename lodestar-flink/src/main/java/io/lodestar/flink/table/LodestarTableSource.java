@@ -2,52 +2,41 @@ package io.lodestar.flink.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TableBinding;
-import io.lodestar.flink.source.LodestarSource;
 import java.util.Arrays;
-import java.util.function.Function;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
 import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.SourceProvider;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
-import org.apache.flink.table.connector.source.lookup.AsyncLookupFunctionProvider;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 
 /** A table as the source of a scan or of a lookup join. */
 final class LodestarTableSource
     implements ScanTableSource, LookupTableSource, SupportsProjectionPushDown {
-  private final Schema schema;
-  private final boolean bounded;
-  private final Function<TableBinding, LodestarSource> sourceFactory;
+  private final ScanOptions options;
   private TableBinding binding;
 
-  LodestarTableSource(
-      TableBinding binding,
-      Schema schema,
-      boolean bounded,
-      Function<TableBinding, LodestarSource> sourceFactory) {
+  LodestarTableSource(TableBinding binding, ScanOptions options) {
     this.binding = binding;
-    this.schema = schema;
-    this.bounded = bounded;
-    this.sourceFactory = sourceFactory;
+    this.options = options;
   }
 
   @Override
   public ChangelogMode getChangelogMode() {
-    return bounded ? ChangelogMode.insertOnly() : ChangelogMode.all();
+    return options.isBounded() ? ChangelogMode.insertOnly() : ChangelogMode.all();
   }
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(sourceFactory.apply(binding));
+    return SourceProvider.of(options.createSource(binding));
   }
 
   @Override
   public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
+    options.checkAllowsLookups(binding.tableName());
     RowType rowType = binding.rowType();
     var keyType =
         new RowType(
@@ -55,12 +44,12 @@ final class LodestarTableSource
                 .map(path -> rowType.getFields().get(path[0]))
                 .toList());
     checkArgument(
-        keyType.getFieldNames().containsAll(schema.getBucketKey()),
+        keyType.getFieldNames().containsAll(binding.table().bucketKey()),
         "a lookup join with table '%s' needs equalities on %s, but has them on %s",
         binding.tableName(),
-        schema.getBucketKey(),
+        binding.table().bucketKey(),
         keyType.getFieldNames());
-    return AsyncLookupFunctionProvider.of(new RowLookupFunction(binding, keyType));
+    return new RowLookupProvider(new RowLookupFunction(binding, keyType));
   }
 
   @Override
@@ -75,7 +64,7 @@ final class LodestarTableSource
 
   @Override
   public DynamicTableSource copy() {
-    return new LodestarTableSource(binding, schema, bounded, sourceFactory);
+    return new LodestarTableSource(binding, options);
   }
 
   @Override

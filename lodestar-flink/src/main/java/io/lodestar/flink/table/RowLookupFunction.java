@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.RowDataCodec;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -89,10 +91,21 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     return equalities;
   }
 
-  private static boolean satisfiesAll(Row row, Map<String, Object> equalities) {
+  private boolean satisfiesAll(Row row, Map<String, Object> equalities) {
     return equalities.entrySet().stream()
         .allMatch(
-            equality -> Objects.deepEquals(row.getValue(equality.getKey()), equality.getValue()));
+            equality ->
+                Objects.deepEquals(getDeclaredValue(row, equality.getKey()), equality.getValue()));
+  }
+
+  /** The query sees a timestamp at its declared precision. */
+  private @Nullable Object getDeclaredValue(Row row, String column) {
+    Object value = row.getValue(column);
+    return value instanceof Instant time
+        ? requireNonNull(keyCodec)
+            .toTimestamp(keyType.getFieldIndex(column), Timestamps.toMicros(time))
+            .toInstant()
+        : value;
   }
 
   private static Row selectKey(Map<String, Object> equalities, List<String> keyColumns) {

@@ -1,0 +1,157 @@
+package io.lodestar.flink;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.flink.runtime.checkpoint.CheckpointException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.testkit.process.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.JobStatus;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
+import org.apache.flink.runtime.executiongraph.AccessExecutionVertex;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.table.api.TableEnvironment;
+
+/** A Flink session cluster in this process. Its jobs restart without limit. */
+public final class FlinkCluster implements AutoCloseable {
+  public static final Map<String, String> CHECKPOINTS =
+      Map.of("execution.checkpointing.interval", "200ms");
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
+  private static final String LOOPBACK = "127.0.0.1";
+
+  private final MiniCluster miniCluster;
+  private final String savepointDirectory;
+  private int taskManagerIndex;
+
+  public FlinkCluster(Path savepointDirectory) throws Exception {
+    this.savepointDirectory = savepointDirectory.toUri().toString();
+    miniCluster =
+        new MiniCluster(
+            new MiniClusterConfiguration.Builder()
+                .setConfiguration(
+                    Configuration.fromMap(
+                        Map.of(
+                            "rest.bind-address",
+                            LOOPBACK,
+                            "rest.bind-port",
+                            "0",
+                            "jobmanager.bind-host",
+                            LOOPBACK,
+                            "taskmanager.memory.managed.size",
+                            "1g")))
+                .setNumSlotsPerTaskManager(4)
+                .build());
+    miniCluster.start();
+  }
+
+  /** Returns the settings of an environment that submits its jobs here. */
+  public Map<String, String> getSettings(Map<String, String> overrides) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("execution.target", "remote");
+    settings.put("rest.address", LOOPBACK);
+    settings.put("rest.port", String.valueOf(miniCluster.getRestAddress().join().getPort()));
+    settings.put("restart-strategy.type", "fixed-delay");
+    settings.put("restart-strategy.fixed-delay.attempts", String.valueOf(Integer.MAX_VALUE));
+    settings.put("restart-strategy.fixed-delay.delay", "100ms");
+    settings.put("table.local-time-zone", "UTC");
+    settings.putAll(overrides);
+    return settings;
+  }
+
+  public static JobID submitJob(TableEnvironment environment, String statement) {
+    return environment.executeSql(statement).getJobClient().orElseThrow().getJobID();
+  }
+
+  /** Replaces the task manager, so that all tasks restart from the last checkpoint. */
+  public void failOver() throws Exception {
+    stopTaskManager();
+    startTaskManager();
+  }
+
+  void stopTaskManager() {
+    miniCluster.terminateTaskManager(taskManagerIndex++).join();
+  }
+
+  void startTaskManager() throws Exception {
+    miniCluster.startTaskManager();
+  }
+
+  public void waitUntilRunning(JobID job) {
+    Polling.waitUntil(
+        "all tasks of the job run",
+        TIMEOUT,
+        () -> {
+          AccessExecutionGraph graph = getGraph(job);
+          assertThat(graph.getState())
+              .as(() -> graph.getFailureInfo().getExceptionAsString())
+              .isNotEqualTo(JobStatus.FAILED);
+          return graph.getState() == JobStatus.RUNNING
+              && StreamSupport.stream(graph.getAllExecutionVertices().spliterator(), false)
+                  .map(AccessExecutionVertex::getExecutionState)
+                  .allMatch(
+                      state -> state == ExecutionState.RUNNING || state == ExecutionState.FINISHED);
+        });
+  }
+
+  void completeCheckpoint(JobID job) {
+    takeSnapshot(job, () -> miniCluster.triggerCheckpoint(job));
+  }
+
+  /** Returns the savepoint's path. {@code drain} ends the input first. */
+  @CanIgnoreReturnValue
+  public String stopWithSavepoint(JobID job, boolean drain) {
+    return takeSnapshot(job, () -> miniCluster.stopWithSavepoint(job, savepointDirectory, drain, SavepointFormatType.CANONICAL));
+  }
+
+  /** Unlike {@link #stopWithSavepoint}, it does not wait for asynchronous calls in flight. */
+  String cancelWithSavepoint(JobID job) {
+    return takeSnapshot(job, () -> miniCluster.triggerSavepoint(job, savepointDirectory, true, SavepointFormatType.CANONICAL));
+  }
+
+  /** Flink declines a snapshot while a source subtask without buckets is finishing. */
+  @CanIgnoreReturnValue
+  private String takeSnapshot(JobID job, Supplier<CompletableFuture<String>> trigger) {
+    for (int attempt = 1; ; attempt++) {
+      waitUntilRunning(job);
+      try {
+        return trigger.get().join();
+      } catch (CompletionException e) {
+        if (attempt == MAX_SNAPSHOT_ATTEMPTS || !(e.getCause() instanceof CheckpointException)) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+      }
+    }
+  }
+
+  /** Waits until the job has failed for good, and returns the stack trace. */
+  String waitForFailure(JobID job) {
+    Polling.waitUntil(
+        "the job has failed", TIMEOUT, () -> getGraph(job).getState() == JobStatus.FAILED);
+    return getGraph(job).getFailureInfo().getExceptionAsString();
+  }
+
+  private AccessExecutionGraph getGraph(JobID job) {
+    return miniCluster.getExecutionGraph(job).join();
+  }
+
+  @Override
+  public void close() {
+    miniCluster.closeAsync().join();
+  }
+}

@@ -1,0 +1,285 @@
+package io.lodestar.flink;
+
+import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
+import static io.lodestar.flink.FlinkCluster.submitJob;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.flink.sink.LodestarSink;
+import io.lodestar.flink.source.LodestarSource;
+import io.lodestar.flink.source.StartupMode;
+import io.lodestar.testkit.process.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.functions.AsyncScalarFunction;
+import org.apache.flink.table.functions.ScalarFunction;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row is deleted if it leaves the query's result, and never in the middle of an update. */
+@Timeout(600)
+class RetractionIT {
+  private static final int DELAYED_SKU = 2;
+  private static final int UNKNOWN_SKU = 3;
+  private static final int ORDER_COUNT = 8;
+
+  /** Exceeds every fixed delay in the sink, and several checkpoint intervals. */
+  private static final Duration UPDATE_DELAY = Duration.ofMillis(1500);
+
+  private static final CompletableFuture<Boolean> JOINED_DELAYED_SKU = new CompletableFuture<>();
+
+  private static TestCluster cluster;
+  private static int testIndex;
+  private static volatile CompletableFuture<Boolean> delayEnd;
+
+  private FlinkCluster flink;
+  private Table orders;
+  private String sink;
+
+  /** Returns its argument, but {@link #DELAYED_SKU} only when the test ends the delay. */
+  public static final class DelayValue extends AsyncScalarFunction {
+    public void eval(CompletableFuture<Integer> result, Integer sku) {
+      if (sku == DELAYED_SKU) {
+        var unused = delayEnd.thenRun(() -> result.complete(sku));
+      } else {
+        result.complete(sku);
+      }
+    }
+  }
+
+  /** Takes a value from each side of a join, so that the planner evaluates it after the join. */
+  public static final class RecordResult extends ScalarFunction {
+    public Integer eval(Integer leftSku, Integer rightSku) {
+      if (leftSku == DELAYED_SKU) {
+        JOINED_DELAYED_SKU.complete(true);
+      }
+      return rightSku;
+    }
+  }
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+    Table products = cluster.createTable("products", "sku INT, name STRING", "sku");
+    products.upsertRow(Row.of("sku", 1));
+    products.upsertRow(Row.of("sku", DELAYED_SKU));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables(@TempDir Path directory) throws Exception {
+    flink = new FlinkCluster(directory);
+    delayEnd = new CompletableFuture<>();
+    sink = "sink" + ++testIndex;
+    cluster.createTable(sink, "id INT, sku INT", "id");
+    orders = cluster.createTable("orders" + testIndex, "id INT, sku INT", "id");
+    createOrders(1).forEach(orders::upsertRow);
+  }
+
+  @AfterEach
+  void stopFlink() {
+    delayEnd.complete(true);
+    flink.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, p.sku FROM orders o JOIN products FOR SYSTEM_TIME AS OF o.now p ON p.sku = o.sku",
+        "SELECT id, sku FROM orders, UNNEST(ARRAY[1, 2]) AS known(k) WHERE k = sku ON CONFLICT DO DEDUPLICATE",
+        "SELECT id, MAX(sku) FROM (SELECT id + 0 * sku id, sku FROM orders WHERE sku < 3) GROUP BY id",
+        "SELECT id, p.sku FROM orders o JOIN products p ON p.sku = o.sku ON CONFLICT DO DEDUPLICATE"
+      })
+  void deletesOnlyRowsThatLoseTheirMatch(String query) {
+    startJob(query, Map.of());
+    cluster.waitForRows(sink, createOrders(1));
+
+    createOrders(2).forEach(orders::upsertRow);
+    cluster.waitForRows(sink, createOrders(2));
+    assertThat(readChangeTypes()).doesNotContain(ChangeType.DELETE);
+
+    createOrders(UNKNOWN_SKU).forEach(orders::upsertRow);
+    cluster.waitForRows(sink, Set.of());
+  }
+
+  @Test
+  void lateUpdateExposesNoDeleteAcrossCheckpointsFailoverAndRescaling() throws Exception {
+    String query = "SELECT id, delay_value(sku) FROM orders WHERE sku < 3";
+    JobID job = startJob(query, CHECKPOINTS);
+    cluster.waitForRows(sink, createOrders(1));
+
+    Row updated = Row.of("id", 1).withValue("sku", DELAYED_SKU);
+    orders.upsertRow(updated);
+    waitDuringDelay();
+    orders.upsertRow(Row.of("id", 0).withValue("sku", UNKNOWN_SKU));
+    flink.completeCheckpoint(job);
+    flink.failOver();
+    String savepoint = flink.cancelWithSavepoint(job);
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("parallelism.default", "3");
+    settings.put("execution.state-recovery.path", savepoint);
+    flink.completeCheckpoint(startJob(query, settings));
+    waitDuringDelay();
+    assertThat(cluster.scanRows(sink)).isEqualTo(createOrders(1));
+    delayEnd.complete(true);
+
+    Set<Row> expected = createOrders(1);
+    expected.removeIf(row -> (Integer) row.getValue("id") <= 1);
+    expected.add(updated);
+    cluster.waitForRows(sink, expected);
+    assertThat(readChangeTypes()).containsOnlyOnce(ChangeType.DELETE);
+  }
+
+  @Test
+  void inputWithoutProgressMarkersWaitsForCheckpointBeyondTimeout() throws Exception {
+    StreamExecutionEnvironment environment = createStreamEnvironment(CHECKPOINTS);
+    var address = new ClusterAddress(cluster.processes.getServers(), null, Duration.ofSeconds(1));
+    TableBinding source = cluster.getAddress().bindTable(orders.getInfo().name());
+    environment.disableOperatorChaining();
+    environment
+        .fromSource(
+            LodestarSource.forChanges(source, StartupMode.SNAPSHOT),
+            WatermarkStrategy.noWatermarks(),
+            "orders")
+        .filter(
+            row -> row.getInt(1) == DELAYED_SKU ? delayEnd.join() : row.getInt(1) != UNKNOWN_SKU)
+        .sinkTo(new LodestarSink(address.bindTable(sink)));
+    var unused = environment.executeAsync();
+    cluster.waitForRows(sink, createOrders(1));
+
+    createOrders(DELAYED_SKU).forEach(orders::upsertRow);
+    waitDuringDelay();
+    delayEnd.complete(true);
+    cluster.waitForRows(sink, createOrders(DELAYED_SKU));
+    assertThat(readChangeTypes()).doesNotContain(ChangeType.DELETE);
+
+    orders.deleteRow(Row.of("id", 0));
+    createOrders(UNKNOWN_SKU).forEach(orders::upsertRow);
+    cluster.waitForRows(sink, Set.of());
+  }
+
+  @Test
+  void endOfInputAppliesHeldRetractions() throws Exception {
+    StreamExecutionEnvironment environment = createStreamEnvironment(Map.of());
+    TableBinding binding = cluster.getAddress().bindTable(sink);
+    List<RowData> changes =
+        List.of(
+            GenericRowData.ofKind(RowKind.INSERT, 1, 1),
+            GenericRowData.ofKind(RowKind.INSERT, 2, 1),
+            GenericRowData.ofKind(RowKind.UPDATE_BEFORE, 1, 1),
+            GenericRowData.ofKind(RowKind.UPDATE_BEFORE, 2, 1),
+            GenericRowData.ofKind(RowKind.UPDATE_AFTER, 2, 2));
+    environment
+        .fromData(changes, InternalTypeInfo.of(binding.rowType()))
+        .sinkTo(new LodestarSink(binding));
+
+    environment.execute();
+
+    cluster.waitForRows(sink, Set.of(Row.of("id", 2).withValue("sku", 2)));
+    assertThat(readChangeTypes()).containsOnlyOnce(ChangeType.DELETE);
+  }
+
+  /** The first attempt joins two rows that, in the replay, never exist at the same time. */
+  @Test
+  void failoverLeavesNoTransientJoinResult() throws Exception {
+    Table offers = cluster.createTable("offers", "id INT, sku INT", "id");
+    Row stable = Row.of("id", 0).withValue("sku", 1);
+    Row shortLived = Row.of("id", ORDER_COUNT).withValue("sku", DELAYED_SKU);
+    offers.upsertRow(stable);
+    offers.upsertRow(shortLived);
+    orders.upsertRow(shortLived);
+    delayEnd.complete(true);
+    JobID job =
+        startJob(
+            "SELECT o.id, record_result(o.sku, f.sku) FROM (SELECT id, delay_value(sku) sku FROM orders) o"
+                + " JOIN offers f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
+            Map.of("execution.checkpointing.interval", "100d"));
+    JOINED_DELAYED_SKU.get();
+    Thread.sleep(UPDATE_DELAY.toMillis());
+
+    flink.stopTaskManager();
+    offers.deleteRow(Row.of("id", ORDER_COUNT));
+    delayEnd = new CompletableFuture<>();
+    flink.startTaskManager();
+    waitDuringDelay();
+    delayEnd.complete(true);
+    Polling.waitUntil(
+        "the sink has only the stable row",
+        Duration.ofMinutes(1),
+        () -> {
+          flink.completeCheckpoint(job);
+          return cluster.scanRows(sink).equals(Set.of(stable));
+        });
+  }
+
+  private JobID startJob(String query, Map<String, String> settings) {
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.createTemporarySystemFunction("delay_value", DelayValue.class);
+    environment.createTemporarySystemFunction("record_result", RecordResult.class);
+    environment.getConfig().set("table.exec.async-scalar.max-concurrent-operations", "100000");
+    environment.executeSql(
+        "CREATE TEMPORARY VIEW orders AS SELECT *, PROCTIME() now FROM " + orders.getInfo().name());
+    return submitJob(environment, "INSERT INTO " + sink + " " + query);
+  }
+
+  private StreamExecutionEnvironment createStreamEnvironment(Map<String, String> settings) {
+    return new StreamExecutionEnvironment(Configuration.fromMap(flink.getSettings(settings)))
+        .setParallelism(1);
+  }
+
+  private static void waitDuringDelay() throws InterruptedException {
+    Polling.waitUntil(
+        "an update is delayed", Duration.ofMinutes(2), () -> delayEnd.getNumberOfDependents() > 0);
+    Thread.sleep(UPDATE_DELAY.toMillis());
+  }
+
+  private static Set<Row> createOrders(int sku) {
+    return IntStream.range(0, ORDER_COUNT)
+        .mapToObj(id -> Row.of("id", id).withValue("sku", sku))
+        .collect(Collectors.toSet());
+  }
+
+  private List<ChangeType> readChangeTypes() {
+    List<ChangeType> types = new ArrayList<>();
+    try (var stream =
+        cluster
+            .client
+            .openTable(sink)
+            .openStream(StreamOptions.DEFAULT.withEnd(StreamEnd.CURRENT))) {
+      stream.forEachChange(change -> types.add(change.type()));
+    }
+    return types;
+  }
+}

@@ -1,0 +1,158 @@
+package io.lodestar.flink.random;
+
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.flink.TypeMapping;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Generates a query over the views {@code a} and {@code b}. */
+final class QueryGenerator {
+  /**
+   * A query whose result is unique in {@code key}.
+   *
+   * @param batchSql has a regular join where {@code streamingSql} has a lookup join
+   * @param isShuffled whether it has a regular join or an aggregate
+   */
+  record Query(String streamingSql, String batchSql, List<String> key, boolean isShuffled) {
+    boolean hasLookupJoin() {
+      return !streamingSql.equals(batchSql);
+    }
+  }
+
+  private static final String LOOKUP_CLAUSE = " FOR SYSTEM_TIME AS OF a.now";
+
+  private final RandomData data;
+  private final Schema left;
+  private final Schema right;
+  private final List<Column> inputColumns;
+
+  /** Columns that are unique and not null in the input of the select list, or empty. */
+  private final List<Column> inputKey;
+
+  /** {@code left} must have a column of each type in the primary key of {@code right}. */
+  QueryGenerator(RandomData data, Schema left, Schema right) {
+    this.data = data;
+    this.left = left;
+    this.right = right;
+    inputColumns = new ArrayList<>(left.getColumns());
+    inputKey = new ArrayList<>(getKeyColumns(left));
+  }
+
+  static List<Column> getKeyColumns(Schema schema) {
+    return schema.getPrimaryKey().stream()
+        .map(name -> schema.getColumn(schema.getColumnIndex(name)))
+        .toList();
+  }
+
+  Query generateQuery() {
+    boolean hasJoin = data.drawChance(0.7);
+    boolean isLookup = data.drawChance(0.5);
+    String from = "a" + (hasJoin ? drawJoin(isLookup) : "");
+    List<String> filters =
+        new ArrayList<>(List.of(data.drawChance(0.4) ? drawPredicate(inputColumns) : "TRUE"));
+    boolean isAggregate = inputKey.isEmpty() || data.drawChance(0.35);
+    List<String> key =
+        (isAggregate ? data.drawElements(inputColumns, data.drawCount(1, 2)) : inputKey)
+            .stream().map(Column::name).toList();
+    List<String> expressions = new ArrayList<>(key);
+    for (Column column : data.drawElements(inputColumns, data.drawCount(0, 4))) {
+      expressions.add(isAggregate ? drawAggregate(column) : drawScalar(column));
+    }
+    String grouping = "";
+    if (isAggregate) {
+      key.forEach(column -> filters.add(column + " IS NOT NULL"));
+      grouping =
+          " GROUP BY "
+              + String.join(", ", key)
+              + data.drawElement(
+                  List.of("", "", " HAVING COUNT(*) > 1", " HAVING MOD(COUNT(*), 2) = 1"));
+    }
+    String selectList =
+        data
+            .drawElements(
+                IntStream.range(0, expressions.size()).boxed().toList(), expressions.size())
+            .stream()
+            .map(index -> expressions.get(index) + " AS c" + index)
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT %s FROM %s WHERE %s%s"
+            .formatted(selectList, from, String.join(" AND ", filters), grouping);
+    return new Query(
+        sql,
+        sql.replace(LOOKUP_CLAUSE, ""),
+        data.drawElements(
+            IntStream.range(0, key.size()).mapToObj(index -> "c" + index).toList(), key.size()),
+        isAggregate || (hasJoin && !isLookup));
+  }
+
+  private String drawJoin(boolean isLookup) {
+    List<Column> rightKey = getKeyColumns(right);
+    int equalityCount =
+        data.drawCount(isLookup ? right.getBucketKeyColumnCount() : 1, rightKey.size());
+    List<String> conditions = new ArrayList<>();
+    for (Column column : rightKey.subList(0, equalityCount)) {
+      List<Column> candidates =
+          left.getColumns().stream().filter(other -> other.type().equals(column.type())).toList();
+      conditions.add(column.name() + " = " + data.drawElement(candidates).name());
+    }
+    inputColumns.addAll(right.getColumns());
+    if (data.drawChance(0.3)) {
+      conditions.add(
+          "(%s OR %s)"
+              .formatted(drawPredicate(left.getColumns()), drawPredicate(right.getColumns())));
+    }
+    String type = data.drawElement(List.of("INNER", "INNER", "LEFT", isLookup ? "INNER" : "FULL"));
+    boolean matchesManyRows = equalityCount < rightKey.size();
+    if (type.equals("FULL") || (type.equals("LEFT") && matchesManyRows)) {
+      inputKey.clear();
+    } else if (matchesManyRows) {
+      inputKey.addAll(rightKey);
+    }
+    return " %s JOIN b%s ON %s"
+        .formatted(type, isLookup ? LOOKUP_CLAUSE : "", String.join(" AND ", conditions));
+  }
+
+  private String drawPredicate(List<Column> columns) {
+    Column column = data.drawElement(columns);
+    if (column.type().equals(DataType.BYTES) || (column.nullable() && data.drawChance(0.3))) {
+      return column.name()
+          + (column.nullable() && data.drawChance(0.3) ? " IS NULL" : " IS NOT NULL");
+    }
+    return column.name()
+        + data.drawElement(List.of(" = ", " <> ", " <= ", " >= "))
+        + drawLiteral(column);
+  }
+
+  private String drawLiteral(Column column) {
+    String text = data.drawText(column.type());
+    return "CAST('%s' AS %s)"
+        .formatted(
+            column.type().equals(DataType.TIMESTAMP)
+                ? text.replace('T', ' ').replace("Z", "")
+                : text,
+            TypeMapping.toFlinkType(column).nullable());
+  }
+
+  private String drawScalar(Column column) {
+    return switch (data.drawCount(0, 5)) {
+      case 0 -> "CASE WHEN %s THEN %s END".formatted(drawPredicate(inputColumns), column.name());
+      case 1 -> column.type().isNumeric() ? column.name() + " + 1" : column.name() + " IS NULL";
+      default -> column.name();
+    };
+  }
+
+  private String drawAggregate(Column column) {
+    List<String> functions = new ArrayList<>(List.of("COUNT(*)", "COUNT(%s)"));
+    if (!column.type().equals(DataType.BYTES)) {
+      functions.addAll(List.of("COUNT(DISTINCT %s)", "MIN(%s)", "MAX(%s)"));
+    }
+    if (column.type().isNumeric()) {
+      functions.addAll(List.of("SUM(%s)", "SUM(%s)", "SUM(%s)"));
+    }
+    return data.drawElement(functions).formatted(column.name());
+  }
+}
