@@ -1,23 +1,23 @@
 package io.lodestar.flink;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.apache.flink.runtime.checkpoint.CheckpointException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.testkit.process.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.executiongraph.AccessExecutionGraph;
 import org.apache.flink.runtime.executiongraph.AccessExecutionVertex;
@@ -115,12 +115,20 @@ public final class FlinkCluster implements AutoCloseable {
   /** Returns the savepoint's path. {@code drain} ends the input first. */
   @CanIgnoreReturnValue
   public String stopWithSavepoint(JobID job, boolean drain) {
-    return takeSnapshot(job, () -> miniCluster.stopWithSavepoint(job, savepointDirectory, drain, SavepointFormatType.CANONICAL));
+    return takeSnapshot(
+        job,
+        () ->
+            miniCluster.stopWithSavepoint(
+                job, savepointDirectory, drain, SavepointFormatType.CANONICAL));
   }
 
   /** Unlike {@link #stopWithSavepoint}, it does not wait for asynchronous calls in flight. */
   String cancelWithSavepoint(JobID job) {
-    return takeSnapshot(job, () -> miniCluster.triggerSavepoint(job, savepointDirectory, true, SavepointFormatType.CANONICAL));
+    return takeSnapshot(
+        job,
+        () ->
+            miniCluster.triggerSavepoint(
+                job, savepointDirectory, true, SavepointFormatType.CANONICAL));
   }
 
   /** Flink declines a snapshot while a source subtask without buckets is finishing. */

@@ -1,9 +1,9 @@
 package io.lodestar.flink.sink;
 
-import io.lodestar.flink.InvalidJobStateException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableDefinition;
 import java.util.Arrays;
@@ -67,7 +67,8 @@ public final class LodestarSink
 
   /**
    * Overrides the default, which is {@link DeleteMode#ROW} if the sink writes all columns that the
-   * table had when it was bound. A job does not resume from a savepoint if that default has changed.
+   * table had when it was bound. A job does not resume from a savepoint if that default has
+   * changed.
    */
   public LodestarSink withDeleteMode(DeleteMode mode) {
     return new LodestarSink(binding, writtenFields, mode, buffering);
@@ -102,7 +103,8 @@ public final class LodestarSink
         if (deleteMode == null && state.deleteMode() != defaultMode) {
           throw new InvalidJobStateException(
               "the sink of table '%s' had the delete mode %s, but its columns now imply %s; set 'sink.delete-mode'"
-                  .formatted(table.name(), state.deleteMode(), defaultMode), null);
+                  .formatted(table.name(), state.deleteMode(), defaultMode),
+              null);
         }
       }
     }

@@ -1,22 +1,27 @@
 package io.lodestar.flink.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.stream.ChangeCursor;
+import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.RowDataCodec;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
+import io.lodestar.flink.TableDefinition;
 import io.lodestar.flink.source.FetchedBatch.Element;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,8 +57,11 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   private final Deque<BucketSplit> waitingSplits = new ArrayDeque<>();
   private final List<BucketSplit> scannedSplits = new ArrayList<>();
 
-  /** The next offsets of the buckets past their snapshot, as of the opening of the stream. */
-  private final Map<Integer, Long> streamPositions = new TreeMap<>();
+  /** The splits that are past their snapshot, by bucket, as of the opening of the stream. */
+  private final Map<Integer, BucketSplit> streamedSplits = new TreeMap<>();
+
+  /** The epochs in which the splits were assigned, by bucket. */
+  private final int[] assignedEpochs;
 
   private @Nullable ScanReader scan;
   private @Nullable ChangeStream stream;
@@ -61,6 +69,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   BucketFetcher(TableBinding binding, boolean followsChanges) {
     connection = binding.connect();
     codec = connection.codec();
+    assignedEpochs = new int[connection.table().getInfo().bucketCount()];
     this.followsChanges = followsChanges;
   }
 
@@ -69,12 +78,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
     checkArgument(change instanceof SplitsAddition, "unsupported change of splits: %s", change);
     TableInfo table = connection.table().getInfo();
     for (BucketSplit split : change.splits()) {
-      checkState(
-          split.tableUuid().equals(table.uuid()),
-          "the job's offsets belong to table %s, but '%s' was created again as %s",
-          split.tableUuid(),
-          table.name(),
-          table.uuid());
+      TableDefinition.checkSameTable(table.name(), split.tableUuid(), table.uuid());
+      assignedEpochs[split.bucket()] = split.epoch();
       waitingSplits.add(split);
     }
     closeStream();
@@ -82,13 +87,27 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
 
   @Override
   public FetchedBatch fetch() {
+    try {
+      return fetchBatch();
+    } catch (LodestarException e) {
+      if (e.getCode() != ErrorCode.FAILED_PRECONDITION) {
+        throw e;
+      }
+      throw new InvalidJobStateException(
+          "the job cannot continue in table '%s': %s"
+              .formatted(connection.table().getInfo().name(), e.getMessage()),
+          e);
+    }
+  }
+
+  private FetchedBatch fetchBatch() {
     var batch = new FetchedBatch();
     if (scan == null) {
       openNextScan(batch);
     }
     if (scan != null) {
       fetchRows(scan, batch);
-    } else if (!streamPositions.isEmpty()) {
+    } else if (!streamedSplits.isEmpty()) {
       fetchChanges(batch);
     }
     return batch;
@@ -115,7 +134,14 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
           IntStream.range(0, codec.getFieldNames().size()).mapToObj(codec::getColumn).toList();
       Table table = connection.table();
       scan =
-          new ScanReader(table, new ScanSplit(table.getInfo().uuid(), columns, List.of(), ranges));
+          new ScanReader(
+              table,
+              new ScanSplit(
+                  table.getInfo().uuid(),
+                  columns,
+                  List.of(),
+                  ranges,
+                  BucketSplit.getStreamStart(scannedSplits).getEpochs()));
     }
   }
 
@@ -131,13 +157,18 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       RowData row = codec.decodeRow(rows.getRowReader(), RowKind.INSERT);
       batch.addElement(
           new Element(
-              rows.getBucket(), rows.getVersion(), rows.getTimestampMicros() / 1000, null, row));
+              rows.getBucket(),
+              assignedEpochs[rows.getBucket()],
+              rows.getVersion(),
+              rows.getTimestampMicros() / 1000,
+              null,
+              row));
     }
   }
 
   private void finishSnapshot(BucketSplit split, FetchedBatch batch) {
     if (followsChanges) {
-      streamPositions.put(split.bucket(), Math.max(split.position(), split.snapshotEndOffset()));
+      streamedSplits.put(split.bucket(), split);
     } else {
       batch.finishedSplits().add(split.splitId());
     }
@@ -150,11 +181,19 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               .table()
               .openStream(
                   StreamOptions.DEFAULT
-                      .withStart(new StreamStart.AtOffsets(streamPositions))
+                      .withStart(
+                          new StreamStart.AtOffsets(
+                              BucketSplit.getStreamStart(streamedSplits.values())))
                       .withColumns(codec.getFieldNames()));
     }
     ChangeCursor change = stream.poll(POLL_TIMEOUT);
+    int bucket = -1;
+    int epoch = 0;
     while (change.next()) {
+      if (change.getBucket() != bucket) {
+        bucket = change.getBucket();
+        epoch = requireNonNull(stream.getEpoch(bucket));
+      }
       RowData before = null;
       RowData row;
       if (change.getType() == ChangeType.UPDATE) {
@@ -169,17 +208,18 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       }
       batch.addElement(
           new Element(
-              change.getBucket(),
-              change.getOffset(),
-              change.getTimestampMicros() / 1000,
-              before,
-              row));
+              bucket, epoch, change.getOffset(), change.getTimestampMicros() / 1000, before, row));
     }
   }
 
   private void closeStream() {
     if (stream != null) {
-      streamPositions.putAll(stream.getPositions());
+      TablePosition position = stream.getPositions();
+      streamedSplits.replaceAll(
+          (bucket, split) ->
+              split.withPosition(
+                  requireNonNull(position.getEpochs().get(bucket)),
+                  requireNonNull(position.get(bucket))));
       stream.close();
       stream = null;
     }

@@ -21,10 +21,12 @@ final class BucketSourceReader
 
   static final class SplitState {
     private final BucketSplit split;
+    private int epoch;
     private long position;
 
     private SplitState(BucketSplit split) {
       this.split = split;
+      epoch = split.epoch();
       position = split.position();
     }
   }
@@ -70,6 +72,7 @@ final class BucketSourceReader
       output.collect(element.before(), element.timestampMillis());
     }
     output.collect(element.row(), element.timestampMillis());
+    state.epoch = element.epoch();
     state.position = element.offset() + 1;
   }
 
@@ -80,7 +83,7 @@ final class BucketSourceReader
 
   @Override
   protected BucketSplit toSplitType(String splitId, SplitState state) {
-    return state.split.withPosition(state.position);
+    return state.split.withPosition(state.epoch, state.position);
   }
 
   @Override

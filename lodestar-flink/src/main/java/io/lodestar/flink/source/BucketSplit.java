@@ -1,5 +1,9 @@
 package io.lodestar.flink.source;
 
+import static java.util.stream.Collectors.toMap;
+
+import io.lodestar.client.stream.TablePosition;
+import java.util.Collection;
 import java.util.UUID;
 import org.apache.flink.api.connector.source.SourceSplit;
 
@@ -9,8 +13,11 @@ import org.apache.flink.api.connector.source.SourceSplit;
  * <p>Below {@code snapshotEndOffset}, {@code position} is the least version of the snapshot's rows
  * still to be emitted, which a scan returns in version order. From there on it is the offset of the
  * next change. So one number resumes either phase exactly.
+ *
+ * @param epoch the bucket's epoch in which both offsets were valid
  */
-public record BucketSplit(UUID tableUuid, int bucket, long position, long snapshotEndOffset)
+public record BucketSplit(
+    UUID tableUuid, int bucket, int epoch, long position, long snapshotEndOffset)
     implements SourceSplit {
   @Override
   public String splitId() {
@@ -21,8 +28,20 @@ public record BucketSplit(UUID tableUuid, int bucket, long position, long snapsh
     return Integer.toString(bucket);
   }
 
-  BucketSplit withPosition(long newPosition) {
-    return new BucketSplit(tableUuid, bucket, newPosition, snapshotEndOffset);
+  BucketSplit withPosition(int newEpoch, long newPosition) {
+    return new BucketSplit(tableUuid, bucket, newEpoch, newPosition, snapshotEndOffset);
+  }
+
+  /** Returns where the streams of {@code splits}, all of one table, continue. */
+  static TablePosition getStreamStart(Collection<BucketSplit> splits) {
+    return TablePosition.of(
+        splits.iterator().next().tableUuid(),
+        splits.stream()
+            .collect(
+                toMap(
+                    BucketSplit::bucket,
+                    split -> Math.max(split.position, split.snapshotEndOffset))),
+        splits.stream().collect(toMap(BucketSplit::bucket, BucketSplit::epoch)));
   }
 
   boolean isInSnapshot() {

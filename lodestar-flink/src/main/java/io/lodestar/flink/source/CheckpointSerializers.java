@@ -8,7 +8,7 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /** The formats of the source's state in checkpoints and savepoints. */
 final class CheckpointSerializers {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   static final SimpleVersionedSerializer<BucketSplit> SPLIT =
       new StateSerializer<>(
@@ -34,14 +34,17 @@ final class CheckpointSerializers {
   private static void writeSplit(BucketSplit split, ByteWriter output) {
     StateSerializer.writeUuid(split.tableUuid(), output);
     output.writeVarInt(split.bucket());
+    output.writeVarInt(split.epoch());
     output.writeVarLong(split.position());
     output.writeVarLong(split.snapshotEndOffset());
   }
 
+  /** Version 1 has no epoch. Epoch 0 makes its offsets fail if any epoch began below them. */
   private static BucketSplit readSplit(int version, ByteReader input) {
     return new BucketSplit(
         StateSerializer.readUuid(input),
         input.readVarInt(),
+        version == 1 ? 0 : input.readVarInt(),
         input.readVarLong(),
         input.readVarLong());
   }

@@ -17,7 +17,12 @@ final class FetchedBatch implements RecordsWithSplitIds<FetchedBatch.Element> {
    * @param before the before-image of an update, which is emitted together with {@code row}
    */
   record Element(
-      int bucket, long offset, long timestampMillis, @Nullable RowData before, RowData row) {}
+      int bucket,
+      int epoch,
+      long offset,
+      long timestampMillis,
+      @Nullable RowData before,
+      RowData row) {}
 
   private final List<Element> elements = new ArrayList<>();
   private final Set<String> finishedSplitIds = new HashSet<>();

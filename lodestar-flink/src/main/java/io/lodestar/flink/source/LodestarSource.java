@@ -7,6 +7,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
@@ -143,18 +144,23 @@ public final class LodestarSource
     try (TableConnection connection = binding.connect()) {
       Table table = connection.table();
       UUID uuid = table.getInfo().uuid();
-      return resolveOffsets(table).entrySet().stream()
+      TablePosition start = resolveOffsets(table);
+      Map<Integer, Integer> epochs = start.getEpochs();
+      return start.entrySet().stream()
           .map(
               offset ->
-                  mode == StartupMode.SNAPSHOT
-                      ? new BucketSplit(uuid, offset.getKey(), 0, offset.getValue())
-                      : new BucketSplit(uuid, offset.getKey(), offset.getValue(), 0))
+                  new BucketSplit(
+                      uuid,
+                      offset.getKey(),
+                      requireNonNull(epochs.get(offset.getKey())),
+                      mode == StartupMode.SNAPSHOT ? 0 : offset.getValue(),
+                      mode == StartupMode.SNAPSHOT ? offset.getValue() : 0))
           .toList();
     }
   }
 
   /** Returns each bucket's first offset to stream, which is also where its snapshot ends. */
-  private Map<Integer, Long> resolveOffsets(Table table) {
+  private TablePosition resolveOffsets(Table table) {
     return switch (mode) {
       case SNAPSHOT ->
           (time == null ? table.newScan() : table.newScan().asOfTime(time)).plan().getEndOffsets();
@@ -164,7 +170,7 @@ public final class LodestarSource
     };
   }
 
-  private static Map<Integer, Long> resolveStart(Table table, StreamStart start) {
+  private static TablePosition resolveStart(Table table, StreamStart start) {
     try (ChangeStream stream =
         table.openStream(StreamOptions.DEFAULT.withStart(start).withColumns(List.of()))) {
       return stream.getStartOffsets();

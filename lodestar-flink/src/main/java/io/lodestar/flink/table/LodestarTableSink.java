@@ -24,10 +24,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
   /** Null when a compiled plan is loaded, because the planner then does not tell it. */
   private @Nullable ChangelogMode inputMode;
 
-  LodestarTableSink(
-      TableBinding binding,
-      @Nullable DeleteMode deleteMode,
-      Buffering buffering) {
+  LodestarTableSink(TableBinding binding, @Nullable DeleteMode deleteMode, Buffering buffering) {
     this.binding = binding;
     this.deleteMode = deleteMode;
     this.buffering = buffering;

@@ -1,6 +1,5 @@
 package io.lodestar.flink.random;
 
-import org.apache.flink.api.common.functions.FlatMapFunction;
 import io.lodestar.client.Row;
 import io.lodestar.core.schema.Column;
 import io.lodestar.flink.TypeMapping;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.flink.api.common.functions.FlatMapFunction;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.DataTypes;
@@ -35,8 +35,10 @@ final class BatchOracle {
                 .toList());
     var rows = model.getRows().stream().map(row -> toFlinkRow(row, columns)).toList();
     // fromData fails on an empty collection.
-    FlatMapFunction<Integer, org.apache.flink.types.Row> emitter = (unused, output) -> rows.forEach(output::collect);
-    tables.createTemporaryView(name, streams.fromData(0).flatMap(emitter, ExternalTypeInfo.of(rowType.notNull())));
+    FlatMapFunction<Integer, org.apache.flink.types.Row> emitter =
+        (unused, output) -> rows.forEach(output::collect);
+    tables.createTemporaryView(
+        name, streams.fromData(0).flatMap(emitter, ExternalTypeInfo.of(rowType.notNull())));
   }
 
   List<Row> runQuery(String sql) throws Exception {

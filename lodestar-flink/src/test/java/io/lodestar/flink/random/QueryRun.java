@@ -134,7 +134,10 @@ final class QueryRun {
   private void startJob(Map<String, String> overrides) {
     settings.put("parallelism.default", String.valueOf(data.drawCount(1, 3)));
     TableEnvironment environment = createEnvironment(overrides);
-    String statement = "INSERT INTO sink " + (addedSinkColumns.isEmpty() ? "" : "/*+ OPTIONS('sink.delete-mode' = 'row') */ ") + query.streamingSql();
+    String statement =
+        "INSERT INTO sink "
+            + (addedSinkColumns.isEmpty() ? "" : "/*+ OPTIONS('sink.delete-mode' = 'row') */ ")
+            + query.streamingSql();
     try {
       job = FlinkCluster.submitJob(environment, statement + conflictClause);
     } catch (ValidationException e) {

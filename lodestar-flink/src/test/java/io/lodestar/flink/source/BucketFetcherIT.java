@@ -90,9 +90,11 @@ class BucketFetcherIT {
     for (Element element : elements.subList(0, count)) {
       RowData row = element.row();
       histories
-          .computeIfAbsent(row.getInt(0), _ -> new ArrayList<>())
+          .computeIfAbsent(row.getInt(0), id -> new ArrayList<>())
           .add(row.getRowKind().shortString() + row.getLong(1));
-      splits.compute(element.bucket(), (_, split) -> split.withPosition(element.offset() + 1));
+      splits.compute(
+          element.bucket(),
+          (bucket, split) -> split.withPosition(element.epoch(), element.offset() + 1));
     }
   }
 

@@ -1,0 +1,216 @@
+package io.lodestar.flink;
+
+import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.schema.Column;
+import io.lodestar.testkit.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.flink.api.common.JobID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restarted or resumed job continues as it was planned, or fails. */
+@Timeout(600)
+class RecoveryIT {
+  /** Savepoints of jobs that had read the first 20 rows of {@link #createRows} from the table. */
+  private static final Path FIXTURES = Path.of("src/test/fixtures/0.2.0");
+
+  private static final String COLUMNS = "id INT, units BIGINT";
+  private static final String COPY =
+      "INSERT INTO stock_copy (id, units) SELECT * FROM stock WHERE units >= 0";
+
+  @TempDir private Path directory;
+  private TestCluster cluster;
+  private FlinkCluster flink;
+  private Table stock;
+
+  @BeforeEach
+  void startClusters() throws Exception {
+    cluster = new TestCluster(directory.resolve("cluster"));
+    flink = new FlinkCluster(directory.resolve("savepoints"));
+    stock = cluster.createTable("stock", COLUMNS, "id");
+    cluster.createTable("stock_copy", COLUMNS, "id");
+  }
+
+  @AfterEach
+  void stopClusters() {
+    flink.close();
+    cluster.close();
+  }
+
+  @Test
+  void sinkKeepsDeletingRowsAfterColumnIsAdded() throws Exception {
+    createRows(2).forEach(stock::upsertRow);
+    JobID job = startJob(COPY, CHECKPOINTS);
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(2)));
+
+    cluster.client.getAdmin().addColumn("stock_copy", Column.parse("note STRING"));
+    flink.failOver();
+    stock.deleteRow(Row.of("id", 1));
+    cluster.waitForRows("stock_copy", Set.of(createRow(0, 0).withValue("note", null)));
+
+    String savepoint = flink.stopWithSavepoint(job, false);
+    stock.deleteRow(Row.of("id", 0));
+    assertThat(flink.waitForFailure(resumeJob(COPY, savepoint))).contains("set 'sink.delete-mode'");
+    resumeJob(COPY.replace("(id", "/*+ OPTIONS('sink.delete-mode' = 'row') */ (id"), savepoint);
+    cluster.waitForRows("stock_copy", Set.of());
+  }
+
+  @Test
+  void jobFailsWithoutRestartsIfAnyOfItsTablesIsCreatedAgain() {
+    String statement =
+        "INSERT INTO stock_copy SELECT s.id, COALESCE(p.units, s.units) FROM (SELECT *, PROCTIME() now FROM stock) s"
+            + " LEFT JOIN packs FOR SYSTEM_TIME AS OF s.now p ON p.id = s.id";
+    cluster.createTable("packs", COLUMNS, "id");
+    for (String table : List.of("packs", "stock_copy", "stock")) {
+      Row row = createRow(0, table.length());
+      stock.upsertRow(row);
+      JobID job = startJob(statement, CHECKPOINTS);
+      cluster.waitForRows("stock_copy", Set.of(row));
+
+      recreateTable(table);
+      cluster.client.openTable("stock").upsertRow(row);
+
+      assertThat(flink.waitForFailure(job)).contains("'" + table + "' was created again");
+    }
+  }
+
+  @Test
+  void savepointDoesNotResumeInRecreatedSinkOrRestoredSource() {
+    createRows(2).forEach(stock::upsertRow);
+    JobID job = startJob(COPY, Map.of());
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(2)));
+    String savepoint = flink.stopWithSavepoint(job, false);
+
+    cluster.client.getAdmin().restoreTable("restored", "stock", null, 0);
+    assertThat(
+            flink.waitForFailure(resumeJob(COPY.replace("FROM stock", "FROM restored"), savepoint)))
+        .contains("the job belongs to table " + stock.getInfo().uuid());
+    recreateTable("stock_copy");
+    assertThat(flink.waitForFailure(resumeJob(COPY, savepoint)))
+        .contains("'stock_copy' was created again");
+  }
+
+  @Test
+  void jobFailsIfEpochBeganBelowItsOffsets() throws Exception {
+    createRows(1).forEach(stock::upsertRow);
+    JobID job = startJob(COPY, CHECKPOINTS);
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(1)));
+    cluster.processes.stopBlobStore();
+    cluster.processes.stopNode(3);
+    createRows(20).forEach(stock::upsertRow);
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(20)));
+    flink.completeCheckpoint(job);
+    flink.stopTaskManager();
+
+    List.of(1, 2).forEach(cluster.processes::killNode);
+    cluster.processes.startBlobStore();
+    cluster.processes.startNode(3);
+    List.of(1, 2).forEach(this::removeLostNode);
+    assertThat(stock.lookupRow(Row.of("id", 1))).as("the writes are lost").isEmpty();
+    createRows(40).forEach(stock::upsertRow);
+    flink.startTaskManager();
+
+    assertThat(flink.waitForFailure(job)).contains("was recovered after the loss of replicas");
+    assertThat(flink.waitForFailure(resumeFixture("filter", "")))
+        .contains("was recovered after the loss of replicas");
+  }
+
+  @Test
+  void resumesSavepointsOfEarlierRelease() throws Exception {
+    createRows(20).forEach(stock::upsertRow);
+    Row added = createRow(20, 1);
+    stock.upsertRow(added);
+
+    checkFixtureWrites("filter", "", added);
+    checkFixtureWrites("aggregate", "", createRow(0, 91));
+    checkFixtureWrites("lookup", "/*+ OPTIONS('sink.buffering' = 'none') */", added);
+  }
+
+  private void checkFixtureWrites(String fixture, String sinkHint, Row expected)
+      throws IOException {
+    JobID job = resumeFixture(fixture, sinkHint);
+    cluster.waitForRows(fixture + "_result", Set.of(expected));
+    flink.stopWithSavepoint(job, false);
+  }
+
+  /** No new table can have the UUID in a fixture, so a copy of the fixture gets the table's. */
+  private JobID resumeFixture(String fixture, String sinkHint) throws IOException {
+    byte[] metadata = Files.readAllBytes(FIXTURES.resolve(fixture).resolve("_metadata"));
+    byte[] oldUuid =
+        encodeUuid(UUID.fromString(Files.readString(FIXTURES.resolve("table-uuid.txt")).strip()));
+    byte[] newUuid = encodeUuid(stock.getInfo().uuid());
+    for (int offset; (offset = Bytes.indexOf(metadata, oldUuid)) >= 0; ) {
+      System.arraycopy(newUuid, 0, metadata, offset, newUuid.length);
+    }
+    Path savepoint = Files.createDirectory(directory.resolve(fixture));
+    Files.write(savepoint.resolve("_metadata"), metadata);
+    cluster.createTable(fixture + "_result", COLUMNS, "id");
+    return resumeJob(
+        "INSERT INTO %s_result %s %s"
+            .formatted(
+                fixture,
+                sinkHint,
+                Files.readString(FIXTURES.resolve(fixture).resolve("query.sql"))),
+        savepoint.toUri().toString());
+  }
+
+  private static byte[] encodeUuid(UUID uuid) {
+    var output = new ByteWriter();
+    StateSerializer.writeUuid(uuid, output);
+    return output.toByteArray();
+  }
+
+  private JobID startJob(String statement, Map<String, String> settings) {
+    return FlinkCluster.submitJob(
+        cluster.createEnvironment(flink.getSettings(settings)), statement);
+  }
+
+  private JobID resumeJob(String statement, String savepoint) {
+    return startJob(statement, Map.of("execution.state-recovery.path", savepoint));
+  }
+
+  private void recreateTable(String name) {
+    cluster.client.getAdmin().dropTable(name);
+    cluster.createTable(name, COLUMNS, "id");
+  }
+
+  private void removeLostNode(int nodeId) {
+    Polling.waitUntil(
+        "node " + nodeId + " is declared lost",
+        Duration.ofMinutes(2),
+        () -> {
+          try {
+            cluster.client.getAdmin().removeLostNode(nodeId);
+            return true;
+          } catch (LodestarException e) {
+            return false;
+          }
+        });
+  }
+
+  private static List<Row> createRows(int count) {
+    return IntStream.range(0, count).mapToObj(id -> createRow(id, id)).toList();
+  }
+
+  private static Row createRow(int id, long units) {
+    return Row.of("id", id).withValue("units", units);
+  }
+}
