@@ -68,6 +68,7 @@ public final class RandomRun {
             && nodeCount > 3;
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
     boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
+    boolean shiftsClocks = seed % 100 >= 48 && seed % 100 <= 55;
     boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
     boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
     boolean losesMajority =
@@ -80,6 +81,10 @@ public final class RandomRun {
     if (fillsDisks) {
       settings.putAll(FullDisks.SETTINGS);
       settings.put("index.memory", pick(random, "512KiB", "64MiB"));
+    }
+    if (shiftsClocks) {
+      kinds.remove(FaultKind.CLOCK_JUMP);
+      kinds.add(FaultKind.LEADERSHIP_TRANSFER);
     }
     if (losesMajority) {
       // A move in progress could leave a group with no survivor.
@@ -124,6 +129,8 @@ public final class RandomRun {
         new CutLinks(cluster, workload).run(shape);
       }
       var load = new RandomLoad(simulation, workload, shape);
+      Optional<ClockFaults> clocks =
+          shiftsClocks ? Optional.of(new ClockFaults(cluster, workload, kinds)) : Optional.empty();
       faults =
           new FaultSchedule(
               cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
@@ -134,6 +141,7 @@ public final class RandomRun {
       faults.stop();
       simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
       load.stop();
+      clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       nameReuse.ifPresent(NameReuse::verify);
     } catch (RuntimeException | AssertionError e) {

@@ -50,6 +50,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithWrongClocksKeepThePromises() {
+    LongStream.range(48, 56).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
