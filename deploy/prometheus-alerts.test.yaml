@@ -11,6 +11,8 @@ tests:
       - {series: 'lodestar_history_lag_seconds{table="stock"}', values: 40x20 200x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
+      - {series: lodestar_clock_offset_seconds, values: 0.01x20 -30x20}
+      - {series: lodestar_clock_verified, values: 1x20 0x20}
       - {series: lodestar_wal_full, values: 0x20 1x20}
       - {series: lodestar_disk_free_bytes, values: 50x20 10x20}
       - {series: lodestar_disk_total_bytes, values: 100x41}
@@ -25,5 +27,7 @@ tests:
           - {labels: '{alertname="LodestarNodesDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
+          - {labels: '{alertname="LodestarClockWrong"}', value: 1}
+          - {labels: '{alertname="LodestarClockUnverified"}', value: 1}
           - {labels: '{alertname="LodestarWalFull"}', value: 1}
           - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}

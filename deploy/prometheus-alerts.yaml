@@ -44,6 +44,20 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} are recovering without a leader; 'lodestar node list' names the nodes that they wait for."
 
+      - alert: LodestarClockWrong
+        expr: abs(lodestar_clock_offset_seconds) > 0.25
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster time by {{ $value | humanizeDuration }}."
+
+      - alert: LodestarClockUnverified
+        expr: lodestar_clock_verified == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} finds no majority of clocks that agree, so its changes cannot be read by time."
+
       - alert: LodestarWalFull
         expr: lodestar_wal_full > 0
         labels: {severity: critical}

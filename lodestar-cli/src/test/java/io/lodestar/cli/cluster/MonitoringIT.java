@@ -52,6 +52,7 @@ class MonitoringIT {
       assertThat(sumValues(lines, "lodestar_writes_total")).isGreaterThanOrEqualTo(300);
       assertThat(sumValues(lines, "lodestar_lookups_total")).isGreaterThanOrEqualTo(300);
       assertThat(sumValues(lines, "lodestar_lookup_latency_seconds_count")).isPositive();
+      assertThat(sumValues(lines, "lodestar_clock_verified")).isPositive();
       assertThat(sumValues(lines, "lodestar_history_lag_seconds{table=\"stock\"}")).isPositive();
       assertThat(sumValues(lines, "lodestar_buckets{health=\"healthy\",table=\"stock\"}"))
           .isEqualTo(6);
