@@ -8,6 +8,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,7 +166,10 @@ public final class Admin {
         .thenApplyAsync(context::updateTableInfo, context.getLoop());
   }
 
-  /** Sets the named options and keeps the others. An empty value removes its option. */
+  /**
+   * Sets the named options and keeps the others. An empty value removes its option. Throws {@link
+   * UnconfirmedExpiryException} for a retention that would expire existing history.
+   */
   @CanIgnoreReturnValue
   public TableInfo setTableOptions(String table, Map<String, String> options) {
     return context.await(() -> setTableOptionsAsync(table, options));
@@ -172,10 +177,18 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> setTableOptionsAsync(
       String table, Map<String, String> options) {
-    return changeTable(
-        AdminRpcs.SET_TABLE_OPTIONS,
-        table,
-        (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
+    return changeOptions(table, options, /* expiryConfirmed= */ false);
+  }
+
+  /** Like {@link #setTableOptions}, but a shorter retention may delete existing history. */
+  @CanIgnoreReturnValue
+  public TableInfo setTableOptionsAndExpireHistory(String table, Map<String, String> options) {
+    return context.await(() -> setTableOptionsAndExpireHistoryAsync(table, options));
+  }
+
+  public CompletableFuture<TableInfo> setTableOptionsAndExpireHistoryAsync(
+      String table, Map<String, String> options) {
+    return changeOptions(table, options, /* expiryConfirmed= */ true);
   }
 
   /** Returns the tables that the caller may read or write, by name. */
@@ -252,8 +265,32 @@ public final class Admin {
     return result;
   }
 
+  private CompletableFuture<TableInfo> changeOptions(
+      String table, Map<String, String> options, boolean expiryConfirmed) {
+    String retention = options.get(RetentionOption.NAME);
+    return changeTable(
+        AdminRpcs.SET_TABLE_OPTIONS,
+        table,
+        () ->
+            expiryConfirmed || retention == null || retention.isEmpty()
+                ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                : context
+                    .openTable(table)
+                    .thenCompose(opened -> ExpiryCheck.checkRetention(opened, retention)),
+        (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
+  }
+
   private <Q> CompletableFuture<TableInfo> changeTable(
       RpcMethod<Q, TableInfo> method, String table, TableRequestFactory<Q> factory) {
+    return changeTable(
+        method, table, () -> CompletableFuture.completedFuture(Empty.INSTANCE), factory);
+  }
+
+  private <Q> CompletableFuture<TableInfo> changeTable(
+      RpcMethod<Q, TableInfo> method,
+      String table,
+      Supplier<CompletableFuture<Empty>> precondition,
+      TableRequestFactory<Q> factory) {
     return withGeneration(
         table,
         generation -> {
@@ -262,8 +299,12 @@ public final class Admin {
             throw new LodestarException(
                 ErrorCode.NOT_FOUND, "table '" + table + "' does not exist");
           }
-          return context.callMutation(
-              method, id -> factory.createRequest(id, uuid, generation.version()));
+          return precondition
+              .get()
+              .thenCompose(
+                  unused ->
+                      context.callMutation(
+                          method, id -> factory.createRequest(id, uuid, generation.version())));
         });
   }
 

@@ -1,19 +1,13 @@
 package io.lodestar.history;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.units.Units;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 
 /** The table option {@code retention}: for how long changes stay readable. */
 public record Retention(long micros) {
-  public static final String OPTION = "retention";
-  public static final Retention FOREVER = new Retention(Long.MAX_VALUE);
-
-  private static final Duration MIN_DURATION = Duration.ofSeconds(1);
+  public static final String OPTION = RetentionOption.NAME;
+  public static final Retention FOREVER = new Retention(RetentionOption.FOREVER_MICROS);
 
   /**
    * The limit up to which changes may be removed. It has two conditions, so that no wall clock
@@ -27,20 +21,12 @@ public record Retention(long micros) {
   }
 
   public static Retention of(TableInfo table) {
-    String text = table.options().get(OPTION);
-    // Release 0.2.0 stored values such as 6M, of which neither meaning is safe to assume.
-    return text == null || Units.isAmbiguousDuration(text) ? FOREVER : parse(text);
+    return new Retention(RetentionOption.getMicros(table));
   }
 
-  /** Parses a duration such as {@code 30d}, or {@code forever}. */
   @CanIgnoreReturnValue
   public static Retention parse(String text) {
-    if (text.equals("forever")) {
-      return FOREVER;
-    }
-    Duration duration = Units.parseDuration(text);
-    checkArgument(duration.compareTo(MIN_DURATION) >= 0, "retention '%s' is below 1s", text);
-    return new Retention(TimeUnit.MICROSECONDS.convert(duration));
+    return new Retention(RetentionOption.parseMicros(text));
   }
 
   public Cutoff getCutoff(long nowMicros, long clusterAgeMicros) {

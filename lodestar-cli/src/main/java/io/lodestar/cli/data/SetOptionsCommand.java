@@ -1,12 +1,18 @@
 package io.lodestar.cli.data;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code lodestar table set}. */
 @Command(name = "set", description = "Sets table options. An empty value removes its option.")
@@ -18,8 +24,19 @@ final class SetOptionsCommand extends NamedTableSubcommand {
       description = "Such as retention=90d.")
   Map<String, String> options = new TreeMap<>();
 
+  @Option(names = "--yes", description = "Confirms a retention that expires existing history.")
+  boolean confirmed;
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
   @Override
   List<TableInfo> execute(Lodestar client) {
-    return List.of(client.getAdmin().setTableOptions(name, options));
+    try {
+      return List.of(client.getAdmin().setTableOptions(name, options));
+    } catch (UnconfirmedExpiryException e) {
+      checkArgument(confirmed, "%s; add --yes to confirm", e.getEffect());
+      spec.commandLine().getErr().println(e.getEffect());
+      return List.of(client.getAdmin().setTableOptionsAndExpireHistory(name, options));
+    }
   }
 }

@@ -60,6 +60,26 @@ class DataCommandsIT {
   }
 
   @Test
+  void retentionThatExpiresHistoryNeedsConfirmation() throws InterruptedException {
+    createTable("aging", "id INT", "id", 2);
+    run("", "table", "set", "aging", "retention=90d").expectExitCode(0);
+    write("aging", "{`op`:`upsert`,`row`:{`id`:1}}", "{`op`:`upsert`,`row`:{`id`:2}}")
+        .expectExitCode(0);
+    run("", "table", "set", "aging", "retention=30d").expectExitCode(0);
+    Thread.sleep(1100);
+
+    assertThat(run("", "table", "set", "aging", "retention=6M", "--yes").expectExitCode(2).err())
+        .contains("months or minutes");
+    assertThat(run("", "table", "set", "aging", "retention=1s").expectExitCode(2).err())
+        .contains("2 of its 2 changes", "--yes");
+    assertThat(run("", "table", "describe", "aging").out()).contains("30d");
+    CliRun confirmed = run("", "table", "set", "aging", "retention=1s", "--yes").expectExitCode(0);
+    assertThat(confirmed.err()).contains("2 of its 2 changes");
+    assertThat(confirmed.out()).contains("1s");
+    run("", "table", "set", "aging", "retention=1001ms").expectExitCode(0);
+  }
+
+  @Test
   void everyTypeRoundTripsAsKeyAndValueThroughHotAndColdViews() {
     String columns =
         "b BOOLEAN, i INT, l BIGINT, f FLOAT, d DOUBLE, n DECIMAL(10,2), w DECIMAL(38,4), s STRING, y BYTES, day DATE, t TIMESTAMP, u UUID";

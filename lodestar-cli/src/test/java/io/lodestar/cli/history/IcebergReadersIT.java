@@ -141,7 +141,7 @@ class IcebergReadersIT {
             "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'",
             "stock");
 
-        client.getAdmin().setTableOptions("stock", Map.of("retention", "1s"));
+        client.getAdmin().setTableOptionsAndExpireHistory("stock", Map.of("retention", "1s"));
         inspector.awaitHead("all changes have expired", head -> head.segments().isEmpty());
         client.getAdmin().setTableOptions("stock", Map.of("retention", "forever"));
         writeRandomRows(20, inspector);

@@ -10,6 +10,7 @@ import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.TableInfo;
@@ -231,6 +232,9 @@ public final class ClientContext {
 
   /** Gives the failure the stack trace of the waiting thread, instead of the event loop's. */
   private static RuntimeException copyFailure(Throwable failure) {
+    if (failure instanceof UnconfirmedExpiryException unconfirmed) {
+      return new UnconfirmedExpiryException(unconfirmed.getEffect());
+    }
     if (failure instanceof OutcomeUnknownException unknown) {
       return new OutcomeUnknownException(unknown.getMessage(), failure);
     }

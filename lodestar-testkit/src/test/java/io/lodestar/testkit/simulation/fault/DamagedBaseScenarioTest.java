@@ -76,7 +76,8 @@ class DamagedBaseScenarioTest {
             .workload
             .getAdminClient()
             .getAdmin()
-            .setTableOptionsAsync(scenario.workload.getTable().name(), Map.of("retention", "1s")));
+            .setTableOptionsAndExpireHistoryAsync(
+                scenario.workload.getTable().name(), Map.of("retention", "1s")));
     scenario.cluster.pollUntil(
         "all changes have expired", () -> openIndex().getHead().segments().isEmpty());
     RangeIndex index = openIndex();
