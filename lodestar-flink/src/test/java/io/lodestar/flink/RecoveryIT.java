@@ -32,6 +32,7 @@ class RecoveryIT {
   /** Savepoints of jobs that had read the first 20 rows of {@link #createRows} from the table. */
   private static final Path FIXTURES = Path.of("src/test/fixtures/0.2.0");
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String COLUMNS = "id INT, units BIGINT";
   private static final String COPY =
       "INSERT INTO stock_copy (id, units) SELECT * FROM stock WHERE units >= 0";
@@ -110,13 +111,18 @@ class RecoveryIT {
 
   @Test
   void jobFailsIfEpochBeganBelowItsOffsets() throws Exception {
+    cluster.createTable("filter_result", COLUMNS, "id");
     createRows(1).forEach(stock::upsertRow);
     JobID job = startJob(COPY, CHECKPOINTS);
     cluster.waitForRows("stock_copy", Set.copyOf(createRows(1)));
     cluster.processes.stopBlobStore();
     cluster.processes.stopNode(3);
     createRows(20).forEach(stock::upsertRow);
-    cluster.waitForRows("stock_copy", Set.copyOf(createRows(20)));
+    Table copy = cluster.client.openTable("stock_copy");
+    Polling.waitUntil(
+        "the job has read the last row",
+        TIMEOUT,
+        () -> copy.lookupRow(Row.of("id", 19)).isPresent());
     flink.completeCheckpoint(job);
     flink.stopTaskManager();
 
@@ -131,6 +137,12 @@ class RecoveryIT {
     assertThat(flink.waitForFailure(job)).contains("was recovered after the loss of replicas");
     assertThat(flink.waitForFailure(resumeFixture("filter", "")))
         .contains("was recovered after the loss of replicas");
+
+    JobID newJob = startJob(COPY, Map.of());
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(40)));
+    resumeJob(COPY, flink.stopWithSavepoint(newJob, false));
+    stock.upsertRow(createRow(40, 40));
+    cluster.waitForRows("stock_copy", Set.copyOf(createRows(41)));
   }
 
   @Test
@@ -146,6 +158,7 @@ class RecoveryIT {
 
   private void checkFixtureWrites(String fixture, String sinkHint, Row expected)
       throws IOException {
+    cluster.createTable(fixture + "_result", COLUMNS, "id");
     JobID job = resumeFixture(fixture, sinkHint);
     cluster.waitForRows(fixture + "_result", Set.of(expected));
     flink.stopWithSavepoint(job, false);
@@ -162,7 +175,6 @@ class RecoveryIT {
     }
     Path savepoint = Files.createDirectory(directory.resolve(fixture));
     Files.write(savepoint.resolve("_metadata"), metadata);
-    cluster.createTable(fixture + "_result", COLUMNS, "id");
     return resumeJob(
         "INSERT INTO %s_result %s %s"
             .formatted(
@@ -195,7 +207,7 @@ class RecoveryIT {
   private void removeLostNode(int nodeId) {
     Polling.waitUntil(
         "node " + nodeId + " is declared lost",
-        Duration.ofMinutes(2),
+        TIMEOUT,
         () -> {
           try {
             cluster.client.getAdmin().removeLostNode(nodeId);
