@@ -41,3 +41,11 @@ A common outage therefore causes no election. A bucket with one replica has no f
 `CutLinks` checks the lag, the time of a write after `add-column`, and every node's status while the link stays cut.
 The limit on the write's time does not apply if a shard refused writes for overload meanwhile: in one of 120 seeds a WAL of 1 MiB
 filled within a tiering interval, and a write waited 1.7 s for that.
+
+Of the 40 seeds below 500 that cut links, none fails on commit `76b51a0`. With one part of the fix removed:
+
+| Removed | Seeds that fail |
+|---|---|
+| The relay | 36 |
+| Delegation | 20 |
+| The controller's handover | 17 |
