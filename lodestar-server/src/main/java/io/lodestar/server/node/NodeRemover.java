@@ -13,6 +13,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.node.NodeRpcs.Description;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -36,6 +37,14 @@ final class NodeRemover {
 
   void registerRpcs() {
     node.rpcServer().register(AdminRpcs.REMOVE_NODE, this::removeNode);
+    node.rpcServer()
+        .register(
+            NodeRpcs.DESCRIBE_PEER,
+            (peer, _) ->
+                NodeRpcs.describeNode(
+                    node.rpcClient(),
+                    cache.getMetadata().getMember(peer.id()).info().address(),
+                    cache.getMetadata().version()));
     node.rpcServer()
         .register(NodeRpcs.PUSH_METADATA, (update, _) -> cache.applyDelta(update.delta()));
     node.rpcServer()
@@ -62,17 +71,8 @@ final class NodeRemover {
                 return completedFuture(List.of());
               }
               NodeInfo lostNode = cache.getMetadata().getMember(request.nodeId()).info();
-              if (running.stream()
-                  .anyMatch(description -> description.node().id() == lostNode.id())) {
-                throw new RpcException(
-                    RpcError.FAILED_PRECONDITION,
-                    "node "
-                        + lostNode.id()
-                        + " is running at "
-                        + lostNode.address()
-                        + "; drain it instead");
-              }
-              return announceLoss(lostNode.id(), running);
+              return checkUnreachable(lostNode, running)
+                  .thenCompose(_ -> announceLoss(lostNode.id(), running));
             })
         // The controller stays without a leader if further nodes have yet to be declared lost.
         .thenCompose(
@@ -80,6 +80,33 @@ final class NodeRemover {
                 node.controller()
                     .callLeader(ControllerRpcs.REMOVE_NODE, request, CONTROLLER_TIMEOUT_NANOS)
                     .exceptionally(_ -> Empty.INSTANCE));
+  }
+
+  /** Asks the others too, because only this node's link to {@code lostNode} may be broken. */
+  private CompletableFuture<?> checkUnreachable(NodeInfo lostNode, List<Description> running) {
+    checkAbsent(lostNode, running);
+    return collectDescriptions(
+            running.stream()
+                .filter(member -> member.node().id() != node.self().id())
+                .map(
+                    member ->
+                        node.rpcClient()
+                            .call(
+                                member.node().address(),
+                                NodeRpcs.DESCRIBE_PEER,
+                                lostNode,
+                                NodeRpcs.TIMEOUT_NANOS))
+                .toList())
+        .thenAccept(answers -> checkAbsent(lostNode, answers));
+  }
+
+  private static void checkAbsent(NodeInfo lostNode, List<Description> running) {
+    if (running.stream().anyMatch(description -> description.node().id() == lostNode.id())) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "node %d is running at %s; drain it instead"
+              .formatted(lostNode.id(), lostNode.address()));
+    }
   }
 
   /**
@@ -108,11 +135,17 @@ final class NodeRemover {
                     NodeRpcs.describeNode(
                         node.rpcClient(), member.info().address(), metadata.version()))
             .toList();
+    return collectDescriptions(calls);
+  }
+
+  private CompletableFuture<List<Description>> collectDescriptions(
+      List<CompletableFuture<Description>> calls) {
+    UUID clusterId = cache.getMetadata().clusterId();
     return Futures.collectSuccessful(calls)
         .thenApply(
             descriptions ->
                 descriptions.stream()
-                    .filter(description -> metadata.clusterId().equals(description.clusterId()))
+                    .filter(description -> clusterId.equals(description.clusterId()))
                     .toList());
   }
 

@@ -41,6 +41,10 @@ final class NodeRpcs {
       RpcMethod.of(
           "node.describe", ControllerRpcs.FetchMetadata.class, Description.class, Permission.NODE);
 
+  /** Has the receiver ask another member to describe itself. */
+  static final RpcMethod<NodeInfo, Description> DESCRIBE_PEER =
+      RpcMethod.of("node.describePeer", NodeInfo.class, Description.class, Permission.NODE);
+
   static final RpcMethod<Empty, ControllerRpcs.FullReport> GET_REPORT =
       RpcMethod.of("node.getReport", Empty.class, ControllerRpcs.FullReport.class, Permission.NODE);
 

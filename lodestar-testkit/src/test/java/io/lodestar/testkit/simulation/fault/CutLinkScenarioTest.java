@@ -1,7 +1,9 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.testkit.simulation.Simulation;
@@ -10,6 +12,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,27 @@ class CutLinkScenarioTest {
     simulation.runFor(Duration.ofMinutes(3));
     assertThat(getControllerTerm()).isEqualTo(term);
     cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+  }
+
+  @Test
+  void nodeThatOthersStillReachCannotBeDeclaredLost() {
+    SimulatedNode operatorNode = cluster.getNode(1);
+    simulation
+        .getNetwork()
+        .partition(operatorNode.getHostName(), List.of(cluster.getNode(2).getHostName()));
+    var call =
+        workload
+            .getAdminClient()
+            .getContext()
+            .getRpc()
+            .call(
+                operatorNode.getNode().findContext().orElseThrow().self().address(),
+                AdminRpcs.REMOVE_NODE,
+                new AdminRpcs.RemoveNode(2, /* lost= */ true),
+                SimulatedCluster.TIMEOUT.toNanos());
+    assertThatThrownBy(() -> workload.await("the removal ends", call))
+        .hasMessageContaining("node 2 is running");
+    simulation.getNetwork().heal();
   }
 
   private long getControllerTerm() {
