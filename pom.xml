@@ -348,6 +348,34 @@
       </build>
     </profile>
     <profile>
+      <!-- For bin/test: compiles apart from the classes that running tests use. -->
+      <id>separate-output</id>
+      <build>
+        <directory>${project.basedir}/target/checks</directory>
+      </build>
+    </profile>
+    <profile>
+      <!-- For bin/test: leaves the classes of an earlier build alone, so that builds can overlap. -->
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Adds the tests that need a browser, Python or Spark. -->
       <id>integration</id>
       <properties>
