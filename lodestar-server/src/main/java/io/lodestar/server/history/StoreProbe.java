@@ -1,6 +1,8 @@
 package io.lodestar.server.history;
 
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.StoreIdentity;
@@ -73,6 +75,12 @@ public final class StoreProbe {
                 return Empty.INSTANCE;
               });
     }
-    return Futures.withTimeout(loop, TIMEOUT_NANOS, request.copy());
+    return Futures.withTimeout(
+        loop,
+        TIMEOUT_NANOS,
+        request.exceptionally(
+            failure -> {
+              throw new RpcException(RpcError.UNAVAILABLE, RpcException.from(failure).getMessage());
+            }));
   }
 }
