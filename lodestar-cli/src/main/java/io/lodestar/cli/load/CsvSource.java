@@ -162,7 +162,9 @@ final class CsvSource implements FieldSource {
   private static boolean hasTotalLabel(List<@Nullable String> fields) {
     for (String field : fields) {
       if (field != null && !field.isBlank()) {
-        return !Character.isDigit(field.charAt(0)) && TOTAL_LABEL.matcher(field).matches();
+        // Testing the first letter spares most rows the regular expression.
+        return "GSTgst".indexOf(field.stripLeading().charAt(0)) >= 0
+            && TOTAL_LABEL.matcher(field).matches();
       }
     }
     return false;

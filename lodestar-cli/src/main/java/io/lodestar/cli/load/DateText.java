@@ -52,6 +52,9 @@ final class DateText {
   }
 
   static void collectEvidence(Column column, String text, Spellings spellings) {
+    if (text.indexOf('-') == "yyyy".length()) {
+      return;
+    }
     Matcher fields = YEAR_LAST.matcher(text);
     if (fields.lookingAt() && Integer.parseInt(fields.group("month")) > MONTH_COUNT) {
       spellings.addEvidence(Spellings.Evidence.MONTH_FIRST, column);

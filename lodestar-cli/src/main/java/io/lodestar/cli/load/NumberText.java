@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * two readings.
  */
 final class NumberText {
-  private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
   private static final Pattern WITH_DECIMAL_POINT = compileSyntax(',', '.');
   private static final Pattern WITH_DECIMAL_COMMA = compileSyntax('.', ',');
   private static final Pattern NON_DIGIT = Pattern.compile("[^\\d+-]");
@@ -123,10 +122,20 @@ final class NumberText {
     return hasPoint && !isInteger(column) && !isInDoubt ? DecimalSeparator.POINT : null;
   }
 
+  /** Tests for 1.234 or 1,234. It runs twice per number, so it avoids a regular expression. */
   private static boolean isAmbiguous(String text) {
-    // Testing the separator's position first spares most numbers the regular expression.
-    char separator = text.length() > 4 ? text.charAt(text.length() - 4) : '0';
-    return (separator == '.' || separator == ',') && AMBIGUOUS.matcher(text).matches();
+    int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
+    int separatorIndex = text.length() - 4;
+    if (separatorIndex <= start || separatorIndex > start + 3 || text.charAt(start) == '0') {
+      return false;
+    }
+    for (int index = start; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (index == separatorIndex ? next != '.' && next != ',' : next < '0' || next > '9') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether {@code text} has only digits, minus signs and at most one point. */
