@@ -27,4 +27,7 @@ the tiered offset, and can send a reader of the old epoch into the files of the 
 Asking the leaders for the epochs of plain offsets whenever a stream opens was built and removed. It delays opening during an outage, and
 in `GroupCatchUpTest` the staggered starts raised the changes sent from under 115% to 126% of those needed. A stream learns them when it is served.
 
+Epoch numbers were assumed to be unique, and were not: a replica that was down throughout epoch 1, and later became the sole survivor, started
+epoch 1 again, and a position of the first passed for one of the second. A leader that cannot prove its log complete now takes at least the count of lost nodes.
+
 Iceberg's `lodestar.end-offsets` needs no epoch, because no epoch starts below a published offset.

@@ -246,7 +246,12 @@ final class Leader {
       List<Integer> learners =
           new ArrayList<>(state.membership.removeLostNodes(current.learners()));
       learners.removeAll(voters);
-      appendConfiguration(voters, learners, current.placementVersion(), current.epoch() + 1);
+      int epoch =
+          completeEpoch == current.epoch()
+              ? completeEpoch + 1
+              : EpochNumbers.chooseForIncompleteLog(
+                  current.epoch(), state.context.getLostNodes().size());
+      appendConfiguration(voters, learners, current.placementVersion(), epoch);
       servingIndex = state.log.getLastIndex();
       return true;
     }

@@ -14,11 +14,6 @@ import java.util.TreeSet;
  * the only voter, and then moves the group to its placement like any leader.
  */
 final class LogReplacement {
-  /**
-   * The lost log's term and epoch are unknown, and the new log must exceed both. A later
-   * replacement needs another lost node, so it exceeds this one too.
-   */
-  private static final int NUMBERS_SKIPPED_PER_LOST_NODE = 10_000;
 
   private final ReplicaState state;
 
@@ -50,7 +45,7 @@ final class LogReplacement {
   }
 
   void startLog() {
-    int number = NUMBERS_SKIPPED_PER_LOST_NODE * state.context.getLostNodes().size();
+    int number = EpochNumbers.chooseForNewLog(state.context.getLostNodes().size());
     state.term = Math.max(state.term, number);
     state.saveHardState();
     var configuration =

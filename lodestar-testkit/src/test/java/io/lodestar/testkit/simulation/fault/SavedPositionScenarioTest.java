@@ -69,6 +69,40 @@ class SavedPositionScenarioTest {
     assertThatThrownBy(() -> readStream(startAt(future))).hasStackTraceContaining("only in epoch");
   }
 
+  @Test
+  void survivorThatMissedAnEpochDoesNotReuseItsNumber() {
+    var cluster = new SimulatedCluster(new Simulation(4), 5, Map.of("controller.replicas", "5"));
+    scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 5));
+    scenario.stopLoad();
+    scenario.workload.allowEpochChange();
+    bucket = GroupIds.getBucket(scenario.groupId);
+    scenario.runMillis(10_000);
+    SimulatedNode survivor = scenario.listFollowers().getLast();
+    survivor.kill();
+    writeUntieredChangesAndStartEpoch();
+    cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    TablePosition lost = writeChanges(3);
+
+    List<SimulatedNode> victims =
+        cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    victims.forEach(SimulatedNode::destroy);
+    scenario.workload.discardClients();
+    survivor.start();
+    victims.stream().filter(node -> node.getId() <= 5).forEach(this::declareLost);
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.runMillis(15_000);
+
+    assertThat(writeChanges(10).getEpochs().get(bucket))
+        .isGreaterThan(lost.getEpochs().get(bucket));
+    assertInvalid(lost);
+  }
+
+  private void declareLost(SimulatedNode node) {
+    var request = new AdminRpcs.RemoveNode(node.getId(), true);
+    scenario.await(
+        scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, request));
+  }
+
   /** Returns the end position after the writes. */
   private TablePosition writeChanges(int changeCount) {
     RecordingClient client = scenario.workload.addClient(SimulatedCluster.TIMEOUT);
@@ -86,9 +120,7 @@ class SavedPositionScenarioTest {
     TablePosition end = writeChanges(3);
     SimulatedNode leader = scenario.awaitLeader();
     leader.destroy();
-    var removal = new AdminRpcs.RemoveNode(leader.getId(), true);
-    scenario.await(
-        scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, removal));
+    declareLost(leader);
     scenario.cluster.addNode();
     scenario.runMillis(15_000);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);
