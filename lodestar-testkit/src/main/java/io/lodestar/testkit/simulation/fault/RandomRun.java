@@ -69,15 +69,20 @@ public final class RandomRun {
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
     boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
     boolean shiftsClocks = seed % 100 >= 48 && seed % 100 <= 55;
+    boolean repeatsKeys = seed % 100 >= 56 && seed % 100 <= 63 && replicaCount == 3;
     boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
     boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
     boolean losesMajority =
         !movesDuringLoss
             && !cutsLinks
             && !fillsDisks
+            && !repeatsKeys
             && (missesCreation
                 || hasFaultsDuringLoss
                 || (replicaCount == 3 && random.nextInt(10) == 0));
+    if (repeatsKeys) {
+      settings.putAll(RepeatedKeys.SETTINGS);
+    }
     if (fillsDisks) {
       settings.putAll(FullDisks.SETTINGS);
       settings.put("index.memory", pick(random, "512KiB", "64MiB"));
@@ -123,6 +128,8 @@ public final class RandomRun {
         loss.run(workload, shape);
       } else if (movesDuringLoss) {
         new LossDuringMoves(cluster).run(workload, shape, loss.findLaggingNode());
+      } else if (repeatsKeys) {
+        new RepeatedKeys(cluster, workload, shape).run();
       } else if (fillsDisks) {
         new FullDisks(cluster).run(workload);
       } else if (cutsLinks) {

@@ -55,6 +55,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithRepeatedIdempotencyKeysKeepThePromises() {
+    LongStream.range(56, 64).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
