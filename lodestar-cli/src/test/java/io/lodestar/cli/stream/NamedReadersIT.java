@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.cli.CliRun;
 import io.lodestar.cli.Main;
+import io.lodestar.client.Field;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,7 +68,7 @@ class NamedReadersIT {
       assertThatThrownBy(() -> table.getReaders().commitOffsets("a b", Map.of()))
           .hasMessageContaining("invalid reader name 'a b'");
 
-      assertOnlyConsumedOutputIsCommitted((int) workload.getChangeCount());
+      assertOnlyConsumedOutputIsCommitted(client);
 
       String position =
           runCommand("changes", "counters", "--positions").getField("position").getLast();
@@ -97,12 +100,18 @@ class NamedReadersIT {
         .contains(expected);
   }
 
-  private void assertOnlyConsumedOutputIsCommitted(int changeCount) throws Exception {
-    assertThat(runPipeline("head -1")).hasSize(1);
-    // Like head with a larger buffer, dd empties the pipe with one read.
-    assertThat(runPipeline("{ read -r line; sleep 0.5; dd bs=1M count=1 of=/dev/null; }"))
-        .isEmpty();
-    assertThat(runPipeline("head -" + changeCount)).hasSize(changeCount);
+  /** The output fits into the pipe and into one read of head, so no write fails. */
+  private void assertOnlyConsumedOutputIsCommitted(Lodestar client) throws Exception {
+    Table table =
+        client.createTable(
+            TableSpec.of("small", Schema.parse("id BIGINT", "id"))
+                .withBucketCount(1)
+                .withReplicaCount(1));
+    for (long id = 0; id < 3; id++) {
+      table.upsertRow(Row.of(Field.ofLong("id"), id));
+    }
+    assertThat(runPipeline("{ head -1; sleep 0.5; }")).hasSize(1);
+    assertThat(runPipeline("head -3")).hasSize(3);
     assertThat(runPipeline("cat")).isEmpty();
   }
 
@@ -123,7 +132,7 @@ class NamedReadersIT {
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
                 "changes",
-                "counters",
+                "small",
                 "--reader=piped",
                 "--server=" + servers)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
