@@ -126,30 +126,19 @@ public final class Admin {
 
   public CompletableFuture<TableInfo> restoreTableAsync(
       String table, String source, @Nullable Instant asOf, int replicaCount) {
-    return withGeneration(
-        table,
-        generation ->
-            new RestoreCall(context, generation.version())
-                .start(table, source, asOf, replicaCount, /* tieredOnly= */ false));
+    return restoreTableAsync(table, source, new RestoreOptions(asOf, replicaCount, false, false));
   }
 
-  /**
-   * Like {@link #restoreTable}, but leaves out the changes that are not tiered. It therefore works
-   * while buckets of the source are unavailable.
-   */
   @CanIgnoreReturnValue
-  public TableInfo restoreTieredChanges(
-      String table, String source, @Nullable Instant asOf, int replicaCount) {
-    return context.await(() -> restoreTieredChangesAsync(table, source, asOf, replicaCount));
+  public TableInfo restoreTable(String table, String source, RestoreOptions options) {
+    return context.await(() -> restoreTableAsync(table, source, options));
   }
 
-  public CompletableFuture<TableInfo> restoreTieredChangesAsync(
-      String table, String source, @Nullable Instant asOf, int replicaCount) {
+  public CompletableFuture<TableInfo> restoreTableAsync(
+      String table, String source, RestoreOptions options) {
     return withGeneration(
         table,
-        generation ->
-            new RestoreCall(context, generation.version())
-                .start(table, source, asOf, replicaCount, /* tieredOnly= */ true));
+        generation -> new RestoreCall(context, generation.version()).start(table, source, options));
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */

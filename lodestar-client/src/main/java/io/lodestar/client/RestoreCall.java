@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Starts a restore, and repeats its request until the controller reports the table. */
 final class RestoreCall {
@@ -30,13 +29,21 @@ final class RestoreCall {
     this.context = context;
   }
 
-  CompletableFuture<TableInfo> start(
-      String table, String source, @Nullable Instant asOf, int replicaCount, boolean tieredOnly) {
+  CompletableFuture<TableInfo> start(String table, String source, RestoreOptions options) {
+    Instant asOf = options.asOf();
     long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
     return pollRestore(
         id ->
             new RestoreTable(
-                id, table, source, maxTimestamp, replicaCount, baseVersion, tieredOnly, null));
+                id,
+                table,
+                source,
+                maxTimestamp,
+                options.replicaCount(),
+                baseVersion,
+                options.tieredOnly(),
+                options.skipsOldHistory(),
+                null));
   }
 
   private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {
@@ -100,7 +107,7 @@ final class RestoreCall {
         ? new LodestarException(
             ErrorCode.UNAVAILABLE,
             failure.getMessage()
-                + "; to restore without the untiered changes, use --tiered-only or Admin.restoreTieredChanges",
+                + "; to restore without the untiered changes, use --tiered-only or RestoreOptions.tieredOnly",
             failure)
         : failure;
   }

@@ -9,6 +9,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.RepairTask;
+import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.CorruptFileException;
@@ -75,6 +76,18 @@ class DamagedHistoryTest {
     damageFile(name, damage);
     assertThatThrownBy(() -> table.restoreCopy(Long.MAX_VALUE))
         .hasMessageContaining(table.store.getLocation(name));
+  }
+
+  @Test
+  void restoreWithoutOldHistoryNeedsNoFileBelowTheNewestBases() throws IOException {
+    damageFile(
+        table.store.readIndex(table.getHead().segments().getFirst()).getFileNames().getFirst(),
+        Damage.DELETED);
+    RangeIndex copy =
+        table.reader.openIndex(table.restoreCopy(Long.MAX_VALUE, RestorePoint::withoutOldHistory));
+    assertThat(copy.getHead().earliestOffsets()[0]).isEqualTo(getNewestBase(0).endOffset());
+    assertThat(copy.getHead().tiered().offsets()).isEqualTo(table.getHead().tiered().offsets());
+    table.verifyHistory(copy);
   }
 
   @Test

@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
@@ -192,6 +193,11 @@ public final class TestTable {
   /** Copies the history up to {@code maxTimestamp}, as a restore does. */
   @CanIgnoreReturnValue
   public TableInfo restoreCopy(long maxTimestamp) throws IOException {
+    return restoreCopy(maxTimestamp, point -> point);
+  }
+
+  public TableInfo restoreCopy(long maxTimestamp, UnaryOperator<RestorePoint> editor)
+      throws IOException {
     var copy =
         new TableInfo(
             2, new UUID(random.nextLong(), 2), "copy", SCHEMA, info.bucketCount(), 3, Map.of());
@@ -199,7 +205,8 @@ public final class TestTable {
         runTask(new FindRestorePointTask(info.uuid().toString(), maxTimestamp, null, nowMicros))
             .restorePoint();
     var copier =
-        new HistoryCopier(reader.getStore(), point, copy.uuid(), options, nowMicros, nowMicros, 1);
+        new HistoryCopier(
+            reader.getStore(), editor.apply(point), copy.uuid(), options, nowMicros, nowMicros, 1);
     while (!copier.isFinished()) {
       List<MaintenanceTask.Result> results = new ArrayList<>();
       for (CopyTask task : copier.planStep()) {

@@ -1,7 +1,7 @@
 package io.lodestar.cli.data;
 
-import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import java.time.Instant;
@@ -36,14 +36,17 @@ final class RestoreTableCommand extends NamedTableSubcommand {
           "Leaves out a live source's untiered changes, so that its buckets need no leader.")
   boolean tieredOnly;
 
+  @Option(
+      names = "--skip-old-history",
+      description =
+          "Copies the same rows, but no history before the newest bases, which may be damaged.")
+  boolean skipsOldHistory;
+
   @Override
   List<TableInfo> execute(Lodestar client) {
     String sourceTable = source.isEmpty() ? name : source;
     Instant time = asOf.isEmpty() ? null : Timestamps.parse(asOf);
-    Admin admin = client.getAdmin();
-    return List.of(
-        tieredOnly
-            ? admin.restoreTieredChanges(name, sourceTable, time, replicaCount)
-            : admin.restoreTable(name, sourceTable, time, replicaCount));
+    var options = new RestoreOptions(time, replicaCount, tieredOnly, skipsOldHistory);
+    return List.of(client.getAdmin().restoreTable(name, sourceTable, options));
   }
 }

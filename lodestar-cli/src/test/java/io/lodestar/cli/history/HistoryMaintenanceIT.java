@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.history.ScanPlan;
@@ -230,6 +231,15 @@ class HistoryMaintenanceIT {
         copy.verifyViews();
       }
       inspector.awaitReplacement(damagedNames);
+
+      model.writeRandomRows(100);
+      var options =
+          new RestoreOptions(null, 0, /* tieredOnly= */ false, /* skipsOldHistory= */ true);
+      model.getClient().getAdmin().restoreTable("recent_copy", "damaged", options);
+      try (ModelTable copy = model.openCopy(cluster, "recent_copy", model.getEndOffsets())) {
+        assertThat(copy.fetchHistoryOffsets().earliestOffsets()).doesNotContain(0);
+        copy.verifyViews();
+      }
     }
   }
 

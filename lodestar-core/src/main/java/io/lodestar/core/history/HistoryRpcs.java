@@ -81,6 +81,7 @@ public final class HistoryRpcs {
    * @param replicaCount 0 for that of the source
    * @param baseVersion as in {@code AdminRpcs.CreateTable}
    * @param tieredOnly whether to leave out the changes of a live source that are not tiered
+   * @param skipsOldHistory whether each bucket's history starts at its newest base
    * @param endOffsets for a live source, the offsets that the copy must reach, by bucket; null
    *     until a {@link RestoreStatus} has asked for them
    */
@@ -92,6 +93,7 @@ public final class HistoryRpcs {
       int replicaCount,
       long baseVersion,
       boolean tieredOnly,
+      boolean skipsOldHistory,
       long @Nullable [] endOffsets) {
     /** Returns this request for the changes of {@code liveSource} below {@code newEndOffsets}. */
     public RestoreTable withEndOffsets(TableInfo liveSource, long[] newEndOffsets) {
@@ -103,6 +105,7 @@ public final class HistoryRpcs {
           replicaCount,
           baseVersion,
           tieredOnly,
+          skipsOldHistory,
           newEndOffsets);
     }
   }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Derives the segments of a commit from its parent's.
@@ -92,14 +91,9 @@ final class SegmentEditor {
 
   /** Removes the segments whose changes are all below {@code earliestOffsets}. */
   void removeSegmentsBelow(long[] earliestOffsets) {
-    while (!segments.isEmpty()) {
-      long[] endOffsets = store.readFrontier(segments.getFirst()).offsets();
-      if (IntStream.range(0, endOffsets.length)
-          .anyMatch(bucket -> endOffsets[bucket] > earliestOffsets[bucket])) {
-        return;
-      }
-      segments.removeFirst();
-    }
+    segments
+        .subList(0, segments.size() - store.findSegmentsAbove(segments, earliestOffsets).size())
+        .clear();
   }
 
   private void mergeSegments() {

@@ -65,7 +65,10 @@ public record FindRestorePointTask(
           endOffsets[bucket],
           minEndOffset);
     }
-    return new Result(List.of(), List.of(), new RestorePoint(table, commit.headName(), endOffsets));
+    return new Result(
+        List.of(),
+        List.of(),
+        new RestorePoint(table, commit.headName(), endOffsets, /* skipsOldHistory= */ false));
   }
 
   private Commit findSource(HistoryReader reader) {

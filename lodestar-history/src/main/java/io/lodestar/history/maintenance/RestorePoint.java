@@ -9,8 +9,14 @@ import io.lodestar.history.plan.RangeIndex;
  * What a restore copies: the changes of a stored {@code head} below {@code endOffsets}.
  *
  * @param table the source's definition, from any cluster
+ * @param skipsOldHistory whether each bucket starts at its newest base up to its end offset
  */
-public record RestorePoint(TableInfo table, String head, long[] endOffsets) {
+public record RestorePoint(
+    TableInfo table, String head, long[] endOffsets, boolean skipsOldHistory) {
+  public RestorePoint withoutOldHistory() {
+    return new RestorePoint(table, head, endOffsets, /* skipsOldHistory= */ true);
+  }
+
   public RangeIndex openIndex(HistoryStore store) {
     TableStore source = store.getTable(table.uuid());
     return new RangeIndex(source, source.readHead(head));

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -143,6 +144,18 @@ public final class TableStore {
           return decodeIndex(segment, () -> SegmentIndex.decodeFrontier(prefix, prefix.length));
         },
         frontier -> 2 * Long.BYTES * frontier.offsets().length);
+  }
+
+  /** Returns the suffix of {@code segments} that has the changes from {@code offsets} on. */
+  public List<Segment> findSegmentsAbove(List<Segment> segments, long[] offsets) {
+    return segments.stream()
+        .dropWhile(
+            segment -> {
+              long[] endOffsets = readFrontier(segment).offsets();
+              return IntStream.range(0, offsets.length)
+                  .allMatch(bucket -> endOffsets[bucket] <= offsets[bucket]);
+            })
+        .toList();
   }
 
   public SegmentIndex readIndex(Segment segment) {

@@ -31,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Replays a history as the commits of a new table, one step for each segment and each base page. A
@@ -45,6 +46,7 @@ public final class HistoryCopier {
 
   private final RestorePoint point;
   private final RangeIndex source;
+  private final long[] earliestOffsets;
   private final List<Segment> segments;
   private final List<Integer> pageNumbers;
   private final TableStore target;
@@ -66,7 +68,9 @@ public final class HistoryCopier {
     this.point = point;
     this.targetUuid = targetUuid;
     source = point.openIndex(store);
-    segments = source.getHead().segments();
+    earliestOffsets =
+        point.skipsOldHistory() ? findNewestBaseOffsets() : source.getHead().earliestOffsets();
+    segments = source.getStore().findSegmentsAbove(source.getHead().segments(), earliestOffsets);
     pageNumbers = List.copyOf(source.getHead().basePages().keySet());
     target = store.getTable(targetUuid);
     random = new SplittableRandom(seed);
@@ -91,7 +95,7 @@ public final class HistoryCopier {
                 nowMicros,
                 clusterAgeMicros,
                 nameSeed);
-    head = Head.createEmpty(table, source.getHead().earliestOffsets(), findStart(), nowMicros);
+    head = Head.createEmpty(table, earliestOffsets, findStart(), nowMicros);
     commitUpdate(new HistoryUpdate.AppendFiles(List.of()));
   }
 
@@ -122,6 +126,7 @@ public final class HistoryCopier {
     int pageNumber = pageNumbers.get(step - segments.size());
     List<Base> bases =
         source.getStore().readBasePage(source.getHead(), pageNumber).bases().stream()
+            .filter(base -> base.endOffset() >= earliestOffsets[base.bucket()])
             .filter(base -> base.endOffset() <= endOffsets[base.bucket()])
             .toList();
     return divideItems(
@@ -143,7 +148,14 @@ public final class HistoryCopier {
     step++;
   }
 
-  /** Returns where the source's oldest segment starts. */
+  private long[] findNewestBaseOffsets() {
+    return IntStream.range(0, point.table().bucketCount())
+        .mapToObj(bucket -> source.findBase(bucket, point.endOffsets()[bucket]))
+        .mapToLong(base -> base == null ? 0 : base.endOffset())
+        .toArray();
+  }
+
+  /** Returns where the oldest copied segment starts. */
   private Frontier findStart() {
     long[] offsets = source.getHead().tiered().offsets().clone();
     if (!segments.isEmpty()) {
@@ -156,7 +168,7 @@ public final class HistoryCopier {
     }
     long[] timestamps = new long[offsets.length];
     for (int bucket = 0; bucket < offsets.length; bucket++) {
-      Base base = source.findEarliestBase(bucket);
+      Base base = source.findBase(bucket, earliestOffsets[bucket]);
       timestamps[bucket] =
           base != null && base.endOffset() == offsets[bucket] ? base.timestamp() : 0;
     }

@@ -133,7 +133,7 @@ final class TableRestorer {
         .thenApply(result -> requireNonNull(result.restorePoint()))
         .thenCompose(
             point ->
-                copyHistory(point, uuid)
+                copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, uuid)
                     .thenCompose(_ -> createTable(request, point.table(), uuid)));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
@@ -88,7 +89,8 @@ class LiveRestoreScenarioTest {
     cluster.findLeader(source.getInfo().getGroupId(0)).orElseThrow().kill();
     assertThatThrownBy(() -> await(admin.restoreTableAsync("copy", "source", null, 0)))
         .hasMessageContaining("--tiered-only");
-    TableInfo copy = await(admin.restoreTieredChangesAsync("copy", "source", null, 0));
+    var options = new RestoreOptions(null, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false);
+    TableInfo copy = await(admin.restoreTableAsync("copy", "source", options));
     HistoryReader reader = new BlobChecker(cluster, copy).getReader();
     assertThat(reader.findMarker(copy.uuid()).tieredOffsets())
         .isEqualTo(reader.findMarker(source.getInfo().uuid()).tieredOffsets());
