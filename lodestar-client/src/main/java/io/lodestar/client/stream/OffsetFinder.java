@@ -69,7 +69,7 @@ public final class OffsetFinder {
             });
   }
 
-  /** Returns the offsets of the first changes at or after a time, or else the end offsets. */
+  /** Returns the offsets of the first changes at or after a past time, or else the end offsets. */
   public CompletableFuture<TablePosition> findOffsetsAt(
       List<Integer> buckets, long timestampMicros) {
     return queryAll(buckets, OffsetKind.AT_TIME, timestampMicros)
@@ -83,17 +83,7 @@ public final class OffsetFinder {
   public CompletableFuture<TablePosition> findOffsetsAsOf(
       List<Integer> buckets, long timestampMicros) {
     return queryAll(buckets, OffsetKind.AS_OF_TIME, timestampMicros)
-        .thenCompose(
-            answers -> {
-              if (answers.values().stream().anyMatch(a -> a.outcome() == Outcome.IN_FUTURE)) {
-                throw new LodestarException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "time "
-                        + Timestamps.toInstant(timestampMicros)
-                        + " is in the future by the cluster's clocks");
-              }
-              return searchHistory(answers, timestampMicros + 1);
-            });
+        .thenCompose(answers -> searchHistory(answers, timestampMicros + 1));
   }
 
   private CompletableFuture<SortedMap<Integer, BucketOffsets>> queryAll(
@@ -106,6 +96,13 @@ public final class OffsetFinder {
                 BucketOffsets answer = answers.get(bucket);
                 if (answer == null) {
                   throw newNoLeaderException(table, bucket, timeout.toMillis());
+                }
+                if (answer.outcome() == Outcome.IN_FUTURE) {
+                  throw new LodestarException(
+                      ErrorCode.INVALID_ARGUMENT,
+                      "time "
+                          + Timestamps.toInstant(timestampMicros)
+                          + " is in the future by the cluster's clocks");
                 }
                 if (answer.outcome() == Outcome.UNVERIFIED) {
                   throw new LodestarException(

@@ -21,7 +21,7 @@ public final class StreamRpcs {
     FOUND,
     /** The offset is at most the hot start offset, and cold history has to be searched. */
     IN_HISTORY,
-    /** By the cluster time, the timestamp of {@link OffsetKind#AS_OF_TIME} has not passed. */
+    /** By the cluster time, the timestamp has not passed. */
     IN_FUTURE,
     /** The leader cannot tell yet whether its timestamps resolve the time rightly. */
     UNVERIFIED,

@@ -419,6 +419,11 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   @Override
+  public ClusterClock.Reading readTime() {
+    return context.clock().readTime();
+  }
+
+  @Override
   public UnreliableTimes getUnreliableTimes() {
     return state.getUnreliableTimes();
   }
@@ -482,7 +487,7 @@ public final class Bucket implements StateMachine, Changelog {
     } else if (getLastTimestampMicros() > timestampMicros) {
       callback.accept(getLastTimestampMicros());
     } else {
-      ClusterClock.Reading now = context.clock().readTime();
+      ClusterClock.Reading now = readTime();
       if (now.verified() || now.micros() > timestampMicros) {
         leader.commitTimestamp(callback);
       } else {

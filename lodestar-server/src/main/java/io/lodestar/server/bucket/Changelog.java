@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.server.clock.ClusterClock;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -53,6 +54,9 @@ public interface Changelog {
 
   /** Returns the timestamp of the last applied entry. No later change has an earlier one. */
   long getLastTimestampMicros();
+
+  /** Reads the clock from which a leader takes its timestamps. */
+  ClusterClock.Reading readTime();
 
   /** Returns the times that the timestamps of the applied changes cannot resolve. */
   UnreliableTimes getUnreliableTimes();

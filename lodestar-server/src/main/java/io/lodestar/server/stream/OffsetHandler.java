@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcContext;
@@ -15,6 +16,7 @@ import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
 import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
 import io.lodestar.core.stream.StreamRpcs.Outcome;
 import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +68,12 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
               endOffset -> {
                 if (endOffset == Changelog.NOT_LEADER) {
                   reply.accept(endOffset);
+                } else if (isInFuture(changelog.readTime(), timestampMicros)) {
+                  answer.complete(
+                      describe(
+                          changelog,
+                          changelog.readTime().verified() ? Outcome.IN_FUTURE : Outcome.UNVERIFIED,
+                          0));
                 } else if (!refuseTime(changelog, timestampMicros, answer)) {
                   changelog.findOffset(Math.max(Long.MIN_VALUE + 1, timestampMicros), reply);
                 }
@@ -85,6 +93,11 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 }
               });
     }
+  }
+
+  /** The current time of a client whose clock is right does not count as the future. */
+  private static boolean isInFuture(ClusterClock.Reading now, long timeMicros) {
+    return timeMicros > now.micros() + ClockRpcs.MAX_SKEW_MICROS;
   }
 
   /** Completes {@code answer} and returns true, unless the timestamps resolve the time rightly. */

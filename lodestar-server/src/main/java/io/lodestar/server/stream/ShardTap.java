@@ -67,7 +67,7 @@ final class ShardTap implements ChangelogListener {
       return;
     }
     if (changelog.getBacklogBytes() >= DELAYED_BACKLOG_BYTES) {
-      reportReplicationDelay(watch.feed(), loop.getCurrentTimeMicros() - batch.timestampMicros());
+      reportReplicationDelay(watch.feed(), changelog.readTime().micros() - batch.timestampMicros());
     }
     if (watch.epoch().equals(changelog.getEpoch())) {
       endpoint.getInbox().addBatch(watch.feed(), changelog.getTable().schema(), batch);

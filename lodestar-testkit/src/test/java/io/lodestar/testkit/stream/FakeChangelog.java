@@ -11,6 +11,8 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
+import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.testkit.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,10 +34,12 @@ final class FakeChangelog implements Changelog {
 
   private final int bucket;
   private final ChangelogListener listener;
+  private final Simulation simulation;
   private final List<ChangeBatch> batches = new ArrayList<>();
   private final SplittableRandom random;
 
-  FakeChangelog(TableInfo table, int bucket, ChangelogListener listener) {
+  FakeChangelog(TableInfo table, int bucket, ChangelogListener listener, Simulation simulation) {
+    this.simulation = simulation;
     this.table = table;
     this.bucket = bucket;
     // Equal data in all buckets would compress, and the tests count on incompressible rows.
@@ -116,6 +120,11 @@ final class FakeChangelog implements Changelog {
   @Override
   public long getLastTimestampMicros() {
     return timestampMicros;
+  }
+
+  @Override
+  public ClusterClock.Reading readTime() {
+    return new ClusterClock.Reading(simulation.getTrueTimeMicros(), true);
   }
 
   @Override

@@ -96,7 +96,7 @@ abstract class StreamFixture {
     ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
     for (int bucket = 0; bucket < tableInfo.bucketCount(); bucket++) {
       replicas.put(bucket, List.of(1));
-      changelogs.add(new FakeChangelog(tableInfo, bucket, listener));
+      changelogs.add(new FakeChangelog(tableInfo, bucket, listener, simulation));
     }
     node.getNetwork()
         .listen(

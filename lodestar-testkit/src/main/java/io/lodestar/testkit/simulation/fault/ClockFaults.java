@@ -42,6 +42,7 @@ final class ClockFaults {
     simulation = cluster.getSimulation();
     random = simulation.getRandom().split();
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+    nodes.removeIf(SimulatedNode::isRemoved);
     Collections.shuffle(nodes, random);
     boolean isMinority = random.nextInt(3) > 0;
     nodes

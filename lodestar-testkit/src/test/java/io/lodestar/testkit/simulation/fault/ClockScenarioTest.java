@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Table;
+import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.Timestamps;
@@ -99,6 +100,35 @@ class ClockScenarioTest {
     await(client.client().getAdmin().dropTableAsync("timed"));
     assertThatThrownBy(() -> restoreTable("during", during)).hasMessageContaining(REFUSAL);
     assertThat(findEndOffsets(restoreTable("earlier", before))).isEqualTo(before.offsets());
+  }
+
+  @Test
+  void clientWhoseClockIsAheadWritesButCannotReadAtItsOwnTime() {
+    simulation.getNetwork().getHost(client.hostName()).setClockOffset(Duration.ofDays(30));
+    var finder = new OffsetFinder(createTable(3, Map.of()).getTable().getContext());
+    long clientMicros = client.getLoop().getCurrentTimeMicros();
+
+    assertThatThrownBy(() -> await(finder.findOffsetsAsOf(BUCKETS, clientMicros)))
+        .hasMessageContaining("in the future");
+    assertThatThrownBy(() -> await(finder.findOffsetsAt(BUCKETS, clientMicros)))
+        .hasMessageContaining("in the future");
+  }
+
+  @Test
+  void expiryIsCountedByClusterTimeNotByClientClock() {
+    simulation.getNetwork().getHost(client.hostName()).setClockOffset(Duration.ofDays(-30));
+    createTable(3, Map.of());
+    runSeconds(10);
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    client
+                        .client()
+                        .getAdmin()
+                        .setTableOptionsAsync("timed", Map.of("retention", "5s"))))
+        .hasCauseInstanceOf(UnconfirmedExpiryException.class)
+        .hasMessageFindingMatch(" (\\d+) of its \\1 changes");
   }
 
   @Test
