@@ -22,6 +22,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +52,13 @@ final class ParquetSource implements FieldSource {
 
   /** Takes ownership of {@code database} if it succeeds. */
   private ParquetSource(EmbeddedDatabase database, Path file, Schema schema, InputOptions options)
-      throws SQLException {
+      throws IOException, SQLException {
     this.database = database;
     path = GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
     database.execute("SET GLOBAL parquet_metadata_cache = true");
     Connection connection = database.getConnection();
     rowCount = queryNumber(connection, "SELECT num_rows FROM parquet_file_metadata(?)");
-    long byteCount =
-        queryNumber(
-            connection, "SELECT sum(total_uncompressed_size)::BIGINT FROM parquet_metadata(?)");
+    long byteCount = ParquetSize.readUncompressedBytes(file);
     pageRowCount =
         Math.clamp((long) ((double) PAGE_BYTES * rowCount / byteCount), 1, MAX_PAGE_ROW_COUNT);
     List<String> names = new ArrayList<>();
@@ -147,8 +147,15 @@ final class ParquetSource implements FieldSource {
   }
 
   private List<@Nullable Object[]> fetchPage(long startRow, long endRow) {
+    // Numbered columns cannot hide the virtual column file_row_number.
+    String aliases =
+        IntStream.range(0, columns.length)
+            .mapToObj(index -> "c" + index)
+            .collect(Collectors.joining(", "));
     String query =
-        "FROM read_parquet(?, hive_partitioning = false, file_row_number = true) WHERE file_row_number >= "
+        "FROM read_parquet(?, hive_partitioning = false) AS rows("
+            + aliases
+            + ") WHERE file_row_number >= "
             + startRow
             + " AND file_row_number < "
             + endRow;

@@ -209,6 +209,29 @@ class RowSourcesTest {
   }
 
   @Test
+  void readsParquetWithTheLeastTimestampsAndAColumnNamedLikeTheRowNumber()
+      throws IOException, SQLException {
+    Path file = directory.resolve("extreme.parquet");
+    long micros = Long.MIN_VALUE + 2;
+    try (EmbeddedDatabase database = new EmbeddedDatabase()) {
+      database.execute(
+          "COPY (SELECT 7 AS file_row_number, make_timestamptz("
+              + micros
+              + ") AS since) TO '"
+              + file
+              + "'");
+    }
+    Schema schema = Schema.parse("file_row_number INT, since TIMESTAMP", "file_row_number");
+    var row = new RowBuilder(schema);
+    try (RowSource source = RowSources.open(file, schema, options, _ -> {})) {
+      assertThat(source.readRow(row)).isTrue();
+    }
+    RowReader reader = new RowReader(schema).wrap(row.toKey(), row.toValue());
+    assertThat(reader.getInt(0)).isEqualTo(7);
+    assertThat(reader.getLong(1)).isEqualTo(micros);
+  }
+
+  @Test
   void readsParquetPagesInOrderAndRefusesATruncatedFile() throws IOException, SQLException {
     Path file = directory.resolve("many.parquet");
     try (EmbeddedDatabase database = new EmbeddedDatabase()) {
