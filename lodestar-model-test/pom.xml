@@ -9,6 +9,11 @@
   <artifactId>lodestar-model-test</artifactId>
   <description>Compares every interface with an independent model, on random tables.</description>
 
+  <properties>
+    <!-- Apache Parquet's reader and writer need Hadoop's classes. -->
+    <hadoop.version>3.4.1</hadoop.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
@@ -66,8 +71,32 @@
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-client-api</artifactId>
-      <version>3.4.1</version>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-runtime</artifactId>
+      <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <id>integration</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <model.python>true</model.python>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,107 @@
+package io.lodestar.modeltest.generator;
+
+import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
+import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
+import static io.lodestar.modeltest.generator.RandomChoices.pickSome;
+
+import io.lodestar.modeltest.model.FilterTerm;
+import io.lodestar.modeltest.model.ModelColumn;
+import io.lodestar.modeltest.model.Relation;
+import io.lodestar.modeltest.model.Selection;
+import io.lodestar.modeltest.model.TableModel;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Draws projections, filters and positions. */
+public final class QueryGenerator {
+  /** Keeps a filter within the limits of a URL and of a process argument. */
+  private static final int MAX_OPERAND_LENGTH = 400;
+
+  private QueryGenerator() {}
+
+  /** Returns all {@code columns} in their order, or some in any order. */
+  public static List<ModelColumn> drawProjection(Random random, List<ModelColumn> columns) {
+    return drawChance(random, 0.3) ? columns : pickSome(random, columns);
+  }
+
+  public static Selection drawSelection(Random random, Relation relation) {
+    return new Selection(
+        drawProjection(random, relation.columns()),
+        random.nextBoolean() ? List.of() : drawFilter(random, relation));
+  }
+
+  /** Returns a time at, or one microsecond beside, that of a change. It has passed. */
+  public static Instant drawTime(Random random, TableModel model) {
+    return pickOne(random, model.listAllChanges())
+        .timestamp()
+        .plus(random.nextInt(-1, 2), ChronoUnit.MICROS);
+  }
+
+  /** Returns an offset within the inclusive bounds, often at one, for each bucket of the first. */
+  public static Map<Integer, Long> drawOffsets(
+      Random random, Map<Integer, Long> minOffsets, Map<Integer, Long> maxOffsets) {
+    Map<Integer, Long> offsets = new TreeMap<>(minOffsets);
+    offsets.replaceAll(
+        (bucket, min) ->
+            drawChance(random, 0.25)
+                ? pickOne(random, List.of(min, maxOffsets.get(bucket)))
+                : random.nextLong(min, maxOffsets.get(bucket) + 1));
+    return offsets;
+  }
+
+  /** Returns the entries of all buckets, or of some. */
+  public static Map<Integer, Long> drawBucketSubset(Random random, Map<Integer, Long> offsets) {
+    Map<Integer, Long> subset = new TreeMap<>(offsets);
+    if (random.nextBoolean()) {
+      subset.keySet().retainAll(pickSome(random, List.copyOf(subset.keySet())));
+    }
+    return subset;
+  }
+
+  /** Returns any valid offset for each of some buckets. */
+  public static Map<Integer, Long> drawPosition(Random random, TableModel model) {
+    return drawBucketSubset(
+        random, drawOffsets(random, model.getStartOffsets(), model.getEndOffsets()));
+  }
+
+  /**
+   * Returns any column but the bitmap, whose length is unspecified. The first three are preferred,
+   * because in history files they have statistics.
+   */
+  public static ModelColumn drawComparableColumn(Random random, Relation relation) {
+    return pickOne(
+        random,
+        relation.columns().stream()
+            .filter(column -> !column.equals(Relation.CHANGED))
+            .limit(drawChance(random, 0.3) ? 3 : Long.MAX_VALUE)
+            .toList());
+  }
+
+  /** Returns one to three terms, most of whose operands occur in {@code relation}. */
+  static List<FilterTerm> drawFilter(Random random, Relation relation) {
+    return Stream.generate(() -> drawTerm(random, relation))
+        .limit(pickOne(random, List.of(1, 1, 1, 2, 3)))
+        .toList();
+  }
+
+  private static FilterTerm drawTerm(Random random, Relation relation) {
+    ModelColumn column = drawComparableColumn(random, relation);
+    FilterTerm.Operator operator = pickOne(random, List.of(FilterTerm.Operator.values()));
+    if (operator == FilterTerm.Operator.IS_NULL || operator == FilterTerm.Operator.IS_NOT_NULL) {
+      return new FilterTerm(column, operator, null);
+    }
+    Object stored =
+        relation.rows().isEmpty() ? null : pickOne(random, relation.rows()).get(column.name());
+    boolean usesStored =
+        stored != null
+            && stored.toString().length() <= MAX_OPERAND_LENGTH
+            && drawChance(random, 0.75);
+    return new FilterTerm(
+        column, operator, usesStored ? stored : ValueGenerator.drawValue(random, column));
+  }
+}

@@ -1,0 +1,74 @@
+package io.lodestar.modeltest.harness;
+
+import io.lodestar.client.Lodestar;
+import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Three server processes, and the clients of each interface. */
+public final class ModelCluster implements AutoCloseable {
+  /** The limit on every wait for the cluster. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final ProcessCluster processes;
+  private final Map<ClientRole, Lodestar> clients = new ConcurrentHashMap<>();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  public ModelCluster(
+      Path directory, Map<String, String> settings, RegionalSettings regionalSettings) {
+    processes = ProcessCluster.start(directory, createSpec(settings, regionalSettings));
+  }
+
+  public void restartNodes(Map<String, String> settings, RegionalSettings regionalSettings) {
+    processes.restartAll(_ -> createSpec(settings, regionalSettings));
+  }
+
+  public String getServers() {
+    return processes.getServers();
+  }
+
+  public Path getDirectory() {
+    return processes.getDirectory();
+  }
+
+  public String getCatalogUri() {
+    return "http://" + processes.getNode(1).getHttpAddress() + "/iceberg";
+  }
+
+  /** Returns the Java client of one role. It learns of added columns only by its own requests. */
+  public Lodestar getClient(ClientRole role) {
+    return clients.computeIfAbsent(role, _ -> Lodestar.connectToCluster(getServers()));
+  }
+
+  public CommandRunner getCommandRunner() {
+    return new CommandRunner(getServers(), getDirectory());
+  }
+
+  public HttpCaller getHttpCaller() {
+    return new HttpCaller(httpClient, processes.getNodes());
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+    clients.values().forEach(Lodestar::close);
+    processes.close();
+  }
+
+  private static ClusterSpec createSpec(
+      Map<String, String> settings, RegionalSettings regionalSettings) {
+    return ProcessCluster.createTestSpec(3)
+        .withSetting("wal.retained-size", "0")
+        // So small that writes and lookups read rows from index files.
+        .withSetting("index.memory", "8MiB")
+        // All nodes stop at once, so none can take over a bucket.
+        .withSetting("shutdown.timeout", "0")
+        .withSettings(settings)
+        .withJvmOptions(regionalSettings.toJvmOptions());
+  }
+}

@@ -1,0 +1,145 @@
+package io.lodestar.modeltest.harness;
+
+import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
+import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.schema.Column;
+import io.lodestar.modeltest.format.TextFormat;
+import io.lodestar.modeltest.generator.NameGenerator;
+import io.lodestar.modeltest.generator.OperationGenerator;
+import io.lodestar.modeltest.generator.SchemaGenerator;
+import io.lodestar.modeltest.generator.TableShape;
+import io.lodestar.modeltest.model.ModelColumn;
+import io.lodestar.modeltest.model.ModelSchema;
+import io.lodestar.modeltest.model.TableModel;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** One seed's table in the cluster, with its model. One thread uses it at a time. */
+public record RandomTable(
+    ModelCluster cluster,
+    long seed,
+    String name,
+    TableModel model,
+    OperationGenerator operations,
+    Map<ClientRole, Table> handles) {
+
+  /** Draws a table, and creates it through the Java client or the command line. */
+  public static RandomTable create(ModelCluster cluster, long seed, Random random) {
+    TableShape shape = TableShape.ofSeed(seed);
+    ModelSchema schema = SchemaGenerator.drawSchema(random, shape);
+    String name = NameGenerator.drawTableName(random, seed);
+    String columns = schema.columns().stream().map(ModelColumn::toString).collect(joining(", "));
+    if (random.nextBoolean()) {
+      cluster
+          .getClient(ClientRole.ADMIN)
+          .createTable(
+              new TableSpec(
+                  name,
+                  Column.parseList(columns),
+                  ModelColumn.getNames(schema.primaryKey()),
+                  ModelColumn.getNames(schema.getBucketKey()),
+                  schema.bucketCount(),
+                  3,
+                  Map.of()));
+    } else {
+      cluster
+          .getCommandRunner()
+          .runSuccessfully(
+              random,
+              "",
+              List.of(
+                  "table",
+                  "create",
+                  name,
+                  "--columns=" + columns,
+                  "--primary-key=" + ModelColumn.joinNames(schema.primaryKey()),
+                  "--bucket-key=" + ModelColumn.joinNames(schema.getBucketKey()),
+                  "--buckets=" + schema.bucketCount()));
+    }
+    return new RandomTable(
+        cluster,
+        seed,
+        name,
+        new TableModel(schema),
+        new OperationGenerator(random, schema, shape),
+        openHandles(cluster, name));
+  }
+
+  /** Restores this table under a new name, whole or as of a random time. */
+  public RandomTable restoreCopy(Random random) {
+    String copyName = "restored_" + seed;
+    // The time of a change, so that the copy has at least that one.
+    Instant asOf =
+        drawChance(random, 0.7) ? pickOne(random, model.listAllChanges()).timestamp() : null;
+    if (random.nextBoolean()) {
+      cluster.getClient(ClientRole.ADMIN).getAdmin().restoreTable(copyName, name, asOf, 0);
+    } else {
+      List<String> arguments =
+          new ArrayList<>(List.of("table", "restore", copyName, "--from=" + name));
+      if (asOf != null) {
+        arguments.add("--as-of=" + TextFormat.formatTime(random, asOf));
+      }
+      runCommand(random, arguments);
+    }
+    TableModel copy =
+        model.copyUpTo(asOf == null ? model.getEndOffsets() : model.findOffsetsAfter(asOf));
+    return new RandomTable(
+        cluster, seed, copyName, copy, operations, openHandles(cluster, copyName));
+  }
+
+  public void addRandomColumn(Random random) {
+    ModelColumn column = SchemaGenerator.drawColumn(random, getColumns(), true);
+    if (random.nextBoolean()) {
+      cluster
+          .getClient(ClientRole.ADMIN)
+          .getAdmin()
+          .addColumn(name, Column.parse(column.toString()));
+    } else {
+      runCommand(random, List.of("table", "add-column", name, column.toString()));
+    }
+    model.addColumn(column);
+  }
+
+  /** Returns a handle that was opened when the table was created, and never refreshed by a test. */
+  public Table getHandle(ClientRole role) {
+    return handles.get(role);
+  }
+
+  public List<ModelColumn> getColumns() {
+    return model.getSchema().columns();
+  }
+
+  /** Returns the standard output of a command without input that must succeed. */
+  @CanIgnoreReturnValue
+  public String runCommand(Random random, List<String> arguments) {
+    return cluster.getCommandRunner().runSuccessfully(random, "", arguments);
+  }
+
+  @Override
+  public String toString() {
+    ModelSchema schema = model.getSchema();
+    return name
+        + " with "
+        + schema.bucketCount()
+        + " buckets, primary key "
+        + ModelColumn.getNames(schema.primaryKey())
+        + ", bucket key "
+        + ModelColumn.getNames(schema.getBucketKey())
+        + " and columns "
+        + schema.columns();
+  }
+
+  private static Map<ClientRole, Table> openHandles(ModelCluster cluster, String name) {
+    return Maps.toMap(
+        List.of(ClientRole.values()), role -> cluster.getClient(role).openTable(name));
+  }
+}

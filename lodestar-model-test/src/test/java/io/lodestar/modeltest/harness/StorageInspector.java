@@ -1,0 +1,76 @@
+package io.lodestar.modeltest.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.lodestar.client.stream.BucketStatus;
+import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.testkit.process.Polling;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** Reports where a table's changes are stored. */
+public record StorageInspector(RandomTable table) {
+  public Map<Integer, Long> fetchTieredOffsets() {
+    return fetchOffsets(BucketStatus::tieredOffset);
+  }
+
+  /** Checks that the changes below {@code offsets} are only cold, and the others only hot. */
+  public void assertColdBoundary(Map<Integer, Long> offsets) {
+    assertThat(fetchTieredOffsets()).as("tiered offsets").isEqualTo(offsets);
+    assertThat(fetchOffsets(BucketStatus::hotStartOffset))
+        .as("hot start offsets")
+        .isEqualTo(offsets);
+  }
+
+  /** Waits until the leaders' hot logs start at {@code offsets}. */
+  public void waitUntilColdBelow(Map<Integer, Long> offsets) {
+    Polling.waitUntil(
+        "the hot logs start at " + offsets,
+        ModelCluster.TIMEOUT,
+        () -> fetchOffsets(BucketStatus::hotStartOffset).equals(offsets));
+  }
+
+  public void assertNotCompacted() {
+    Head head = readHead();
+    assertThat(head.segments()).isNotEmpty().noneMatch(Segment::compacted);
+    assertThat(head.baseSummaries()).allMatch(base -> base.endOffset() == 0);
+  }
+
+  /** Waits until all changes have left the hot logs, are compacted, and are below a base. */
+  public void waitUntilCompacted() {
+    Map<Integer, Long> endOffsets = table.model().getEndOffsets();
+    waitUntilColdBelow(endOffsets);
+    Polling.waitUntil(
+        "all changes are compacted and below a base",
+        ModelCluster.TIMEOUT,
+        () -> {
+          Head head = readHead();
+          return head.segments().stream().allMatch(Segment::compacted)
+              && endOffsets.equals(
+                  Maps.toMap(
+                      endOffsets.keySet(), bucket -> head.baseSummaries().get(bucket).endOffset()));
+        });
+  }
+
+  private Head readHead() {
+    BlobStore blobs = BlobStore.openDirectory(table.cluster().getDirectory().resolve("blob"));
+    TableStore store =
+        new HistoryStore(blobs, 0).getTable(table.getHandle(ClientRole.ADMIN).getInfo().uuid());
+    return store.readHead(store.readMarker(store.findLatestSequence()).head());
+  }
+
+  private Map<Integer, Long> fetchOffsets(ToLongFunction<BucketStatus> getOffset) {
+    Map<Integer, BucketStatus> statuses =
+        new OffsetFinder(table.getHandle(ClientRole.ADMIN).getContext())
+            .findStatuses(table.model().getSchema().listBuckets(), ModelCluster.TIMEOUT)
+            .join();
+    return new TreeMap<>(Maps.transformValues(statuses, getOffset::applyAsLong));
+  }
+}

@@ -1,0 +1,6 @@
+package io.lodestar.modeltest.iceberg;
+
+import io.lodestar.modeltest.model.Relation;
+
+/** A table of the Iceberg catalog, with its expected content. */
+record IcebergRelation(String name, Relation expected) {}

@@ -1,0 +1,98 @@
+package io.lodestar.modeltest.iceberg;
+
+import static io.lodestar.modeltest.harness.ResultAssertions.assertSameElements;
+
+import io.lodestar.modeltest.generator.QueryGenerator;
+import io.lodestar.modeltest.harness.RandomTable;
+import io.lodestar.modeltest.model.ByteString;
+import io.lodestar.modeltest.model.FilterTerm;
+import io.lodestar.modeltest.model.ModelColumn;
+import io.lodestar.modeltest.model.ModelRows;
+import io.lodestar.modeltest.model.ModelValues;
+import io.lodestar.modeltest.model.Relation;
+import io.lodestar.modeltest.model.Selection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.ByteBuffers;
+
+/** Reads the Iceberg tables with Iceberg's Java library, which prunes files by their statistics. */
+public record JavaIcebergReader(IcebergCatalog catalog) {
+  public void checkTables(RandomTable table, Random random) throws IOException {
+    for (IcebergRelation relation : catalog.awaitRelations(table)) {
+      Selection selection =
+          QueryGenerator.drawSelection(random, relation.expected())
+              .retainTerms(JavaIcebergReader::hasSqlSemantics);
+      Expression filter =
+          selection.filter().stream()
+              .map(JavaIcebergReader::toExpression)
+              .reduce(Expressions.alwaysTrue(), Expressions::and);
+      List<Map<String, Object>> rows = new ArrayList<>();
+      try (var records =
+          IcebergGenerics.read(catalog.loadTable(relation.name()))
+              .select(ModelColumn.getNames(selection.columns()))
+              .where(filter)
+              .build()) {
+        records.forEach(
+            row ->
+                rows.add(
+                    Relation.trimBitmap(
+                        ModelRows.buildRow(
+                            selection.columns(),
+                            column -> toModelValue(row.getField(column.name()))))));
+      }
+      assertSameElements(
+          relation.name() + " with " + selection, relation.expected().selectRows(selection), rows);
+    }
+  }
+
+  /** The library has no NaN literal, orders -0.0 below 0.0, and compares UUIDs as signed. */
+  private static boolean hasSqlSemantics(FilterTerm term) {
+    return !(term.operand() instanceof Float
+        || term.operand() instanceof Double
+        || term.operand() instanceof UUID);
+  }
+
+  private static Expression toExpression(FilterTerm term) {
+    String name = term.column().name();
+    Object operand =
+        switch (term.operand()) {
+          case ByteString bytes -> ByteBuffer.wrap(bytes.toArray());
+          case LocalDate date -> (int) date.toEpochDay();
+          case Instant time -> ModelValues.toEpochMicros(time);
+          case null, default -> term.operand();
+        };
+    // The library orders null below every value, so these comparisons would accept it.
+    UnaryOperator<Expression> excludeNull =
+        comparison -> Expressions.and(Expressions.notNull(name), comparison);
+    return switch (term.operator()) {
+      case IS_NULL -> Expressions.isNull(name);
+      case IS_NOT_NULL -> Expressions.notNull(name);
+      case EQUAL -> Expressions.equal(name, operand);
+      case GREATER -> Expressions.greaterThan(name, operand);
+      case GREATER_OR_EQUAL -> Expressions.greaterThanOrEqual(name, operand);
+      case NOT_EQUAL -> excludeNull.apply(Expressions.notEqual(name, operand));
+      case LESS -> excludeNull.apply(Expressions.lessThan(name, operand));
+      case LESS_OR_EQUAL -> excludeNull.apply(Expressions.lessThanOrEqual(name, operand));
+    };
+  }
+
+  private static Object toModelValue(Object value) {
+    return switch (value) {
+      case ByteBuffer bytes -> ByteString.copyOf(ByteBuffers.toByteArray(bytes));
+      case OffsetDateTime time -> time.toInstant();
+      case null, default -> value;
+    };
+  }
+}

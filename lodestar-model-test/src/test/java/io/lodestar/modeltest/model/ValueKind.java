@@ -1,0 +1,24 @@
+package io.lodestar.modeltest.model;
+
+/** The column types, without their parameters. */
+public enum ValueKind {
+  BOOLEAN,
+  INT,
+  BIGINT,
+  FLOAT,
+  DOUBLE,
+  DECIMAL,
+  STRING,
+  BYTES,
+  DATE,
+  TIMESTAMP,
+  UUID;
+
+  public boolean isFloatingPoint() {
+    return this == FLOAT || this == DOUBLE;
+  }
+
+  public boolean isNumeric() {
+    return this == INT || this == BIGINT || this == DECIMAL || isFloatingPoint();
+  }
+}

@@ -1,0 +1,79 @@
+"""Answers each JSON line of standard input with one that has "rows" or "error".
+
+Usage: python iceberg_query.py CATALOG_URI [ICEBERG_SPARK_RUNTIME_JAR]
+
+With the jar, a request is {"query"} for Spark. Without it, it is {"table", "columns", "filter"}
+for PyIceberg. Python's dates end in the year 9999, so dates are epoch days and timestamps are epoch
+microseconds. Every other value is a string, spelled as the lodestar command spells it.
+"""
+
+import base64
+import decimal
+import json
+import sys
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+import pyarrow  # type: ignore[import-untyped]
+from pyiceberg.catalog import load_catalog
+from pyspark.sql import SparkSession
+
+Engine = Callable[[dict[str, Any]], pyarrow.Table]
+
+
+def open_pyiceberg(uri: str) -> Engine:
+    catalog = load_catalog("lodestar", type="rest", uri=uri)
+    return lambda request: (
+        catalog.load_table(("default", request["table"]))
+        .scan(request["filter"], tuple(request["columns"]))
+        .to_arrow()
+    )
+
+
+def open_spark(uri: str, iceberg_jar: str) -> Engine:
+    settings: dict[str, Any] = {
+        "spark.driver.host": "127.0.0.1",
+        "spark.driver.extraClassPath": iceberg_jar,
+        "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+        "spark.ui.enabled": "false",
+        "spark.sql.shuffle.partitions": "2",
+        "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+        "spark.sql.catalog.lodestar": "org.apache.iceberg.spark.SparkCatalog",
+        "spark.sql.catalog.lodestar.type": "rest",
+        "spark.sql.catalog.lodestar.uri": uri,
+        "spark.sql.catalog.lodestar.cache-enabled": "false",
+    }
+    spark = SparkSession.builder.master("local[2]").config(map=settings).getOrCreate()
+    return lambda request: spark.sql(request["query"]).toArrow()
+
+
+def format_value(value: object) -> str | None:
+    if value is None:
+        return None
+    if isinstance(value, bytes):
+        return base64.b64encode(value).decode()
+    if isinstance(value, decimal.Decimal):
+        return format(value, "f")
+    return json.dumps(value) if isinstance(value, (bool, float)) else str(value)
+
+
+def convert_column(column: pyarrow.ChunkedArray) -> list[object]:
+    if pyarrow.types.is_temporal(column.type):
+        return [scalar.value for scalar in column]
+    return [format_value(value) for value in column.to_pylist()]
+
+
+def answer_requests(engine: Engine) -> None:
+    for line in sys.stdin:
+        response: dict[str, object]
+        try:
+            table = engine(json.loads(line))
+            rows = zip(*map(convert_column, table.columns), strict=True)
+            response = {"rows": [dict(zip(table.column_names, row, strict=True)) for row in rows]}
+        except Exception:  # noqa: BLE001 (the test reports it, and goes on with the next seed)
+            response = {"error": traceback.format_exc()}
+        print(json.dumps(response), flush=True)
+
+
+answer_requests(open_spark(*sys.argv[1:]) if len(sys.argv) > 2 else open_pyiceberg(sys.argv[1]))
