@@ -57,6 +57,15 @@ final class ClockFaults {
     scheduleStep(this::shiftClocks, 3000);
   }
 
+  /** Stamps every bucket weeks ahead, so that all later branches of its log share a timestamp. */
+  static void freezeTimestamps(SimulatedCluster cluster, Workload workload) {
+    for (Duration offset : List.of(Duration.ofDays(30), Duration.ZERO)) {
+      cluster.getNodes().forEach(node -> node.getHost().setClockOffset(offset));
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
+      workload.writeToEveryBucket();
+    }
+  }
+
   /** Corrects the clocks, and completes the checks. The other faults must have ended. */
   void stopAndVerify() {
     stopped = true;

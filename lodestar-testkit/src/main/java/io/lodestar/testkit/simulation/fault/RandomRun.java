@@ -125,6 +125,9 @@ public final class RandomRun {
     FaultSchedule faults;
     try {
       if (losesMajority) {
+        if (seed % 100 >= 90 && seed % 100 <= 93) {
+          ClockFaults.freezeTimestamps(cluster, workload);
+        }
         loss.run(workload, shape);
       } else if (movesDuringLoss) {
         new LossDuringMoves(cluster).run(workload, shape, loss.findLaggingNode());
