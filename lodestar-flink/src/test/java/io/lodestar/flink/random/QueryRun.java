@@ -54,7 +54,10 @@ final class QueryRun {
     left = new ModelTable(cluster.client, "left" + seed, leftSchema, data);
     right = new ModelTable(cluster.client, "right" + seed, rightSchema, data);
     sink = "sink" + seed;
-    query = new QueryGenerator(data, leftSchema, rightSchema).generateQuery();
+    declareTable("scanned_a", left.getName(), left.getSchema());
+    declarations.add("CREATE TEMPORARY VIEW a AS SELECT *, PROCTIME() now FROM scanned_a");
+    declareTable("b", right.getName(), right.getSchema());
+    query = drawQuery();
     isCheckpointed = data.drawChance(0.8);
     if (isCheckpointed) {
       settings.putAll(FlinkCluster.CHECKPOINTS);
@@ -69,7 +72,7 @@ final class QueryRun {
   int checkQuery() throws Exception {
     left.writeRandomly(data.drawCount(0, 150));
     right.writeRandomly(150);
-    createSinkAndDeclarations();
+    createSink();
     startJob(Map.of());
     for (int index = 0; index < FAULT_COUNT; index++) {
       writeSources();
@@ -90,10 +93,27 @@ final class QueryRun {
     return expected.size();
   }
 
-  private void createSinkAndDeclarations() {
-    declareTable("scanned_a", left.getName(), left.getSchema());
-    declarations.add("CREATE TEMPORARY VIEW a AS SELECT *, PROCTIME() now FROM scanned_a");
-    declareTable("b", right.getName(), right.getSchema());
+  private Query drawQuery() {
+    while (true) {
+      Query candidate =
+          new QueryGenerator(data, left.getSchema(), right.getSchema()).generateQuery();
+      try {
+        // Contradictory predicates leave no scan, and the job would end at once.
+        if (createEnvironment(Map.of())
+            .explainSql(candidate.streamingSql())
+            .contains("TableSourceScan")) {
+          return candidate;
+        }
+      } catch (RuntimeException e) {
+        // Flink 2.3 cannot estimate the selectivity of some ranges of timestamps.
+        assertThat(e)
+            .hasStackTraceContaining(
+                "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported");
+      }
+    }
+  }
+
+  private void createSink() {
     List<Column> columns =
         createEnvironment(Map.of())
             .sqlQuery(query.streamingSql())
