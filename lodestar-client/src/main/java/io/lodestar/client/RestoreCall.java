@@ -24,6 +24,9 @@ final class RestoreCall {
   private final ClientContext context;
   private final long baseVersion;
 
+/** Whether the controller has begun the work, which goes on without this client. */
+ private boolean started;
+
   RestoreCall(ClientContext context, long baseVersion) {
     this.baseVersion = baseVersion;
     this.context = context;
@@ -43,7 +46,10 @@ final class RestoreCall {
                 baseVersion,
                 options.tieredOnly(),
                 options.skipsOldHistory(),
-                null));
+                null)).exceptionally(failure -> {
+ LodestarException cause = ClientContext.convertFailure(failure);
+ throw started && cause.getCode() == ErrorCode.UNAVAILABLE ? new OutcomeUnknownException(cause.getMessage() + "; the restore may still complete", cause) : cause;
+});
   }
 
   private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {
@@ -60,7 +66,8 @@ final class RestoreCall {
               if (status.table() != null) {
                 return CompletableFuture.completedFuture(status.table());
               }
-              CompletableFuture<RestoreTable> nextRequest =
+              started |= status.liveSource() == null;
+CompletableFuture<RestoreTable> nextRequest =
                   status.liveSource() == null
                       ? delayRequest(request.join())
                       : addEndOffsets(request.join(), status.liveSource());

@@ -118,14 +118,11 @@ final class ControlCall<Q, R> {
       result.completeExceptionally(toException(failure));
       return;
     }
-    boolean connected =
-        !(failure.getCause() instanceof ConnectException
-            || failure.getCause() instanceof UnknownHostException);
-    // What a reachable node said explains more than that another node is down.
-    if (connected || !everConnected) {
+    
+    if (lastFailure == null || rankFailure(failure) >= rankFailure(lastFailure)) {
       lastFailure = failure;
     }
-    everConnected |= connected;
+    everConnected |= !isConnectFailure(failure);
     boolean triedAllNodes = attemptCount >= nodes.getNodeCount();
     boolean neverReachable =
         triedAllNodes
@@ -137,6 +134,17 @@ final class ControlCall<Q, R> {
     } else {
       nextAttempt = loop.schedule(triedAllNodes ? RETRY_DELAY_NANOS : 0, this::startAttempt);
     }
+  }
+
+  /** What a node said, above all about a change that it began, explains more than a timeout. */
+  private static int rankFailure(RpcException failure) {
+    if (isConnectFailure(failure)) { return 0; }
+    if (failure.getError() == RpcError.DEADLINE_EXCEEDED || failure.getCause() != null) { return 1; }
+    return failure.getError() == RpcError.OUTCOME_UNKNOWN ? 3 : 2;
+  }
+
+  private static boolean isConnectFailure(RpcException failure) {
+    return failure.getCause() instanceof ConnectException || failure.getCause() instanceof UnknownHostException;
   }
 
   private void failAsRefused(RpcException cause) {

@@ -44,7 +44,10 @@ public interface ControllerModule {
   /** Called after the proposals in progress have failed. */
   default void onLeadershipLost() {}
 
-  /** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
+  /** Throws {@code RpcException} on the leader if no further dropped table can stay restorable. */
+ default void checkRetentionCapacity() {}
+
+/** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
   default boolean isTableRemovable(TableInfo table) {
     return true;
   }

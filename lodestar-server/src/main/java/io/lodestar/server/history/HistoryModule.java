@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plugs the history state into the controller, and runs a {@link HistoryLeader} on its leader. */
 final class HistoryModule implements ControllerModule {
-  private final HistoryService service;
+  private static final int MAX_RETAINED_TABLE_COUNT = 10_000;
+
+private final HistoryService service;
   private final HistoryState state = new HistoryState();
   private @Nullable ControllerContext controller;
   private @Nullable HistoryLeader leader;
@@ -107,7 +109,14 @@ final class HistoryModule implements ControllerModule {
         Retention.OPTION, Retention::parse, HistoryFence.RESTORED_OPTION, HistoryModule::checkUuid);
   }
 
-  /** A restore takes the table's definition from its newest commit, so there must be one. */
+  @Override
+public void checkRetentionCapacity() {
+ if (state.getRetainedTables().size() >= MAX_RETAINED_TABLE_COUNT) {
+  throw new RpcException(RpcError.FAILED_PRECONDITION, "the cluster is at its limit of " + MAX_RETAINED_TABLE_COUNT + " restorable dropped tables; purge some");
+ }
+}
+
+/** A restore takes the table's definition from its newest commit, so there must be one. */
   @Override
   public boolean isTableRemovable(TableInfo table) {
     Commit commit = leader == null ? null : leader.getPublisher(table.id()).findMarkedCommit();

@@ -179,6 +179,15 @@ class ControllerTest {
   }
 
   @Test
+  void refusesFirstCopyOfDrainThatArrivesAfterItsCancellation() {
+    startCluster(1, 4);
+    long version = admin.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration("*")).version();
+    admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 2), 4, true, version));
+
+    assertThatThrownBy(() -> admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 1), 4, false, version))).hasMessageContaining("another call has changed node 4");
+  }
+
+  @Test
   void namesCauseOfRefusedRequests() {
     startCluster(1, 3);
     admin.createTable("stock", 1);

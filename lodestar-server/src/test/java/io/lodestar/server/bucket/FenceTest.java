@@ -1,0 +1,27 @@
+package io.lodestar.server.bucket;
+
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import org.junit.jupiter.api.Test;
+import io.lodestar.core.history.UnreliableTimes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class FenceTest {
+  /** The encoded state is what an index flush stores and what a log reset installs. */
+  @Test
+  void fenceSurvivesEncodingAndAnEpochThatDiscardsTheLog() {
+    var state = new LogState();
+    var entry = new EntryBuilder(state.getPosition());
+    entry.addFence();
+    state.apply(1, entry.seal(1), 0);
+    var encoded = new ByteWriter();
+    state.write(state.getPosition(), encoded);
+
+    LogState installed = LogState.read(new ByteReader(encoded.toByteArray()));
+    entry.addEpoch(new Epoch(1, 5), /* keepsLog= */ false, /* mayLackEntries= */ true, UnreliableTimes.NONE);
+    installed.apply(2, entry.seal(2), 0);
+
+    assertThat(installed.getPosition().endOffset()).isEqualTo(5);
+    assertThat(installed.isFenced()).isTrue();
+  }
+}

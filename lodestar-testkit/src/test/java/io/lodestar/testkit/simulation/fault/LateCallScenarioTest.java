@@ -1,0 +1,89 @@
+package io.lodestar.testkit.simulation.fault;
+
+import io.lodestar.client.Admin;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.schema.Column;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.client.TableSpec;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Administration calls whose attempts arrive after their caller has given up and gone on. */
+class LateCallScenarioTest {
+  private static final String NAME = "stock";
+  private static final TableSpec SPEC = TableSpec.of(NAME, Schema.parse("id BIGINT", "id")).withBucketCount(1);
+  private static final Duration DELAY = Duration.ofSeconds(30);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, Map.of("controller.snapshot-entries", "3"));
+  private final Admin admin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
+
+  @Test
+  void lateChangesLeaveTheNextTableAlone() {
+    await(admin.createTableAsync(SPEC));
+    startLateCall(late -> late.addColumnAsync(NAME, Column.parse("note STRING")));
+    startLateCall(late -> late.setTableOptionsAsync(NAME, Map.of("retention", "1d")));
+    startLateCall(late -> late.dropTableAsync(NAME));
+    startLateCall(late -> late.dropAndPurgeTableAsync(NAME));
+    startLateCall(late -> late.restoreTieredChangesAsync("copy", NAME, null, 0));
+    await(admin.dropTableAsync(NAME));
+    TableInfo expected = await(admin.createTableAsync(SPEC));
+
+    assertThat(listTablesAfterDelay()).containsExactly(expected);
+    assertThat(await(admin.listDroppedTablesAsync())).hasSize(1);
+  }
+
+  @Test
+  void lateCreationsDoNotUndoLaterDrop() {
+    await(admin.createTableAsync(SPEC));
+    String source = await(admin.dropTableAsync(NAME)).uuid().toString();
+    startLateCall(late -> late.createTableAsync(SPEC));
+    startLateCall(late -> late.restoreTableAsync(NAME, source, null, 0));
+    await(admin.createTableAsync(SPEC));
+    await(admin.dropTableAsync(NAME));
+
+    assertThat(listTablesAfterDelay()).isEmpty();
+  }
+
+  @Test
+  void lateOptionsDoNotReplaceLaterOnes() {
+    await(admin.createTableAsync(SPEC));
+    startLateCall(late -> late.setTableOptionsAsync(NAME, Map.of("retention", "1d")));
+    TableInfo expected = await(admin.setTableOptionsAsync(NAME, Map.of("retention", "90d")));
+
+    assertThat(listTablesAfterDelay()).containsExactly(expected);
+  }
+
+  @Test
+  void loserOfConcurrentCreationsLearnsThatTheTableExists() {
+    var both = CompletableFuture.allOf(admin.createTableAsync(SPEC), admin.createTableAsync(SPEC));
+
+    assertThatThrownBy(() -> await(both)).hasMessageContaining("already exists");
+    assertThat(await(admin.listTablesAsync())).hasSize(1);
+  }
+
+  private void startLateCall(Function<Admin, CompletableFuture<TableInfo>> call) {
+    SimulatedClient client = cluster.startClient(Duration.ofSeconds(1));
+    TableOperator.delayChanges(cluster, client, () -> DELAY);
+    assertThatThrownBy(() -> await(call.apply(client.client().getAdmin()))).hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private List<TableInfo> listTablesAfterDelay() {
+    simulation.runFor(DELAY.plusSeconds(10));
+    return await(admin.listTablesAsync());
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T await(CompletableFuture<T> future) { return simulation.await("the call ends", SimulatedCluster.TIMEOUT, future); }
+}
