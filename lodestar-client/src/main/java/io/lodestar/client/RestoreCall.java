@@ -24,8 +24,8 @@ final class RestoreCall {
   private final ClientContext context;
   private final long baseVersion;
 
-/** Whether the controller has begun the work, which goes on without this client. */
- private boolean started;
+  /** Whether the controller has begun the work, which goes on without this client. */
+  private boolean started;
 
   RestoreCall(ClientContext context, long baseVersion) {
     this.baseVersion = baseVersion;
@@ -36,20 +36,25 @@ final class RestoreCall {
     Instant asOf = options.asOf();
     long maxTimestamp = asOf == null ? Long.MAX_VALUE : Timestamps.toMicros(asOf);
     return pollRestore(
-        id ->
-            new RestoreTable(
-                id,
-                table,
-                source,
-                maxTimestamp,
-                options.replicaCount(),
-                baseVersion,
-                options.tieredOnly(),
-                options.skipsOldHistory(),
-                null)).exceptionally(failure -> {
- LodestarException cause = ClientContext.convertFailure(failure);
- throw started && cause.getCode() == ErrorCode.UNAVAILABLE ? new OutcomeUnknownException(cause.getMessage() + "; the restore may still complete", cause) : cause;
-});
+            id ->
+                new RestoreTable(
+                    id,
+                    table,
+                    source,
+                    maxTimestamp,
+                    options.replicaCount(),
+                    baseVersion,
+                    options.tieredOnly(),
+                    options.skipsOldHistory(),
+                    null))
+        .exceptionally(
+            failure -> {
+              LodestarException cause = ClientContext.convertFailure(failure);
+              throw started && cause.getCode() == ErrorCode.UNAVAILABLE
+                  ? new OutcomeUnknownException(
+                      cause.getMessage() + "; the restore may still complete", cause)
+                  : cause;
+            });
   }
 
   private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {
@@ -67,7 +72,7 @@ final class RestoreCall {
                 return CompletableFuture.completedFuture(status.table());
               }
               started |= status.liveSource() == null;
-CompletableFuture<RestoreTable> nextRequest =
+              CompletableFuture<RestoreTable> nextRequest =
                   status.liveSource() == null
                       ? delayRequest(request.join())
                       : addEndOffsets(request.join(), status.liveSource());

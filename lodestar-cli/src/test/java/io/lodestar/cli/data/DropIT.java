@@ -1,24 +1,25 @@
 package io.lodestar.cli.data;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.cli.CliRun;
-import java.util.concurrent.CompletableFuture;
 import io.lodestar.cli.ExitCodes;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.List;
-import io.lodestar.client.Lodestar;
 import java.nio.file.Path;
-import io.lodestar.testkit.process.ProcessCluster;
-import io.lodestar.client.Row;
-import io.lodestar.core.schema.Schema;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import java.net.URI;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A name is dropped, reused and restored while one node is cut off from the others. */
 class DropIT {
@@ -29,7 +30,10 @@ class DropIT {
 
   @Test
   void droppedTableServesNobodyAndStaysRestorable() {
-    try (ProcessCluster started = ProcessCluster.startWithProxies(directory, ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "500ms"));
+    try (ProcessCluster started =
+            ProcessCluster.startWithProxies(
+                directory,
+                ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "500ms"));
         HttpClient http = HttpClient.newHttpClient()) {
       cluster = started;
       String oldUuid = createTable(3, "first");
@@ -40,7 +44,10 @@ class DropIT {
       runCommand("table drop stock --yes").expectExitCode(0);
       String newUuid = createTable(2, "second");
       var outdatedReads = sendReads(http);
-      assertThat(CliRun.run("", "get", "stock", KEY, "--server=" + cluster.getNode(3).getAddress()).out()).contains("second");
+      assertThat(
+              CliRun.run("", "get", "stock", KEY, "--server=" + cluster.getNode(3).getAddress())
+                  .out())
+          .contains("second");
       assertThat(runCommand("table list-dropped").getField("uuid")).containsExactly(oldUuid);
       runCommand("table restore old --replicas=2 --from=" + oldUuid).expectExitCode(0);
       assertThat(runCommand("scan old").getField("note")).containsExactly("first");
@@ -70,7 +77,11 @@ class DropIT {
   /** Returns the UUID of a new table with one row. */
   private String createTable(int replicaCount, String note) {
     try (Lodestar client = Lodestar.connectToCluster(cluster.getServers())) {
-      Table table = client.createTable(TableSpec.of("stock", Schema.parse("id INT, note STRING", "id")).withBucketCount(1).withReplicaCount(replicaCount));
+      Table table =
+          client.createTable(
+              TableSpec.of("stock", Schema.parse("id INT, note STRING", "id"))
+                  .withBucketCount(1)
+                  .withReplicaCount(replicaCount));
       table.upsertRow(Row.of("id", 1).withValue("note", note));
       return table.getInfo().uuid().toString();
     }
@@ -82,11 +93,14 @@ class DropIT {
             newRequest("/v1/tables/stock"),
             newRequest("/v1/tables/stock/scan"),
             newRequest("/iceberg/v1/namespaces/default/tables/stock_changelog"))
-        .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())).toList();
+        .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()))
+        .toList();
   }
 
   private HttpRequest.Builder newRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://" + cluster.getNode(3).getHttpAddress() + path)).header("Content-Type", "application/json");
+    return HttpRequest.newBuilder(
+            URI.create("http://" + cluster.getNode(3).getHttpAddress() + path))
+        .header("Content-Type", "application/json");
   }
 
   private CliRun runCommand(String commandLine) {

@@ -118,7 +118,7 @@ final class ControlCall<Q, R> {
       result.completeExceptionally(toException(failure));
       return;
     }
-    
+
     if (lastFailure == null || rankFailure(failure) >= rankFailure(lastFailure)) {
       lastFailure = failure;
     }
@@ -138,13 +138,18 @@ final class ControlCall<Q, R> {
 
   /** What a node said, above all about a change that it began, explains more than a timeout. */
   private static int rankFailure(RpcException failure) {
-    if (isConnectFailure(failure)) { return 0; }
-    if (failure.getError() == RpcError.DEADLINE_EXCEEDED || failure.getCause() != null) { return 1; }
+    if (isConnectFailure(failure)) {
+      return 0;
+    }
+    if (failure.getError() == RpcError.DEADLINE_EXCEEDED || failure.getCause() != null) {
+      return 1;
+    }
     return failure.getError() == RpcError.OUTCOME_UNKNOWN ? 3 : 2;
   }
 
   private static boolean isConnectFailure(RpcException failure) {
-    return failure.getCause() instanceof ConnectException || failure.getCause() instanceof UnknownHostException;
+    return failure.getCause() instanceof ConnectException
+        || failure.getCause() instanceof UnknownHostException;
   }
 
   private void failAsRefused(RpcException cause) {

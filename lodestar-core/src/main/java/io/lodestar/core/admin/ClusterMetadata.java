@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.lodestar.core.admin.MetadataDelta.TableDelta;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
@@ -124,6 +125,14 @@ public record ClusterMetadata(
       }
     }
     return null;
+  }
+
+  /** Returns the tables that were not dropped, by id. */
+  public List<TableInfo> listLiveTables() {
+    return tables.values().stream()
+        .filter(table -> !table.isDropped())
+        .map(TableMetadata::info)
+        .toList();
   }
 
   /** Returns a table, or throws {@link RpcError#NOT_FOUND}. */

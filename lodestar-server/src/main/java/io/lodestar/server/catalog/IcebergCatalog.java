@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
-import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
@@ -136,8 +135,8 @@ public final class IcebergCatalog implements HttpHandler {
 
   private Object listIdentifiers(HttpCall call, List<String> suffixes) {
     List<Object> identifiers = new ArrayList<>();
-    for (TableMetadata table : node.metadata().get().tables().values()) {
-      String name = table.info().name();
+    for (TableInfo table : node.metadata().get().listLiveTables()) {
+      String name = table.name();
       if (call.getCaller().hasPermission(Permission.READ, name)) {
         suffixes.forEach(
             suffix ->

@@ -45,9 +45,9 @@ public interface ControllerModule {
   default void onLeadershipLost() {}
 
   /** Throws {@code RpcException} on the leader if no further dropped table can stay restorable. */
- default void checkRetentionCapacity() {}
+  default void checkRetentionCapacity() {}
 
-/** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
+  /** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
   default boolean isTableRemovable(TableInfo table) {
     return true;
   }

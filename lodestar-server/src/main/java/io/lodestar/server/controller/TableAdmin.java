@@ -45,11 +45,12 @@ final class TableAdmin {
   private static final List<String> RESERVED_SUFFIXES = List.of("_changelog", "_snapshot");
 
   private final Leadership leadership;
- private final Collection<ControllerModule> modules;
+  private final Collection<ControllerModule> modules;
   private final Map<String, Consumer<String>> optionValidators = new TreeMap<>();
 
   TableAdmin(Leadership leadership, Collection<ControllerModule> modules) {
-    this.leadership = leadership; this.modules = modules;
+    this.leadership = leadership;
+    this.modules = modules;
     modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
   }
 
@@ -84,7 +85,10 @@ final class TableAdmin {
   }
 
   /** Marks the table as dropped. {@link TableDropper} does the rest. */
-  CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request, long nowMicros) { if (!request.purge()) { modules.forEach(ControllerModule::checkRetentionCapacity); }
+  CompletableFuture<TableInfo> dropTable(AdminRpcs.DropTable request, long nowMicros) {
+    if (!request.purge()) {
+      modules.forEach(ControllerModule::checkRetentionCapacity);
+    }
     return editTable(
         "Dropping",
         new AdminRequest(

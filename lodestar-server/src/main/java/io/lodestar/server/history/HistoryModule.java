@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryModule implements ControllerModule {
   private static final int MAX_RETAINED_TABLE_COUNT = 10_000;
 
-private final HistoryService service;
+  private final HistoryService service;
   private final HistoryState state = new HistoryState();
   private @Nullable ControllerContext controller;
   private @Nullable HistoryLeader leader;
@@ -110,13 +110,17 @@ private final HistoryService service;
   }
 
   @Override
-public void checkRetentionCapacity() {
- if (state.getRetainedTables().size() >= MAX_RETAINED_TABLE_COUNT) {
-  throw new RpcException(RpcError.FAILED_PRECONDITION, "the cluster is at its limit of " + MAX_RETAINED_TABLE_COUNT + " restorable dropped tables; purge some");
- }
-}
+  public void checkRetentionCapacity() {
+    if (state.getRetainedTables().size() >= MAX_RETAINED_TABLE_COUNT) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "the cluster is at its limit of "
+              + MAX_RETAINED_TABLE_COUNT
+              + " restorable dropped tables; purge some");
+    }
+  }
 
-/** A restore takes the table's definition from its newest commit, so there must be one. */
+  /** A restore takes the table's definition from its newest commit, so there must be one. */
   @Override
   public boolean isTableRemovable(TableInfo table) {
     Commit commit = leader == null ? null : leader.getPublisher(table.id()).findMarkedCommit();

@@ -102,10 +102,8 @@ final class TableRestorer {
   private @Nullable TableInfo findLiveTable(String source) {
     ClusterMetadata metadata = context.getController().getMetadata();
     UUID uuid = FindRestorePointTask.parseUuid(source);
-    return metadata.tables().values().stream()
-        .map(TableMetadata::info)
+    return metadata.listLiveTables().stream()
         .filter(table -> table.name().equals(source) || table.uuid().equals(uuid))
-        .filter(table -> metadata.findTable(table.id()) != null)
         .findAny()
         .orElse(null);
   }

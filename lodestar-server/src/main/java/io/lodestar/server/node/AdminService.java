@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
-import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -86,8 +85,7 @@ final class AdminService {
 
   private AdminRpcs.TableList listTables(Caller caller) {
     return new AdminRpcs.TableList(
-        cache.getMetadata().tables().values().stream()
-            .map(TableMetadata::info)
+        cache.getMetadata().listLiveTables().stream()
             .filter(table -> caller.canDescribe(table.name()))
             .sorted(Comparator.comparing(TableInfo::name))
             .toList());

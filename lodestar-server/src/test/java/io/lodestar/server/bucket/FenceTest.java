@@ -1,10 +1,11 @@
 package io.lodestar.server.bucket;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import org.junit.jupiter.api.Test;
 import io.lodestar.core.history.UnreliableTimes;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 class FenceTest {
   /** The encoded state is what an index flush stores and what a log reset installs. */
@@ -18,7 +19,8 @@ class FenceTest {
     state.write(state.getPosition(), encoded);
 
     LogState installed = LogState.read(new ByteReader(encoded.toByteArray()));
-    entry.addEpoch(new Epoch(1, 5), /* keepsLog= */ false, /* mayLackEntries= */ true, UnreliableTimes.NONE);
+    entry.addEpoch(
+        new Epoch(1, 5), /* keepsLog= */ false, /* mayLackEntries= */ true, UnreliableTimes.NONE);
     installed.apply(2, entry.seal(2), 0);
 
     assertThat(installed.getPosition().endOffset()).isEqualTo(5);

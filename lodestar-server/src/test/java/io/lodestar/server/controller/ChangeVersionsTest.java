@@ -1,8 +1,9 @@
 package io.lodestar.server.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.core.rpc.Json;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ChangeVersionsTest {
   @Test

@@ -184,7 +184,12 @@ class ControllerTest {
     long version = admin.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration("*")).version();
     admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 2), 4, true, version));
 
-    assertThatThrownBy(() -> admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 1), 4, false, version))).hasMessageContaining("another call has changed node 4");
+    assertThatThrownBy(
+            () ->
+                admin.call(
+                    AdminRpcs.DRAIN_NODE,
+                    new AdminRpcs.DrainNode(new UUID(0, 1), 4, false, version)))
+        .hasMessageContaining("another call has changed node 4");
   }
 
   @Test

@@ -1,37 +1,38 @@
 package io.lodestar.testkit.simulation.controller;
 
-import io.lodestar.client.Admin;
-import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.server.bucket.Bucket;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.core.schema.Column;
-import java.util.concurrent.CompletableFuture;
-import io.lodestar.core.admin.DroppedTable;
-import java.time.Duration;
-import io.lodestar.history.metadata.HistoryStore;
-import java.io.IOException;
-import java.util.List;
-import io.lodestar.client.Lodestar;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.lodestar.storage.disk.MemoryDisk;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.lodestar.client.Row;
-import java.util.Set;
-import io.lodestar.server.shard.Shard;
-import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
-import io.lodestar.testkit.simulation.cluster.SimulatedNode;
-import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.client.Table;
-import io.lodestar.core.metadata.TableInfo;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
+import static io.lodestar.testkit.simulation.controller.SimulatedAdmin.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.lodestar.testkit.simulation.controller.SimulatedAdmin.createSpec;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Admin;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drops during faults, and what becomes of the name and of the rows. */
 class DropScenarioTest {
@@ -54,12 +55,16 @@ class DropScenarioTest {
     simulation.getNetwork().partition("node5", majority);
     Admin operator = startClient(1).getAdmin();
 
-    assertFails(purge ? operator.dropAndPurgeTableAsync(NAME) : operator.dropTableAsync(NAME), "has begun");
+    assertFails(
+        purge ? operator.dropAndPurgeTableAsync(NAME) : operator.dropTableAsync(NAME), "has begun");
     assertFails(operator.createTableAsync(createSpec(NAME, 1)), "still being dropped");
     Table minorityTable = admin.await(startClient(4).openTableAsync(NAME));
     var writes = LongStream.range(0, 50).mapToObj(key -> writeKey(minorityTable, key)).toList();
     simulation.runFor(SHORT_TIMEOUT.multipliedBy(2));
-    long[] acknowledgedKeys = LongStream.range(0, 50).filter(key -> !writes.get((int) key).isCompletedExceptionally()).toArray();
+    long[] acknowledgedKeys =
+        LongStream.range(0, 50)
+            .filter(key -> !writes.get((int) key).isCompletedExceptionally())
+            .toArray();
     assertThat(acknowledgedKeys).isNotEmpty();
     assertThat(listStates()).containsExactly(DroppedTable.State.FENCING);
 
@@ -67,7 +72,8 @@ class DropScenarioTest {
     awaitRemoval(table);
     assertThat(countKeys(admin.createTable(NAME, 1), LongStream.range(0, 50))).isZero();
     if (!purge) {
-      assertThat(countKeys(restoreTable(table), LongStream.of(acknowledgedKeys))).isEqualTo(acknowledgedKeys.length);
+      assertThat(countKeys(restoreTable(table), LongStream.of(acknowledgedKeys)))
+          .isEqualTo(acknowledgedKeys.length);
     }
   }
 
@@ -89,7 +95,8 @@ class DropScenarioTest {
     Table table = createTableWithKeys(10);
     cluster.getNode(1).kill();
     cluster.getNode(2).kill();
-    assertThat(admin.await(startClient(4).openTableAsync(NAME)).getInfo()).isEqualTo(table.getInfo());
+    assertThat(admin.await(startClient(4).openTableAsync(NAME)).getInfo())
+        .isEqualTo(table.getInfo());
 
     cluster.getNode(3).kill();
     cluster.getNode(5).kill();
@@ -108,13 +115,17 @@ class DropScenarioTest {
     outdated.stopGracefully();
     simulation.runFor(SHORT_TIMEOUT);
     outdated.start();
-    cluster.pollUntil("the outdated node leads", () -> {
-      leader.findReplica(groupId).orElseThrow().transferLeadership(outdated.getId());
-      return cluster.findLeader(groupId).equals(Optional.of(outdated));
-    });
+    cluster.pollUntil(
+        "the outdated node leads",
+        () -> {
+          leader.findReplica(groupId).orElseThrow().transferLeadership(outdated.getId());
+          return cluster.findLeader(groupId).equals(Optional.of(outdated));
+        });
 
     assertThat(outdated.findMetadata().orElseThrow().findTable(NAME)).isNotNull();
-    assertThat(outdated.listBuckets()).singleElement().matches(bucket -> bucket.isFenced() && bucket.isDropped());
+    assertThat(outdated.listBuckets())
+        .singleElement()
+        .matches(bucket -> bucket.isFenced() && bucket.isDropped());
     assertFails(startClient(outdated.getId()).openTableAsync(NAME), "does not exist");
     assertFails(table.lookupRowAsync(Row.of("id", 1L)), "was dropped");
   }
@@ -123,8 +134,9 @@ class DropScenarioTest {
   void survivorWithoutFenceStartsNoEpochUntilItKnowsOfTheDrop() {
     startCluster(7, Map.of("controller.replicas", "7"));
     cluster.pollUntil("every node runs the controller", () -> cluster.isFullyReplicated(7));
-    Table table = createTableWithUntieredKeys();
-    List<SimulatedNode> hosts = cluster.getNodes().stream().filter(node -> !node.listBuckets().isEmpty()).toList();
+    createTableWithUntieredKeys();
+    List<SimulatedNode> hosts =
+        cluster.getNodes().stream().filter(node -> !node.listBuckets().isEmpty()).toList();
     SimulatedNode survivor = hosts.getLast();
     survivor.kill();
     admin.await(api.dropTableAsync(NAME));
@@ -134,7 +146,13 @@ class DropScenarioTest {
     simulation.runFor(SHORT_TIMEOUT);
     // As after a declaration through a node that has not heard of the drop either.
     Shard shard = survivor.getNode().getShards().getFirst();
-    shard.getLoop().execute(() -> shard.getReplicaHost().setLostNodes(Set.of(hosts.get(0).getId(), hosts.get(1).getId())));
+    shard
+        .getLoop()
+        .execute(
+            () ->
+                shard
+                    .getReplicaHost()
+                    .setLostNodes(Set.of(hosts.get(0).getId(), hosts.get(1).getId())));
     simulation.runFor(SHORT_TIMEOUT);
 
     Bucket bucket = survivor.listBuckets().getFirst();
@@ -150,10 +168,12 @@ class DropScenarioTest {
     Table table = admin.createTable(NAME, 2);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     long keyCount = writeUntilRefused();
-    assertThat(cluster.getNodes()).allMatch(node -> node.getNode().getShards().getFirst().getWal().isFull());
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getNode().getShards().getFirst().getWal().isFull());
 
     admin.await(api.dropTableAsync(NAME));
-    admin.createTable(NAME, 1);
+    TableInfo successor = admin.createTable(NAME, 1).getInfo();
+    assertThat(admin.await(api.listTablesAsync())).containsExactly(successor);
     cluster.getNodes().forEach(node -> node.cutPower(true));
     cluster.getNodes().forEach(SimulatedNode::start);
     assertThat(listStates()).containsExactly(DroppedTable.State.TIERING);
@@ -181,7 +201,9 @@ class DropScenarioTest {
   void followersWithoutFreeSpaceAppendTheFence() {
     startCluster(3, Map.of("index.memory", "64MiB"));
     createTableWithUntieredKeys();
-    cluster.getNodes().forEach(node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + 20_000));
+    cluster
+        .getNodes()
+        .forEach(node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + 20_000));
     writeUntilRefused();
 
     admin.await(api.dropTableAsync(NAME));
@@ -199,7 +221,8 @@ class DropScenarioTest {
 
     admin.call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(3, true));
 
-    cluster.pollUntil("the drop completes", () -> listStates().contains(DroppedTable.State.RESTORABLE));
+    cluster.pollUntil(
+        "the drop completes", () -> listStates().contains(DroppedTable.State.RESTORABLE));
   }
 
   @Test
@@ -232,7 +255,8 @@ class DropScenarioTest {
     Table successor = createTableWithKeys(1);
     admin.call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable(NAME, successor.getInfo().uuid()));
     admin.call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("other", table.getInfo().uuid()));
-    assertThat(listStates()).containsExactly(isTiered ? DroppedTable.State.RESTORABLE : DroppedTable.State.TIERING);
+    assertThat(listStates())
+        .containsExactly(isTiered ? DroppedTable.State.RESTORABLE : DroppedTable.State.TIERING);
 
     admin.call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable(NAME, table.getInfo().uuid()));
 
@@ -251,7 +275,9 @@ class DropScenarioTest {
     api = admin.getClient().getAdmin();
   }
 
-  private Lodestar startClient(int firstNodeId) { return cluster.startClient(SHORT_TIMEOUT, cluster.getNode(firstNodeId)).client(); }
+  private Lodestar startClient(int firstNodeId) {
+    return cluster.startClient(SHORT_TIMEOUT, cluster.getNode(firstNodeId)).client();
+  }
 
   private Table createTableWithKeys(int bucketCount) {
     Table table = admin.createTable(NAME, bucketCount);
@@ -275,24 +301,31 @@ class DropScenarioTest {
     admin.await(api.addColumnAsync(NAME, Column.parse("note STRING")));
     Table table = admin.await(startClient(1).openTableAsync(NAME));
     for (long key = 0; key < 10_000; key++) {
-      var write = table.writeAsync(Write.upsert(Row.of("id", key).withValue("note", "n".repeat(4000))));
-      if (admin.await(write.handle((_, failure) -> failure != null))) { return key; }
+      var write =
+          table.writeAsync(Write.upsert(Row.of("id", key).withValue("note", "n".repeat(4000))));
+      if (admin.await(write.handle((_, failure) -> failure != null))) {
+        return key;
+      }
     }
     throw new AssertionError("no write was refused");
   }
 
   private static void failWrites(SimulatedNode node, String pathPart) {
-    node.setDiskFault((operation, path) -> {
-      if (operation == MemoryDisk.Operation.WRITE && path.toString().contains(pathPart)) {
-        throw new IOException("No space left on device: " + path);
-      }
-    });
+    node.setDiskFault(
+        (operation, path) -> {
+          if (operation == MemoryDisk.Operation.WRITE && path.toString().contains(pathPart)) {
+            throw new IOException("No space left on device: " + path);
+          }
+        });
   }
 
-  private static CompletableFuture<WriteResult> writeKey(Table table, long key) { return table.writeAsync(Write.upsert(Row.of("id", key))); }
+  private static CompletableFuture<WriteResult> writeKey(Table table, long key) {
+    return table.writeAsync(Write.upsert(Row.of("id", key)));
+  }
 
   private long countKeys(Table table, LongStream keys) {
-    return keys.filter(key -> admin.await(table.lookupRowAsync(Row.of("id", key))).isPresent()).count();
+    return keys.filter(key -> admin.await(table.lookupRowAsync(Row.of("id", key))).isPresent())
+        .count();
   }
 
   private Table restoreTable(Table source) {
@@ -300,14 +333,23 @@ class DropScenarioTest {
     return admin.await(admin.getClient().openTableAsync("restored"));
   }
 
-  private List<DroppedTable.State> listStates() { return admin.await(api.listDroppedTablesAsync()).stream().map(DroppedTable::state).toList(); }
+  private List<DroppedTable.State> listStates() {
+    return admin.await(api.listDroppedTablesAsync()).stream().map(DroppedTable::state).toList();
+  }
 
   private Iterable<?> listObjects(Table table) {
-    return new HistoryStore(cluster.getBlobs().openStore(), 0).getTable(table.getInfo().uuid()).listAll();
+    return new HistoryStore(cluster.getBlobs().openStore(), 0)
+        .getTable(table.getInfo().uuid())
+        .listAll();
   }
 
   private void awaitRemoval(Table table) {
-    cluster.pollUntil("the replicas are deleted", () -> cluster.getNodes().stream().flatMap(node -> node.listBuckets().stream()).noneMatch(bucket -> bucket.getTable().id() == table.getInfo().id()));
+    cluster.pollUntil(
+        "the replicas are deleted",
+        () ->
+            cluster.getNodes().stream()
+                .flatMap(node -> node.listBuckets().stream())
+                .noneMatch(bucket -> bucket.getTable().id() == table.getInfo().id()));
   }
 
   private void assertFails(CompletableFuture<?> call, String expectedMessage) {

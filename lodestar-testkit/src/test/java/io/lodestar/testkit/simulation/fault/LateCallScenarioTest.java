@@ -1,32 +1,36 @@
 package io.lodestar.testkit.simulation.fault;
 
-import io.lodestar.client.Admin;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.core.schema.Column;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
-import io.lodestar.client.OutcomeUnknownException;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.simulation.cluster.SimulatedClient;
-import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
-import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.client.TableSpec;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Admin;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.RestoreOptions;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 
 /** Administration calls whose attempts arrive after their caller has given up and gone on. */
 class LateCallScenarioTest {
   private static final String NAME = "stock";
-  private static final TableSpec SPEC = TableSpec.of(NAME, Schema.parse("id BIGINT", "id")).withBucketCount(1);
+  private static final TableSpec SPEC =
+      TableSpec.of(NAME, Schema.parse("id BIGINT", "id")).withBucketCount(1);
   private static final Duration DELAY = Duration.ofSeconds(30);
 
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, Map.of("controller.snapshot-entries", "3"));
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, Map.of("controller.snapshot-entries", "3"));
   private final Admin admin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
 
   @Test
@@ -36,7 +40,12 @@ class LateCallScenarioTest {
     startLateCall(late -> late.setTableOptionsAsync(NAME, Map.of("retention", "1d")));
     startLateCall(late -> late.dropTableAsync(NAME));
     startLateCall(late -> late.dropAndPurgeTableAsync(NAME));
-    startLateCall(late -> late.restoreTieredChangesAsync("copy", NAME, null, 0));
+    startLateCall(
+        late ->
+            late.restoreTableAsync(
+                "copy",
+                NAME,
+                new RestoreOptions(null, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false)));
     await(admin.dropTableAsync(NAME));
     TableInfo expected = await(admin.createTableAsync(SPEC));
 
@@ -67,7 +76,9 @@ class LateCallScenarioTest {
 
   @Test
   void loserOfConcurrentCreationsLearnsThatTheTableExists() {
-    var both = CompletableFuture.allOf(admin.createTableAsync(SPEC), admin.createTableAsync(SPEC));
+    var both =
+        CompletableFuture.allOf(
+            admin.createTableAsync(SPEC), admin.createTableAsync(SPEC.withBucketCount(2)));
 
     assertThatThrownBy(() -> await(both)).hasMessageContaining("already exists");
     assertThat(await(admin.listTablesAsync())).hasSize(1);
@@ -76,7 +87,8 @@ class LateCallScenarioTest {
   private void startLateCall(Function<Admin, CompletableFuture<TableInfo>> call) {
     SimulatedClient client = cluster.startClient(Duration.ofSeconds(1));
     TableOperator.delayChanges(cluster, client, () -> DELAY);
-    assertThatThrownBy(() -> await(call.apply(client.client().getAdmin()))).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> await(call.apply(client.client().getAdmin())))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
   }
 
   private List<TableInfo> listTablesAfterDelay() {
@@ -85,5 +97,7 @@ class LateCallScenarioTest {
   }
 
   @CanIgnoreReturnValue
-  private <T> T await(CompletableFuture<T> future) { return simulation.await("the call ends", SimulatedCluster.TIMEOUT, future); }
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("the call ends", SimulatedCluster.TIMEOUT, future);
+  }
 }
