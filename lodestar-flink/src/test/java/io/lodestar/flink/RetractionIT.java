@@ -135,6 +135,21 @@ class RetractionIT {
   }
 
   @Test
+  void materializedLookupRetractsMatchThatWasDeleted() {
+    Table substitutes = cluster.createTable("substitutes", "sku INT, substitute INT", "sku");
+    substitutes.upsertRow(Row.of("sku", 1).withValue("substitute", 7));
+    startJob(
+        "SELECT id, MAX(substitute) FROM orders o JOIN substitutes FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku GROUP BY id",
+        Map.of("table.optimizer.non-deterministic-update.strategy", "TRY_RESOLVE"));
+    cluster.waitForRows(sink, createOrders(7));
+
+    substitutes.deleteRow(Row.of("sku", 1));
+    createOrders(UNKNOWN_SKU).forEach(orders::upsertRow);
+
+    cluster.waitForRows(sink, Set.of());
+  }
+
+  @Test
   void lateUpdateExposesNoDeleteAcrossCheckpointsFailoverAndRescaling() throws Exception {
     String query = "SELECT id, delay_value(sku) FROM orders WHERE sku < 3";
     JobID job = startJob(query, CHECKPOINTS);
