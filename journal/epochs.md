@@ -11,7 +11,7 @@ The new leader first fences tiering and learns where history ends. Then it commi
 
 The first idea was to jump to the end of history only if that is beyond the log's end. That misses a case: the
 survivor's tail can be entries that never committed, at offsets where history holds other changes. So the
-leader compares the timestamp and the entry boundary of history's last change with its own log. If they differ,
+leader compares the checksum ([at first the timestamp](clocks.md)) and the entry boundary of history's last change with its own log. If they differ,
 or the log is shorter, all replicas drop their index and hot log and continue from history.
 
 Readers between the end of history and the survivor's end may have seen other changes too, and nothing can
