@@ -4,7 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.lodestar.check.event.EventLog;
-import io.lodestar.check.fault.FaultInjector;
+import io.lodestar.check.event.ItemRows;
+import io.lodestar.check.fault.FaultKind;
 import io.lodestar.check.fault.LocalRun;
 import io.lodestar.check.load.Recorder;
 import io.lodestar.check.verify.RecordingChecker;
@@ -54,7 +55,7 @@ public final class CheckCommand {
               names = "--faults",
               split = ",",
               description = "Of ${COMPLETION-CANDIDATES}; by default all.")
-          @Nullable List<FaultInjector.Kind> kinds,
+          @Nullable List<FaultKind> kinds,
       @Option(names = "--set", description = "A server setting.")
           @Nullable Map<String, String> settings)
       throws IOException {
@@ -69,7 +70,7 @@ public final class CheckCommand {
             replicaCount,
             settings == null ? Map.of() : settings,
             rate,
-            kinds == null ? List.of(FaultInjector.Kind.values()) : kinds,
+            kinds == null ? List.of(FaultKind.values()) : kinds,
             Duration.ofSeconds(seconds),
             seed)
         .recordRun(directory.toAbsolutePath().resolve("cluster"), file);
@@ -90,14 +91,16 @@ public final class CheckCommand {
           List<String> httpAddresses,
       @Option(names = "--replicas", defaultValue = "3") int replicaCount,
       @Option(names = "--seconds", defaultValue = "180") int seconds,
-      @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate)
+      @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate,
+      @Option(names = "--seed", defaultValue = "1", description = "Chooses the schema.") long seed)
       throws IOException {
     try (var log = new EventLog(file);
-        var recorder = new Recorder(log, servers, httpAddresses, replicaCount)) {
+        var recorder =
+            new Recorder(log, servers, httpAddresses, replicaCount, ItemRows.drawSchema(seed))) {
       recorder.startLoad(rate);
       System.err.println("The load runs for " + seconds + " s.");
       sleepUninterruptibly(Duration.ofSeconds(seconds));
-      recorder.finishRecording();
+      recorder.finishRecording(/* expectsReadsByTime= */ true);
     }
   }
 

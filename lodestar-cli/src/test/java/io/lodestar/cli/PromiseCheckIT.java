@@ -3,7 +3,7 @@ package io.lodestar.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.check.event.EventLog;
-import io.lodestar.check.fault.FaultInjector;
+import io.lodestar.check.fault.FaultKind;
 import io.lodestar.check.fault.LocalRun;
 import io.lodestar.check.verify.RecordingChecker;
 import io.lodestar.check.verify.Report;
@@ -21,7 +21,7 @@ class PromiseCheckIT {
   void clientsOfEveryInterfaceSeeNoViolationDuringFaults(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("recording.jsonl.gz");
-    var faults = List.of(FaultInjector.Kind.PAUSE_AND_ISOLATE, FaultInjector.Kind.WIPE_DISK);
+    var faults = List.of(FaultKind.PAUSE_AND_ISOLATE, FaultKind.WIPE_DISK, FaultKind.SHIFT_CLOCKS);
     new LocalRun(3, 3, Map.of(), 200, faults, Duration.ZERO, 1)
         .recordRun(directory.resolve("cluster"), file);
 
@@ -38,6 +38,8 @@ class PromiseCheckIT {
             "changes read: cli",
             "scans: java",
             "scans: http",
-            "scans: sql");
+            "scans: sql",
+            "bucket offsets checked against true time",
+            "reused name: CREATE APPLIED");
   }
 }

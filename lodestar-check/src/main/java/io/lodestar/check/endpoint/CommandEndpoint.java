@@ -1,26 +1,28 @@
 package io.lodestar.check.endpoint;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lodestar.check.event.Change;
-import io.lodestar.check.event.Item;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
+import io.lodestar.client.Row;
+import io.lodestar.core.schema.Schema;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,13 +33,17 @@ import org.jspecify.annotations.Nullable;
 public final class CommandEndpoint implements Endpoint {
   private final String servers;
   private final String tableName;
+  private final Schema schema;
+  private final TextFormats formats;
   private final CommandPipeline writes;
   private final CommandPipeline lookups;
   private volatile @Nullable CommandProcess follower;
 
-  public CommandEndpoint(String servers, String tableName) {
+  public CommandEndpoint(String servers, String tableName, Schema schema) {
     this.servers = servers;
     this.tableName = tableName;
+    this.schema = schema;
+    formats = new TextFormats(schema);
     writes =
         new CommandPipeline(List.of("write", tableName, "--server", servers, "--timeout", "4s"));
     lookups =
@@ -55,10 +61,12 @@ public final class CommandEndpoint implements Endpoint {
         query.timeMicros() == null
             ? tableName
             : tableName + "_as_of('" + TextFormats.toInstant(query.timeMicros()) + "')";
-    String filter = query.minStock() == null ? "" : " WHERE stock >= " + query.minStock();
+    String filter =
+        query.filter().isEmpty() ? "" : " WHERE " + formats.formatSqlFilter(query.filter());
+    String columns = query.columns() == null ? "*" : String.join(", ", query.columns());
     return new ScanResult(
-        runCommand("sql", "SELECT * FROM " + relation + filter).stream()
-            .map(TextFormats::parseItem)
+        runCommand("sql", "SELECT " + columns + " FROM " + relation + filter).stream()
+            .map(formats::parseRow)
             .toList(),
         null);
   }
@@ -68,25 +76,26 @@ public final class CommandEndpoint implements Endpoint {
     String sql =
         "SELECT * FROM %s_changelog_since('%s') ORDER BY _bucket, _offset"
             .formatted(tableName, TextFormats.toInstant(query.timeMicros()));
-    return startCommand(Map.of(), "sql", sql)
-        .getOutput()
-        .toChangeSource(CommandEndpoint::parseChangelogRow);
+    return startCommand(Map.of(), "sql", sql).getOutput().toChangeSource(this::parseChangelogRow);
   }
 
   /** Computes the current rows from {@code changes --from snapshot}. */
-  public ScanResult replaySnapshot() {
-    Map<Key, Item> rows = new HashMap<>();
-    for (JsonNode line : runCommand("changes", tableName, "--from", "snapshot")) {
-      Change change = requireNonNull(TextFormats.parseChange(line));
-      Item previous =
-          change.after() == null
-              ? rows.remove(change.findKey())
-              : rows.put(change.findKey(), change.after());
-      if (!Objects.equals(previous, change.before())) {
-        throw new IllegalStateException("the snapshot has " + previous + " before " + change);
+  public ScanResult replaySnapshot(ScanQuery query) {
+    Multiset<Row> rows = HashMultiset.create();
+    for (JsonNode line :
+        startCommand(formats.formatScanQuery(query), "changes", tableName, "--from", "snapshot")
+            .getOutput()
+            .readAll()) {
+      RowChange change = requireNonNull(formats.parseChange(line));
+      checkState(
+          change.before() == null || rows.remove(omitAddedColumns(change.before(), query)),
+          "the snapshot lacks the before-image of %s",
+          change);
+      if (change.after() != null) {
+        rows.add(omitAddedColumns(change.after(), query));
       }
     }
-    return new ScanResult(List.copyOf(rows.values()), null);
+    return new ScanResult(List.copyOf(rows), null);
   }
 
   @Override
@@ -104,25 +113,23 @@ public final class CommandEndpoint implements Endpoint {
       long writeId, List<Operation> operations, @Nullable String idempotencyKey) {
     checkArgument(idempotencyKey == null, "the command line takes no idempotency key");
     return writes
-        .submitLine(TextFormats.formatWrite(writeId, operations))
+        .submitLine(formats.formatWrite(writeId, operations))
         .thenApply(TextFormats::parseOutcome);
   }
 
   @Override
   public CompletableFuture<Optional<VersionedItem>> submitLookup(Key key) {
-    return lookups
-        .submitLine(TextFormats.formatKey(key).toString())
-        .thenApply(TextFormats::parseLookup);
+    return lookups.submitLine(formats.formatKey(key).toString()).thenApply(formats::parseLookup);
   }
 
   @Override
   public ScanResult scanRows(ScanQuery query) {
     return new ScanResult(
-        startCommand(TextFormats.formatScanQuery(query), "scan", tableName)
+        startCommand(formats.formatScanQuery(query), "scan", tableName)
             .getOutput()
             .readAll()
             .stream()
-            .map(TextFormats::parseItem)
+            .map(formats::parseRow)
             .toList(),
         null);
   }
@@ -144,7 +151,7 @@ public final class CommandEndpoint implements Endpoint {
     } else {
       process = startCommand(options, "changes", tableName);
     }
-    return process.getOutput().toChangeSource(TextFormats::parseChange);
+    return process.getOutput().toChangeSource(formats::parseChange);
   }
 
   /** Kills the process of the newest stream that follows. */
@@ -166,25 +173,38 @@ public final class CommandEndpoint implements Endpoint {
     return new CommandProcess(all);
   }
 
-  private static Change parseChangelogRow(JsonNode row) {
-    Item item = TextFormats.parseItem(row);
+  /** Makes the images of one row equal, even if a column was added between their deliveries. */
+  private Row omitAddedColumns(Row row, ScanQuery query) {
+    return query.columns() == null
+        ? Row.copyOf(Maps.filterKeys(row.toMap(), schema::hasColumn))
+        : row;
+  }
+
+  private Row parseImage(JsonNode changelogRow) {
+    ObjectNode image = changelogRow.deepCopy();
+    image.properties().removeIf(field -> field.getKey().startsWith("_"));
+    return formats.parseRow(image);
+  }
+
+  private RowChange parseChangelogRow(JsonNode row) {
+    Row image = parseImage(row);
     String operation = row.required("_op").asText();
-    Item before = operation.equals("delete") ? item : null;
+    Row before = operation.equals("delete") ? image : null;
     if (operation.equals("update")) {
       BitSet changedColumns =
           BitSet.valueOf(Base64.getDecoder().decode(row.required("_changed").asText()));
-      List<String> columns = List.of("write_id", "stock", "note");
+
       ObjectNode oldRow = row.deepCopy();
       changedColumns.stream()
-          .mapToObj(columns::get)
+          .mapToObj(slot -> schema.getColumn(schema.getValueColumn(slot)).name())
           .forEach(column -> oldRow.set(column, row.required("_old_" + column)));
-      before = TextFormats.parseItem(oldRow);
+      before = parseImage(oldRow);
     }
-    return new Change(
+    return new RowChange(
         row.required("_bucket").asInt(),
         row.required("_offset").asLong(),
         TextFormats.toMicros(Instant.parse(row.required("_timestamp").asText())),
         before,
-        operation.equals("delete") ? null : item);
+        operation.equals("delete") ? null : image);
   }
 }

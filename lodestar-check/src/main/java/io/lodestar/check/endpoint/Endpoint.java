@@ -1,13 +1,12 @@
 package io.lodestar.check.endpoint;
 
-import io.lodestar.check.event.Change;
-import io.lodestar.check.event.Item;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
+import io.lodestar.client.Row;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +18,7 @@ public interface Endpoint extends AutoCloseable {
   /** An open stream. */
   interface ChangeSource extends AutoCloseable {
     /** Returns null if no change arrived within a short timeout, or none is left. */
-    @Nullable Change pollChange();
+    @Nullable RowChange pollChange();
 
     boolean isFinished();
 
@@ -28,7 +27,7 @@ public interface Endpoint extends AutoCloseable {
   }
 
   /** The rows of a scan, and its exclusive end offsets if the interface reports them. */
-  record ScanResult(List<Item> rows, @Nullable Map<Integer, Long> endOffsets) {}
+  record ScanResult(List<Row> rows, @Nullable Map<Integer, Long> endOffsets) {}
 
   String getName();
 

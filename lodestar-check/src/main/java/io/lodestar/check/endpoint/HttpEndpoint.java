@@ -8,6 +8,7 @@ import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
+import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -40,10 +41,27 @@ public final class HttpEndpoint implements Endpoint {
           .build();
   private final List<String> addresses;
   private final String tableName;
+  private final TextFormats formats;
 
-  public HttpEndpoint(List<String> addresses, String tableName) {
+  public HttpEndpoint(List<String> addresses, String tableName, Schema schema) {
     this.addresses = addresses;
     this.tableName = tableName;
+    formats = new TextFormats(schema);
+  }
+
+  /** Returns whether a stream starts at the saved {@code position}. */
+  public boolean acceptsPosition(String position) {
+    HttpResponse<InputStream> response = sendGet("changes", Map.of("from", position));
+    try (InputStream body = response.body()) {
+      return switch (response.statusCode()) {
+        case 200 -> true;
+        case 404, 409 -> false;
+        default ->
+            throw createFailure(response.statusCode(), new String(body.readAllBytes(), UTF_8));
+      };
+    } catch (IOException e) {
+      throw new UnavailableException(e.toString());
+    }
   }
 
   @Override
@@ -63,7 +81,7 @@ public final class HttpEndpoint implements Endpoint {
     if (idempotencyKey != null) {
       request.header("Idempotency-Key", idempotencyKey);
     }
-    return postJson(request, TextFormats.formatWrite(writeId, operations))
+    return postJson(request, formats.formatWrite(writeId, operations))
         .handle(
             (response, failure) -> {
               if (failure != null) {
@@ -82,7 +100,7 @@ public final class HttpEndpoint implements Endpoint {
 
   @Override
   public CompletableFuture<Optional<VersionedItem>> submitLookup(Key key) {
-    return postJson(newRequest("lookup"), TextFormats.formatKey(key).toString())
+    return postJson(newRequest("lookup"), formats.formatKey(key).toString())
         .handle(
             (response, failure) -> {
               if (failure != null) {
@@ -91,15 +109,15 @@ public final class HttpEndpoint implements Endpoint {
               if (response.statusCode() != 200) {
                 throw createFailure(response.statusCode(), response.body());
               }
-              return TextFormats.parseLookup(TextFormats.parseJson(response.body()));
+              return formats.parseLookup(TextFormats.parseJson(response.body()));
             });
   }
 
   @Override
   public ScanResult scanRows(ScanQuery query) {
     return new ScanResult(
-        requestLines("scan", TextFormats.formatScanQuery(query)).readAll().stream()
-            .map(TextFormats::parseItem)
+        requestLines("scan", formats.formatScanQuery(query)).readAll().stream()
+            .map(formats::parseRow)
             .toList(),
         null);
   }
@@ -108,7 +126,7 @@ public final class HttpEndpoint implements Endpoint {
   public ChangeSource openStream(StreamQuery query) {
     Map<String, String> parameters = TextFormats.formatStreamQuery(query);
     parameters.put("follow", String.valueOf(query.follows()));
-    return requestLines("changes", parameters).toChangeSource(TextFormats::parseChange);
+    return requestLines("changes", parameters).toChangeSource(formats::parseChange);
   }
 
   @Override
@@ -131,20 +149,26 @@ public final class HttpEndpoint implements Endpoint {
   }
 
   private JsonLines requestLines(String path, Map<String, String> parameters) {
+    HttpResponse<InputStream> response = sendGet(path, parameters);
+    if (response.statusCode() == 200) {
+      return new JsonLines(response.body(), IDLE_TIMEOUT, () -> {}, () -> {});
+    }
+    try (InputStream body = response.body()) {
+      throw createFailure(response.statusCode(), new String(body.readAllBytes(), UTF_8));
+    } catch (IOException e) {
+      throw new UnavailableException(e.toString());
+    }
+  }
+
+  private HttpResponse<InputStream> sendGet(String path, Map<String, String> parameters) {
     String query =
         parameters.entrySet().stream()
             .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), UTF_8))
             .collect(Collectors.joining("&"));
     try {
-      HttpResponse<InputStream> response =
-          client.send(
-              newRequest(path + "?" + query).timeout(IDLE_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofInputStream());
-      if (response.statusCode() != 200) {
-        throw createFailure(
-            response.statusCode(), new String(response.body().readAllBytes(), UTF_8));
-      }
-      return new JsonLines(response.body(), IDLE_TIMEOUT, () -> {}, () -> {});
+      return client.send(
+          newRequest(path + "?" + query).timeout(IDLE_TIMEOUT).build(),
+          HttpResponse.BodyHandlers.ofInputStream());
     } catch (IOException e) {
       throw new UnavailableException(e.toString());
     } catch (InterruptedException e) {

@@ -2,8 +2,7 @@ package io.lodestar.check.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.check.event.Change;
-import io.lodestar.check.event.Item;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
@@ -17,6 +16,7 @@ import io.lodestar.client.Guard;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
+import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
@@ -26,10 +26,10 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,11 +40,25 @@ public final class JavaEndpoint implements Endpoint {
   private final String name;
   private final Lodestar client;
   private final Table table;
+  private final Schema schema;
 
-  public JavaEndpoint(String name, String servers, String tableName, Duration requestTimeout) {
+  /** Opens the table, whose columns outside {@code schema} are never written. */
+  public JavaEndpoint(
+      String name,
+      String servers,
+      String tableName,
+      Schema schema,
+      Duration requestTimeout,
+      int maxOpenAttemptCount) {
     this.name = name;
+    this.schema = schema;
     client = Lodestar.connectToCluster(ClientConfig.of(servers).withRequestTimeout(requestTimeout));
-    table = openTable(client, tableName);
+    try {
+      table = openTable(client, tableName, maxOpenAttemptCount);
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
   }
 
   public Table getTable() {
@@ -84,8 +98,11 @@ public final class JavaEndpoint implements Endpoint {
   @Override
   public CompletableFuture<Optional<VersionedItem>> submitLookup(Key key) {
     return table
-        .lookupRowAsync(toRow(key))
-        .thenApply(found -> found.map(row -> new VersionedItem(toItem(row.row()), row.version())));
+        .lookupRowAsync(ItemRows.toRow(schema, key))
+        .thenApply(
+            found ->
+                found.map(
+                    row -> new VersionedItem(ItemRows.toItem(schema, row.row()), row.version())));
   }
 
   @Override
@@ -93,8 +110,8 @@ public final class JavaEndpoint implements Endpoint {
     if (query.owner() != null) {
       return new ScanResult(
           table
-              .scanBucketKey(Row.of("owner", query.owner()))
-              .map(row -> toItem(row.row()))
+              .scanBucketKey(ItemRows.toBucketKey(schema, query.owner()))
+              .map(StoredRow::row)
               .toList(),
           null);
     }
@@ -105,12 +122,15 @@ public final class JavaEndpoint implements Endpoint {
     if (query.endOffsets() != null) {
       scan = scan.asOfEndOffsets(query.endOffsets());
     }
-    if (query.minStock() != null) {
-      scan = scan.filter("stock >= " + query.minStock());
+    if (!query.filter().isEmpty()) {
+      scan = scan.filter(new TextFormats(schema).formatFilter(query.filter()));
+    }
+    if (query.columns() != null) {
+      scan = scan.selectColumns(query.columns());
     }
     ScanPlan plan = scan.plan();
-    List<Item> rows = new ArrayList<>();
-    plan.forEachRow(row -> rows.add(toItem(row)));
+    List<Row> rows = new ArrayList<>();
+    plan.forEachRow(rows::add);
     return new ScanResult(rows, plan.getEndOffsets());
   }
 
@@ -130,20 +150,20 @@ public final class JavaEndpoint implements Endpoint {
             StreamOptions.DEFAULT
                 .withStart(start)
                 .withEnd(query.follows() ? StreamEnd.NEVER : StreamEnd.CURRENT)
-                .withColumns(query.omitsNote() ? TextFormats.PROJECTED_COLUMNS : null)
+                .withColumns(query.columns())
                 .withPreferHistory(query.prefersHistory()));
     return new ChangeSource() {
       @Override
-      public @Nullable Change pollChange() {
+      public @Nullable RowChange pollChange() {
         var change = stream.nextChange(Duration.ofMillis(100));
         return change == null
             ? null
-            : new Change(
+            : new RowChange(
                 change.bucket(),
                 change.offset(),
                 TextFormats.toMicros(change.timestamp()),
-                change.before() == null ? null : toItem(change.before()),
-                change.after() == null ? null : toItem(change.after()));
+                change.before(),
+                change.after());
       }
 
       @Override
@@ -164,12 +184,12 @@ public final class JavaEndpoint implements Endpoint {
   }
 
   /** Repeats the request, because the request timeout may be shorter than a cold start. */
-  private static Table openTable(Lodestar client, String tableName) {
+  private static Table openTable(Lodestar client, String tableName, int maxAttemptCount) {
     for (int attempt = 1; ; attempt++) {
       try {
         return client.openTable(tableName);
       } catch (LodestarException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE || attempt == 30) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || attempt == maxAttemptCount) {
           throw e;
         }
       }
@@ -197,19 +217,22 @@ public final class JavaEndpoint implements Endpoint {
     throw new CompletionException(failure);
   }
 
-  private static Write toWrite(long writeId, Operation operation) {
-    Row key = toRow(operation.key());
-    Assignment setWriteId = Assignment.setValue("write_id", writeId);
+  private Write toWrite(long writeId, Operation operation) {
+    Row key = ItemRows.toRow(schema, operation.key());
+    Row columns = ItemRows.getWrittenColumns(schema, writeId, operation);
     Write write =
         switch (operation.kind()) {
-          case UPSERT ->
-              Write.upsert(
-                  key.withValue("write_id", writeId).withValue("stock", operation.amount()));
-          case ADD_STOCK ->
-              Write.update(key, setWriteId, Assignment.addValue("stock", operation.amount()));
-          case SET_NOTE ->
-              Write.update(
-                  key, setWriteId, Assignment.setValue("note", Operation.createNote(writeId)));
+          case UPSERT -> Write.upsert(columns);
+          case ADD_STOCK, SET_NOTE -> {
+            List<Assignment> assignments = new ArrayList<>();
+            columns
+                .toMap()
+                .forEach((column, value) -> assignments.add(Assignment.setValue(column, value)));
+            if (operation.kind() == Operation.Kind.ADD_STOCK) {
+              assignments.add(Assignment.addValue("stock", operation.amount()));
+            }
+            yield Write.update(key, assignments.toArray(Assignment[]::new));
+          }
           case DELETE -> Write.delete(key);
         };
     return switch (operation.condition()) {
@@ -219,21 +242,5 @@ public final class JavaEndpoint implements Endpoint {
       case VERSION_EQUALS -> write.withGuard(Guard.versionEquals(operation.operand()));
       case STOCK_AT_LEAST -> write.withGuard(Guard.parse("stock >= " + operation.operand()));
     };
-  }
-
-  private static Row toRow(Key key) {
-    return Row.of("owner", key.owner()).withValue("item", key.item());
-  }
-
-  private static Item toItem(Row row) {
-    Map<String, @Nullable Object> values = row.toMap();
-    var key =
-        new Key(
-            (Long) requireNonNull(values.get("owner")), (Long) requireNonNull(values.get("item")));
-    return new Item(
-        key,
-        (Long) requireNonNull(values.get("write_id")),
-        (Long) values.get("stock"),
-        (String) values.get("note"));
   }
 }

@@ -3,7 +3,6 @@ package io.lodestar.check.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.lodestar.check.event.Change;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -82,10 +81,10 @@ final class JsonLines implements AutoCloseable {
     }
   }
 
-  Endpoint.ChangeSource toChangeSource(Function<JsonNode, @Nullable Change> parser) {
+  Endpoint.ChangeSource toChangeSource(Function<JsonNode, @Nullable RowChange> parser) {
     return new Endpoint.ChangeSource() {
       @Override
-      public @Nullable Change pollChange() {
+      public @Nullable RowChange pollChange() {
         JsonNode line = pollLine();
         return line == null ? null : parser.apply(line);
       }

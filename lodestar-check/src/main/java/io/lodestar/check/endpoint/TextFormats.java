@@ -3,33 +3,43 @@ package io.lodestar.check.endpoint;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lodestar.check.event.Change;
-import io.lodestar.check.event.Item;
+import io.lodestar.check.event.CellValues;
+import io.lodestar.check.event.FilterTerm;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
+import io.lodestar.client.Row;
+import io.lodestar.core.schema.DataType;
+import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON and the parameters that the command line and the HTTP API share. */
 public final class TextFormats {
-  static final List<String> PROJECTED_COLUMNS = List.of("stock", "owner", "item", "write_id");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private TextFormats() {}
+  private final Schema schema;
+
+  TextFormats(Schema schema) {
+    this.schema = schema;
+  }
 
   public static long toMicros(Instant time) {
     return ChronoUnit.MICROS.between(Instant.EPOCH, time);
@@ -47,11 +57,11 @@ public final class TextFormats {
     }
   }
 
-  static ObjectNode formatKey(Key key) {
-    return MAPPER.createObjectNode().put("owner", key.owner()).put("item", key.item());
+  ObjectNode formatKey(Key key) {
+    return formatRow(ItemRows.toRow(schema, key));
   }
 
-  static String formatWrite(long writeId, List<Operation> operations) {
+  String formatWrite(long writeId, List<Operation> operations) {
     List<ObjectNode> nodes =
         operations.stream().map(operation -> formatOperation(writeId, operation)).toList();
     if (nodes.size() == 1) {
@@ -63,7 +73,7 @@ public final class TextFormats {
   }
 
   /** Returns the parameters of a scan, under their names in the HTTP API. */
-  static Map<String, String> formatScanQuery(ScanQuery query) {
+  Map<String, String> formatScanQuery(ScanQuery query) {
     Map<String, String> parameters = new TreeMap<>();
     if (query.timeMicros() != null) {
       parameters.put("as_of", toInstant(query.timeMicros()).toString());
@@ -71,10 +81,22 @@ public final class TextFormats {
     if (query.endOffsets() != null) {
       parameters.put("as_of", formatOffsets(query.endOffsets(), -1));
     }
-    if (query.minStock() != null) {
-      parameters.put("where", "stock >= " + query.minStock());
+    if (!query.filter().isEmpty()) {
+      parameters.put("where", formatFilter(query.filter()));
+    }
+    if (query.columns() != null) {
+      parameters.put("columns", String.join(",", query.columns()));
     }
     return parameters;
+  }
+
+  String formatFilter(List<FilterTerm> filter) {
+    return formatTerms(filter, type -> type.isNumeric() ? "%s" : "'%s'");
+  }
+
+  /** SQL casts a quoted literal to the type of its column. */
+  String formatSqlFilter(List<FilterTerm> filter) {
+    return formatTerms(filter, type -> type.equals(DataType.BYTES) ? "from_base64('%s')" : "'%s'");
   }
 
   /** Returns the start and the columns of a stream, under their names in the HTTP API. */
@@ -88,8 +110,8 @@ public final class TextFormats {
           case OFFSETS -> formatOffsets(query.offsets(), 0);
           case TIME -> toInstant(query.timeMicros()).toString();
         });
-    if (query.omitsNote()) {
-      parameters.put("columns", String.join(",", PROJECTED_COLUMNS));
+    if (query.columns() != null) {
+      parameters.put("columns", String.join(",", query.columns()));
     }
     return parameters;
   }
@@ -100,29 +122,36 @@ public final class TextFormats {
         result.path("offset").asLong(-1));
   }
 
-  static Optional<VersionedItem> parseLookup(JsonNode result) {
+  Optional<VersionedItem> parseLookup(JsonNode result) {
     if (result.hasNonNull("error")) {
       throw new UnavailableException(result.required("error").asText());
     }
     return Optional.ofNullable(parseImage(result.required("row")))
-        .map(item -> new VersionedItem(item, result.required("version").asLong()));
+        .map(
+            row ->
+                new VersionedItem(
+                    ItemRows.toItem(schema, row), result.required("version").asLong()));
   }
 
-  static Item parseItem(JsonNode row) {
-    JsonNode stock = row.required("stock");
-    return new Item(
-        new Key(row.required("owner").asLong(), row.required("item").asLong()),
-        row.required("write_id").asLong(),
-        stock.isNull() ? null : stock.asLong(),
-        row.path("note").textValue());
+  Row parseRow(JsonNode row) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (var field : row.properties()) {
+      String column = field.getKey();
+      values.put(
+          column,
+          field.getValue().isNull()
+              ? null
+              : CellValues.parseValue(getType(column), field.getValue().asText()));
+    }
+    return Row.copyOf(values);
   }
 
   /** Returns null for a line that holds only a position. */
-  static @Nullable Change parseChange(JsonNode line) {
+  @Nullable RowChange parseChange(JsonNode line) {
     if (line.has("position")) {
       return null;
     }
-    return new Change(
+    return new RowChange(
         line.required("bucket").asInt(),
         line.required("offset").asLong(),
         toMicros(Instant.parse(line.required("timestamp").asText())),
@@ -130,8 +159,45 @@ public final class TextFormats {
         parseImage(line.required("after")));
   }
 
-  private static @Nullable Item parseImage(JsonNode row) {
-    return row.isNull() ? null : parseItem(row);
+  private @Nullable Row parseImage(JsonNode row) {
+    return row.isNull() ? null : parseRow(row);
+  }
+
+  /** The columns that are added during a run are INT. */
+  private DataType getType(String column) {
+    return schema.hasColumn(column) ? schema.getType(schema.getColumnIndex(column)) : DataType.INT;
+  }
+
+  private String formatTerms(List<FilterTerm> filter, Function<DataType, String> getLiteralFormat) {
+    return filter.stream()
+        .map(
+            term ->
+                term.column()
+                    + " "
+                    + term.operator()
+                    + (term.literal() == null
+                        ? ""
+                        : " "
+                            + getLiteralFormat
+                                .apply(getType(term.column()))
+                                .formatted(term.literal())))
+        .collect(Collectors.joining(" AND "));
+  }
+
+  private static ObjectNode formatRow(Row row) {
+    ObjectNode node = MAPPER.createObjectNode();
+    row.toMap()
+        .forEach(
+            (column, value) -> {
+              if (value == null
+                  || value instanceof Boolean
+                  || (value instanceof Number && !(value instanceof BigDecimal))) {
+                node.putPOJO(column, value);
+              } else {
+                node.put(column, CellValues.formatValue(value));
+              }
+            });
+    return node;
   }
 
   private static String formatOffsets(Map<Integer, Long> offsets, long shift) {
@@ -140,20 +206,17 @@ public final class TextFormats {
         .collect(Collectors.joining(","));
   }
 
-  private static ObjectNode formatOperation(long writeId, Operation operation) {
+  private ObjectNode formatOperation(long writeId, Operation operation) {
     ObjectNode node = MAPPER.createObjectNode();
     ObjectNode key = formatKey(operation.key());
+    ObjectNode columns = formatRow(ItemRows.getWrittenColumns(schema, writeId, operation));
     switch (operation.kind()) {
-      case UPSERT ->
-          node.put("op", "upsert")
-              .set("row", key.put("write_id", writeId).put("stock", operation.amount()));
+      case UPSERT -> node.put("op", "upsert").set("row", columns);
       case DELETE -> node.put("op", "delete").set("key", key);
       case ADD_STOCK, SET_NOTE -> {
         node.put("op", "update").set("key", key);
-        ObjectNode assignments = node.putObject("set").put("write_id", writeId);
-        if (operation.kind() == Operation.Kind.SET_NOTE) {
-          assignments.put("note", Operation.createNote(writeId));
-        } else {
+        node.set("set", columns);
+        if (operation.kind() == Operation.Kind.ADD_STOCK) {
           node.putObject("add").put("stock", operation.amount());
         }
       }

@@ -11,14 +11,4 @@ public record Change(
   public Key findKey() {
     return requireNonNull(after != null ? after : before).key();
   }
-
-  /** Returns the change as a projected stream delivers it. */
-  public Change withoutNote() {
-    return new Change(
-        bucket,
-        offset,
-        timestampMicros,
-        before == null ? null : before.withoutNote(),
-        after == null ? null : after.withoutNote());
-  }
 }

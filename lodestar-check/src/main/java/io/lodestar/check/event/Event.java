@@ -1,15 +1,37 @@
 package io.lodestar.check.event;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.lodestar.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a recording. All times are from the monotonic clock of the one recording process. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Event {
-  /** The first event. */
-  record Header(int formatVersion, String tableName, int bucketCount) implements Event {}
+public sealed interface Event
+    permits Event.Header,
+        Event.WriteAttempt,
+        Event.Lookup,
+        Event.Scan,
+        Event.ProjectedScan,
+        Event.StreamOpened,
+        Event.Delivery,
+        Event.ProjectedDelivery,
+        Event.StreamFinished,
+        Event.ReaderCommit,
+        Event.ReaderOffsets,
+        Event.TieredOffset,
+        Event.ExpiringWrite,
+        Event.EarliestOffset,
+        Event.WrongClockMajority,
+        Event.Failure,
+        Event.Fault,
+        Event.Trailer,
+        TableEvent {
+  /** The first event. {@code originMicros} is the true time at which the monotonic clock was 0. */
+  record Header(
+      int formatVersion, String tableName, int bucketCount, Schema schema, long originMicros)
+      implements Event {}
 
   /**
    * One submission of a write. Attempts with the same {@code writeId} share an idempotency key.
@@ -41,6 +63,16 @@ public sealed interface Event {
       List<Item> rows)
       implements Event {}
 
+  /** A complete scan of the columns in {@code query}. */
+  record ProjectedScan(
+      String client,
+      long startNanos,
+      long endNanos,
+      ScanQuery query,
+      @Nullable Map<Integer, Long> endOffsets,
+      List<ProjectedRow> rows)
+      implements Event {}
+
   /** Precedes the deliveries of {@code streamId}. */
   record StreamOpened(
       String client, long startNanos, long endNanos, long streamId, StreamQuery query)
@@ -48,6 +80,16 @@ public sealed interface Event {
 
   /** A change that a reader received. */
   record Delivery(long streamId, long endNanos, Change change) implements Event {}
+
+  /** A change that a reader of some columns received. */
+  record ProjectedDelivery(
+      long streamId,
+      int bucket,
+      long offset,
+      long timestampMicros,
+      @Nullable ProjectedRow before,
+      @Nullable ProjectedRow after)
+      implements Event {}
 
   /** A stream reported its end. */
   record StreamFinished(long streamId) implements Event {}
@@ -60,6 +102,15 @@ public sealed interface Event {
 
   /** A bucket's tiered offset. */
   record TieredOffset(long startNanos, int bucket, long offset) implements Event {}
+
+  /** An acknowledged write to the one bucket of a table with a retention. */
+  record ExpiringWrite(long startNanos, long offset, long retentionNanos) implements Event {}
+
+  /** The first offset of that bucket that has not expired. */
+  record EarliestOffset(long endNanos, long offset) implements Event {}
+
+  /** From now on a majority of clocks may be wrong, so reads by time may be too. */
+  record WrongClockMajority(long startNanos) implements Event {}
 
   /** A failed request or node. Only unavailability is {@code expected}. */
   record Failure(String client, long endNanos, boolean expected, String message) implements Event {}

@@ -12,22 +12,26 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** A recording: gzip-compressed JSON Lines. Thread-safe. */
 public final class EventLog implements AutoCloseable {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
 
   static {
     MAPPER.registerSubtypes(Event.class.getPermittedSubclasses());
+    MAPPER.registerSubtypes(TableEvent.class.getPermittedSubclasses());
   }
 
   private final long originNanos = System.nanoTime();
+  private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final Writer writer;
 
   public EventLog(Path file) throws IOException {
@@ -41,6 +45,11 @@ public final class EventLog implements AutoCloseable {
   /** Returns the time since the start of the recording. */
   public long getNanos() {
     return System.nanoTime() - originNanos;
+  }
+
+  /** Returns the wall-clock time at which {@link #getNanos} was 0. */
+  public long getOriginMicros() {
+    return originMicros;
   }
 
   public void addEvent(Event event) {

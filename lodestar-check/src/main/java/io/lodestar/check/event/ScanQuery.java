@@ -1,5 +1,6 @@
 package io.lodestar.check.event;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -8,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * rows.
  *
  * @param endOffsets exclusive; only these buckets are read
- * @param minStock a filter
+ * @param columns null for all
+ * @param filter a conjunction
  * @param owner a bucket key, whose rows are read from the index
  */
 public record ScanQuery(
     @Nullable Long timeMicros,
     @Nullable Map<Integer, Long> endOffsets,
-    @Nullable Long minStock,
+    @Nullable List<String> columns,
+    List<FilterTerm> filter,
     @Nullable Long owner) {
-  public static final ScanQuery CURRENT = new ScanQuery(null, null, null, null);
+  public static final ScanQuery CURRENT = new ScanQuery(null, null, null, List.of(), null);
 }

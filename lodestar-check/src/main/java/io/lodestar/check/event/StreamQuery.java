@@ -1,6 +1,8 @@
 package io.lodestar.check.event;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a stream.
@@ -8,14 +10,14 @@ import java.util.Map;
  * @param offsets for {@code OFFSETS}; only these buckets are read
  * @param timeMicros for {@code TIME}
  * @param follows false to end at the current end
- * @param omitsNote whether the columns are projected
+ * @param columns null for all
  */
 public record StreamQuery(
     Start start,
     Map<Integer, Long> offsets,
     long timeMicros,
     boolean follows,
-    boolean omitsNote,
+    @Nullable List<String> columns,
     boolean prefersHistory) {
   /** The name under which a stream with the start {@code NAMED_READER} commits. */
   public static final String READER_NAME = "follower";
@@ -30,10 +32,10 @@ public record StreamQuery(
   }
 
   public static StreamQuery of(Start start, boolean follows) {
-    return new StreamQuery(start, Map.of(), 0, follows, false, false);
+    return new StreamQuery(start, Map.of(), 0, follows, null, false);
   }
 
   public static StreamQuery ofOffsets(Map<Integer, Long> offsets, boolean follows) {
-    return new StreamQuery(Start.OFFSETS, Map.copyOf(offsets), 0, follows, false, false);
+    return new StreamQuery(Start.OFFSETS, Map.copyOf(offsets), 0, follows, null, false);
   }
 }

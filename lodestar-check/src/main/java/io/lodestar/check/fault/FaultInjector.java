@@ -5,22 +5,17 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Fault;
+import io.lodestar.check.event.Event.WrongClockMajority;
 import io.lodestar.check.event.EventLog;
-import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
+import io.lodestar.testkit.process.ClockAgent;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.NodeProxies;
-import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,50 +32,22 @@ import java.util.stream.Stream;
  * Injects one fault at a time into a local cluster, and stays within the documented fault model.
  */
 public final class FaultInjector {
-  /** The faults. Each is undone before the next starts. */
-  public enum Kind {
-    KILL,
-    STOP,
-    PAUSE,
-    /** No traffic to or from other nodes; clients still reach the node. */
-    ISOLATE,
-    /** Two nodes reach only each other and the clients. */
-    ISOLATE_PAIR,
-    /** One direction of one link, between nodes or with the clients. */
-    BLOCK_ONE_WAY,
-    /** A paused node resumes while it is isolated, and gets the requests that waited. */
-    PAUSE_AND_ISOLATE,
-    /** A kill that also deletes the witnesses. */
-    REBOOT,
-    KILL_MAJORITY,
-    KILL_ALL,
-    /** All nodes reboot, and again during their recovery. */
-    REBOOT_ALL,
-    WIPE_DISK,
-    RESTORE_DISK,
-    /** A node with an old disk and a node that missed the same writes run without the third. */
-    RESTORE_BESIDE_STALE_NODE,
-    /** A bit is flipped in a WAL or index file, or the file is shortened. */
-    DAMAGE_FILE,
-    /** Replicas move off a node while another is killed. It needs more than three nodes. */
-    DRAIN,
-    STOP_BLOB_STORE
-  }
 
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  /** Longer than an election, so that the awaited writes were made during the cut. */
+  private static final Duration MIN_CUT_DURATION = Duration.ofSeconds(3);
 
   private final ProcessCluster cluster;
   private final EventLog log;
   private final Random random;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder()
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .version(HttpClient.Version.HTTP_1_1)
-          .build();
+  private final ClusterOperator operator;
+  private final Runnable waitForHistory;
 
-  public FaultInjector(ProcessCluster cluster, EventLog log, long seed) {
+  /** {@code waitForHistory} returns once all buckets have tiered their current changes. */
+  public FaultInjector(ProcessCluster cluster, EventLog log, Runnable waitForHistory, long seed) {
     this.cluster = cluster;
     this.log = log;
+    this.waitForHistory = waitForHistory;
+    operator = new ClusterOperator(cluster, log);
     random = new Random(seed);
   }
 
@@ -88,37 +55,52 @@ public final class FaultInjector {
    * Injects each of {@code kinds} in random order, and repeats that until {@code duration} has
    * passed.
    */
-  public void injectFaults(List<Kind> kinds, Duration duration) {
+  public void injectFaults(List<FaultKind> kinds, Duration duration) {
     long deadlineNanos = log.getNanos() + duration.toNanos();
-    List<Kind> order = new ArrayList<>(kinds);
-    order.removeIf(kind -> kind == Kind.DRAIN && cluster.getNodes().size() <= 3);
+    List<FaultKind> order = new ArrayList<>(kinds);
+    order.removeIf(kind -> kind == FaultKind.DRAIN && cluster.getNodes().size() <= 3);
     checkArgument(!order.isEmpty(), "none of %s fits a cluster of this size", kinds);
-    for (int index = 0; index < order.size() || log.getNanos() < deadlineNanos; index++) {
-      if (index % order.size() == 0) {
-        Collections.shuffle(order, random);
+    boolean shiftsAllClocks = order.removeIf(FaultKind.SHIFT_ALL_CLOCKS::equals);
+    for (int round = 0;
+        !order.isEmpty() && (round == 0 || log.getNanos() < deadlineNanos);
+        round++) {
+      Collections.shuffle(order, random);
+      for (FaultKind kind : order) {
+        if (round == 0 || log.getNanos() < deadlineNanos) {
+          injectFault(kind);
+        }
       }
-      sleepRandomly(3000);
-      injectFault(order.get(index % order.size()));
-      restartExitedNodes();
+      order.removeIf(FaultKind.LOSE_NODE::equals);
     }
-    waitUntilReady();
+    sleepUninterruptibly(Duration.ofNanos(deadlineNanos - log.getNanos()));
+    if (shiftsAllClocks) {
+      injectFault(FaultKind.SHIFT_ALL_CLOCKS);
+    }
+    operator.waitUntilReady();
   }
 
-  private void injectFault(Kind kind) {
+  private void injectFault(FaultKind kind) {
+    sleepRandomly(3000);
     List<Integer> nodeIds =
-        new ArrayList<>(cluster.getNodes().stream().map(LocalNode::getId).toList());
+        new ArrayList<>(operator.getMembers().stream().map(LocalNode::getId).toList());
     Collections.shuffle(nodeIds, random);
     int nodeId = nodeIds.getFirst();
     NodeProxies proxies = cluster.getProxies();
     if (Set.of(
-            Kind.DRAIN,
-            Kind.DAMAGE_FILE,
-            Kind.WIPE_DISK,
-            Kind.RESTORE_DISK,
-            Kind.RESTORE_BESIDE_STALE_NODE)
+            FaultKind.DRAIN,
+            FaultKind.CONFIRM_DISK,
+            FaultKind.LOSE_NODE,
+            FaultKind.CUT_NODE_LINKS,
+            FaultKind.CUT_CONTROLLER_LINKS,
+            FaultKind.CUT_BLOB_LINKS,
+            FaultKind.DAMAGE_FILE,
+            FaultKind.WIPE_DISK,
+            FaultKind.RESTORE_DISK,
+            FaultKind.RESTORE_BESIDE_STALE_NODE)
         .contains(kind)) {
-      // At most one replica may have lost data, and a drain needs running majorities.
-      waitUntilReady();
+      // At most one replica may have lost data, a drain needs running majorities, and a cut link
+      // must be the only fault.
+      operator.waitUntilReady();
     }
     log.addEvent(new Fault(log.getNanos(), kind + " " + nodeIds + " at " + Instant.now()));
     switch (kind) {
@@ -176,8 +158,73 @@ public final class FaultInjector {
         sleepRandomly(8000);
         cluster.startBlobStore();
       }
+      case CUT_NODE_LINKS -> {
+        for (int index = 0; index < nodeIds.size(); index++) {
+          for (int otherId : nodeIds.subList(0, index)) {
+            cutNodeLink(nodeIds.get(index), otherId);
+          }
+        }
+      }
+      case CUT_CONTROLLER_LINKS ->
+          nodeIds.forEach(id -> cutNodeLink(id, operator.findControllerLeader()));
+      case CUT_BLOB_LINKS -> nodeIds.forEach(this::cutBlobLink);
+      case SHIFT_CLOCKS ->
+          shiftClocks(nodeIds.subList(0, (nodeIds.size() - 1) / 2), random.nextBoolean());
+      case SHIFT_ALL_CLOCKS -> {
+        log.addEvent(new WrongClockMajority(log.getNanos()));
+        shiftClocks(nodeIds, true);
+        shiftClocks(nodeIds, false);
+      }
+      case CONFIRM_DISK, LOSE_NODE -> {
+        List<Integer> survivorIds = nodeIds.subList(1, nodeIds.size());
+        cluster.killNode(nodeId);
+        restartNodes(survivorIds, cluster::deleteWitnesses);
+        if (kind == FaultKind.LOSE_NODE) {
+          operator.replaceLostNode(nodeId);
+          waitForHistory.run();
+        } else {
+          operator.confirmDisks(survivorIds);
+          waitForHistory.run();
+          cluster.startNode(nodeId);
+        }
+      }
     }
     proxies.healPartitions();
+    operator.restartExitedNodes();
+  }
+
+  private void cutNodeLink(int nodeId, int otherId) {
+    if (nodeId != otherId) {
+      cluster.getProxies().blockTraffic(nodeId, otherId);
+      cluster.getProxies().blockTraffic(otherId, nodeId);
+      holdCut(nodeId + " to " + otherId);
+      cluster.getProxies().healPartitions();
+    }
+  }
+
+  private void cutBlobLink(int nodeId) {
+    cluster.setBlobLink(nodeId, false);
+    holdCut(nodeId + " to the blob store");
+    cluster.setBlobLink(nodeId, true);
+  }
+
+  /** A cut that stops tiering thereby lasts until the lag exceeds its limit. */
+  private void holdCut(String description) {
+    log.addEvent(new Fault(log.getNanos(), "cut " + description + " at " + Instant.now()));
+    sleepUninterruptibly(MIN_CUT_DURATION);
+    waitForHistory.run();
+  }
+
+  private void shiftClocks(List<Integer> nodeIds, boolean ahead) {
+    Duration offset = Duration.ofDays(random.nextLong(14, 60) * (ahead ? 1 : -1));
+    log.addEvent(new Fault(log.getNanos(), "clock-offset " + offset + " on " + nodeIds));
+    nodeIds.forEach(id -> ClockAgent.setClockOffset(cluster.getNode(id), offset));
+    sleepRandomly(8000);
+    if (random.nextBoolean()) {
+      restartNodes(nodeIds.subList(0, 1), _ -> {});
+    }
+    sleepRandomly(12_000);
+    nodeIds.forEach(id -> ClockAgent.setClockOffset(cluster.getNode(id), Duration.ZERO));
   }
 
   private void restoreBesideStaleNode(int restoredId, int staleId, int currentId) {
@@ -203,7 +250,7 @@ public final class FaultInjector {
     cluster.killNode(nodeId);
     Path copy = cluster.copyDisk(nodeId);
     cluster.startNode(nodeId);
-    waitUntilReady();
+    operator.waitUntilReady();
     sleepRandomly(2000);
     return copy;
   }
@@ -244,9 +291,7 @@ public final class FaultInjector {
   }
 
   private void drainNode(int drainedId, int killedId) {
-    try (var client =
-        Lodestar.connectToCluster(
-            ClientConfig.of(cluster.getServers()).withRequestTimeout(READY_TIMEOUT))) {
+    try (var client = operator.connectToCluster()) {
       try {
         client.getAdmin().drainNode(drainedId);
       } catch (LodestarException e) {
@@ -277,38 +322,6 @@ public final class FaultInjector {
     nodeIds.forEach(whileDown::accept);
     sleepRandomly(2500);
     nodeIds.parallelStream().forEach(cluster::startNode);
-  }
-
-  private void restartExitedNodes() {
-    for (LocalNode node : cluster.getNodes()) {
-      if (!node.isRunning()) {
-        log.addEvent(
-            new Failure(
-                "node " + node.getId(), log.getNanos(), false, "exited:\n" + node.readLogTail()));
-        cluster.startNode(node.getId());
-      }
-    }
-  }
-
-  private void waitUntilReady() {
-    Polling.waitUntil(
-        "all nodes are ready",
-        READY_TIMEOUT,
-        () -> {
-          restartExitedNodes();
-          return cluster.getNodes().stream().allMatch(this::isReady);
-        });
-  }
-
-  private boolean isReady(LocalNode node) {
-    var request =
-        HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + "/ready"))
-            .timeout(Duration.ofSeconds(5))
-            .build();
-    return httpClient
-        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == 200)
-        .join();
   }
 
   private void sleepRandomly(int maxMillis) {

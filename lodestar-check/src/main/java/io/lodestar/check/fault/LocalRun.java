@@ -1,7 +1,9 @@
 package io.lodestar.check.fault;
 
 import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.load.Recorder;
+import io.lodestar.testkit.process.ClockAgent;
 import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.IOException;
@@ -14,14 +16,14 @@ import java.util.Map;
  * A recording on a local cluster of its own, during faults.
  *
  * @param settings server settings, which override those that make tiering and maintenance frequent
- * @param seed chooses the faults; the load and the timing differ in each run
+ * @param seed chooses the schema and the faults; the load and the timing differ in each run
  */
 public record LocalRun(
     int nodeCount,
     int replicaCount,
     Map<String, String> settings,
     int writesPerSecond,
-    List<FaultInjector.Kind> faultKinds,
+    List<FaultKind> faultKinds,
     Duration duration,
     long seed) {
   private static final Map<String, String> DEFAULT_SETTINGS =
@@ -52,7 +54,12 @@ public record LocalRun(
     ClusterSpec spec =
         ProcessCluster.createTestSpec(nodeCount)
             .withSettings(DEFAULT_SETTINGS)
-            .withSettings(settings);
+            .withSettings(settings)
+            .withJvmOptions(List.of(ClockAgent.createJvmOption(directory)));
+    // One more node replaces a lost one.
+    for (int nodeId = 1; nodeId <= nodeCount + 1; nodeId++) {
+      spec = ProcessCluster.addBlobLink(spec, directory, nodeId);
+    }
     try (var log = new EventLog(file);
         var cluster = ProcessCluster.startWithProxies(directory, spec);
         var recorder =
@@ -60,10 +67,12 @@ public record LocalRun(
                 log,
                 cluster.getServers(),
                 cluster.getNodes().stream().map(node -> node.getHttpAddress().toString()).toList(),
-                replicaCount)) {
+                replicaCount,
+                ItemRows.drawSchema(seed))) {
       recorder.startLoad(writesPerSecond);
-      new FaultInjector(cluster, log, seed).injectFaults(faultKinds, duration);
-      recorder.finishRecording();
+      new FaultInjector(cluster, log, recorder::waitForHistory, seed)
+          .injectFaults(faultKinds, duration);
+      recorder.finishRecording(!faultKinds.contains(FaultKind.SHIFT_ALL_CLOCKS));
     }
   }
 }

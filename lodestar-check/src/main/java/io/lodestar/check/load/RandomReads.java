@@ -19,23 +19,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Scans and short streams at random positions. Each method makes one request. */
 final class RandomReads {
   private final RecordingClient client;
   private final RequestGenerator generator;
+  private final SelectionGenerator selections;
   private final long startMicros = getWallClockMicros();
 
-  RandomReads(RecordingClient client, RequestGenerator generator) {
+  RandomReads(RecordingClient client, RequestGenerator generator, SelectionGenerator selections) {
     this.client = client;
     this.generator = generator;
+    this.selections = selections;
   }
 
   void scanOwner(JavaEndpoint endpoint) {
     client.scanRows(
         endpoint.getName(),
-        new ScanQuery(null, null, null, generator.drawKey().owner()),
+        new ScanQuery(null, null, null, List.of(), generator.drawKey().owner()),
         endpoint::scanRows);
   }
 
@@ -44,7 +45,17 @@ final class RandomReads {
     boolean usesOffsets = !offsets.isEmpty() && ThreadLocalRandom.current().nextInt(3) == 0;
     client.scanRows(
         endpoint.getName(),
-        usesOffsets ? new ScanQuery(null, offsets, drawMinStock(), null) : drawScanWithoutOffsets(),
+        usesOffsets
+            ? new ScanQuery(
+                null, offsets, selections.drawColumns(List.of()), selections.drawFilter(), null)
+            : drawScanWithoutOffsets(),
+        endpoint::scanRows);
+  }
+
+  void scanAsOfNow(Endpoint endpoint) {
+    client.scanRows(
+        endpoint.getName(),
+        new ScanQuery(getWallClockMicros(), null, null, List.of(), null),
         endpoint::scanRows);
   }
 
@@ -58,7 +69,12 @@ final class RandomReads {
             : StreamQuery.Start.OFFSETS;
     var query =
         new StreamQuery(
-            start, offsets, drawTimeMicros(), false, random.nextBoolean(), random.nextInt(4) == 0);
+            start,
+            offsets,
+            drawTimeMicros(),
+            false,
+            selections.drawColumns(List.of()),
+            random.nextInt(4) == 0);
     var pollCount = new AtomicInteger();
     client.readStream(
         endpoint.getName(),
@@ -84,7 +100,9 @@ final class RandomReads {
           streamEndpoint::openStream,
           change -> {
             if (change != null) {
-              lookups.add(client.submitLookup(lookupEndpoint, change.findKey()));
+              lookups.add(
+                  client.submitLookup(
+                      lookupEndpoint, change.toChange(client.getSchema()).findKey()));
             }
             return isRunning.getAsBoolean() && pollCount.incrementAndGet() < 200;
           });
@@ -106,24 +124,25 @@ final class RandomReads {
                     Map.of(),
                     getWallClockMicros() - 4_000_000,
                     false,
-                    false,
+                    null,
                     false),
                 endpoint::queryChanges,
                 _ -> true),
-        () -> client.scanRows("cli", ScanQuery.CURRENT, _ -> endpoint.replaySnapshot()),
+        () ->
+            client.scanRows(
+                "cli",
+                new ScanQuery(
+                    null, null, selections.drawColumns(List.of("owner")), List.of(), null),
+                endpoint::replaySnapshot),
         () -> replayChanges(endpoint));
   }
 
   private ScanQuery drawScanWithoutOffsets() {
+    Long timeMicros = ThreadLocalRandom.current().nextBoolean() ? drawTimeMicros() : null;
+    // The offsets of a current scan are searched per bucket, so each row must identify its bucket.
+    List<String> requiredColumns = timeMicros == null ? List.of("owner") : List.of();
     return new ScanQuery(
-        ThreadLocalRandom.current().nextBoolean() ? drawTimeMicros() : null,
-        null,
-        drawMinStock(),
-        null);
-  }
-
-  private static @Nullable Long drawMinStock() {
-    return ThreadLocalRandom.current().nextBoolean() ? 5L : null;
+        timeMicros, null, selections.drawColumns(requiredColumns), selections.drawFilter(), null);
   }
 
   private long drawTimeMicros() {

@@ -2,11 +2,10 @@ package io.lodestar.check.load;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.check.endpoint.CommandEndpoint;
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.HttpEndpoint;
@@ -16,7 +15,6 @@ import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Header;
 import io.lodestar.check.event.Event.ReaderCommit;
 import io.lodestar.check.event.Event.ReaderOffsets;
-import io.lodestar.check.event.Event.TieredOffset;
 import io.lodestar.check.event.Event.Trailer;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.check.event.Key;
@@ -24,6 +22,8 @@ import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,18 +34,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Runs clients of every interface on a new table, and logs what they send and receive. */
 public final class Recorder implements AutoCloseable {
-  static final String COLUMN_DEFINITIONS =
-      "owner BIGINT, item BIGINT, write_id BIGINT NOT NULL, stock BIGINT, note STRING";
-  static final String PRIMARY_KEY = "owner,item";
 
   private static final int BUCKET_COUNT = 6;
   private static final int MAX_PENDING_REQUEST_COUNT = 2000;
   private static final int MAX_PENDING_HTTP_REQUEST_COUNT = 32;
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 30;
   private static final int MAX_ADDED_COLUMN_COUNT = 20;
 
   /** For each final request. It equals the promised history lag. */
@@ -58,6 +57,11 @@ public final class Recorder implements AutoCloseable {
   private final RandomReads reads;
   private final CommandEndpoint command;
   private final TableProbe tableProbe;
+  private final SelectionGenerator selections;
+  private final RetentionProbe retentionProbe;
+  private final HistorySampler history;
+  private final ReusedNameAdmin reusedNameAdmin;
+  private final List<ReusedNameClient> reusedNameClients = new ArrayList<>();
   private final HttpEndpoint http;
   private final JavaEndpoint longTimeoutClient;
   private final JavaEndpoint shortTimeoutClient;
@@ -69,28 +73,55 @@ public final class Recorder implements AutoCloseable {
   private volatile boolean loading = true;
   private volatile boolean following = true;
 
-  /** Creates the table. */
-  public Recorder(EventLog log, String servers, List<String> httpAddresses, int replicaCount) {
+  /** Creates the tables. {@code schema} is from {@link ItemRows#drawSchema}. */
+  public Recorder(
+      EventLog log, String servers, List<String> httpAddresses, int replicaCount, Schema schema) {
     this.log = log;
-    log.addEvent(new Header(EventLog.FORMAT_VERSION, tableName, BUCKET_COUNT));
-    client = new RecordingClient(log, generator);
-    reads = new RandomReads(client, generator);
-    command = new CommandEndpoint(servers, tableName);
+    log.addEvent(
+        new Header(
+            EventLog.FORMAT_VERSION, tableName, BUCKET_COUNT, schema, log.getOriginMicros()));
+    client = new RecordingClient(log, schema, generator);
+    selections = new SelectionGenerator(schema, generator);
+    reads = new RandomReads(client, generator, selections);
+    command = new CommandEndpoint(servers, tableName, schema);
     command.runCommand(
         "table",
         "create",
         tableName,
-        "--columns=" + COLUMN_DEFINITIONS,
-        "--primary-key=" + PRIMARY_KEY,
-        "--bucket-key=owner",
+        "--columns="
+            + schema.getColumns().stream().map(Column::toString).collect(Collectors.joining(", ")),
+        "--primary-key=" + String.join(",", schema.getPrimaryKey()),
+        "--bucket-key=" + String.join(",", schema.getBucketKey()),
         "--buckets=" + BUCKET_COUNT,
         "--replicas=" + replicaCount);
     tableProbe = new TableProbe(client, servers, httpAddresses, tableName, replicaCount);
-    http = new HttpEndpoint(httpAddresses, tableName);
-    longTimeoutClient = new JavaEndpoint("java", servers, tableName, Duration.ofSeconds(30));
+    http = new HttpEndpoint(httpAddresses, tableName, schema);
+    longTimeoutClient =
+        new JavaEndpoint(
+            "java", servers, tableName, schema, Duration.ofSeconds(30), MAX_OPEN_ATTEMPT_COUNT);
     // Shorter than a failover after a pause, so that many outcomes are unknown.
     shortTimeoutClient =
-        new JavaEndpoint("java-short-timeout", servers, tableName, Duration.ofMillis(700));
+        new JavaEndpoint(
+            "java-short-timeout",
+            servers,
+            tableName,
+            schema,
+            Duration.ofMillis(700),
+            MAX_OPEN_ATTEMPT_COUNT);
+    history = new HistorySampler(log, longTimeoutClient.getTable(), command);
+    retentionProbe = new RetentionProbe(log, servers, tableName + "_expiring", replicaCount);
+    List<String> serverList = Splitter.on(',').splitToList(servers);
+    String reusedName = tableName + "_reused";
+    reusedNameAdmin = new ReusedNameAdmin(log, serverList, reusedName, replicaCount);
+    for (int index = 0; index < serverList.size(); index++) {
+      reusedNameClients.add(
+          new ReusedNameClient(
+              log,
+              client,
+              serverList.get(index),
+              httpAddresses.get(index % httpAddresses.size()),
+              reusedName));
+    }
   }
 
   /**
@@ -134,7 +165,10 @@ public final class Recorder implements AutoCloseable {
     startLoop("java named reader", 200, this::commitAndFindOffsets);
     startLoop("cli named reader", 200, () -> readAsNamedReader(true));
     startLoop("new table", 2000, tableProbe::probeNextTable);
-    startLoop("cli buckets", 8000, this::sampleTieredOffsets);
+    startLoop("cli buckets", 8000, history::sampleWithCommand);
+    startLoop("retention", 500, retentionProbe::writeAndSample);
+    startLoop("reused name admin", 500, reusedNameAdmin::makeNextCall);
+    reusedNameClients.forEach(user -> startLoop("reused name", 400, user::useTable));
     List<Runnable> commands = new ArrayList<>(reads.listCommandReads(command));
     commands.addFirst(this::addColumn);
 
@@ -143,14 +177,27 @@ public final class Recorder implements AutoCloseable {
   }
 
   /**
-   * Stops the load, and reads the final state through each interface. The faults must have ended.
+   * Waits until every bucket has a leader and has tiered its current changes, or logs a violation.
    */
-  public void finishRecording() {
+  public void waitForHistory() {
+    retryUntilRecovered("history", history.createCatchUpCheck());
+  }
+
+  /**
+   * Stops the load, and reads the final state through each interface. The faults must have ended.
+   *
+   * @param expectsReadsByTime false if a majority of clocks was wrong, after which times may be
+   *     refused
+   */
+  public void finishRecording(boolean expectsReadsByTime) {
     loading = false;
     command.killFollower();
     loadThreads.forEach(Uninterruptibles::joinUninterruptibly);
     retryUntilRecovered("final lookups", this::lookUpAllKeys);
-    retryUntilRecovered("final history", this::checkHistoryIsComplete);
+    waitForHistory();
+    if (expectsReadsByTime) {
+      retryUntilRecovered("final scan by time", () -> reads.scanAsOfNow(longTimeoutClient));
+    }
     Stream.<Runnable>of(
             () ->
                 retryUntilRecovered(
@@ -195,6 +242,9 @@ public final class Recorder implements AutoCloseable {
     following = false;
     List.of(command, http, longTimeoutClient, shortTimeoutClient).forEach(Endpoint::close);
     tableProbe.close();
+    retentionProbe.close();
+    reusedNameAdmin.close();
+    reusedNameClients.forEach(ReusedNameClient::close);
   }
 
   private void startRequests(Endpoint endpoint, double rate, int maxPendingCount) {
@@ -280,6 +330,7 @@ public final class Recorder implements AutoCloseable {
       String name = "added_" + lastColumnNumber.get();
       command.runCommand("table", "add-column", tableName, name + " INT");
       addedColumns.add(name);
+      selections.addColumn(name);
     }
   }
 
@@ -287,27 +338,6 @@ public final class Recorder implements AutoCloseable {
     if (!addedColumns.stream()
         .allMatch(longTimeoutClient.getTable().refreshInfo().schema()::hasColumn)) {
       throw new IllegalStateException("the schema lacks one of " + addedColumns);
-    }
-  }
-
-  /** Returns whether history has every change. */
-  @CanIgnoreReturnValue
-  private boolean sampleTieredOffsets() {
-    long startNanos = log.getNanos();
-    boolean complete = true;
-    for (JsonNode line : command.runCommand("table", "buckets", tableName)) {
-      long tieredOffset = line.required("tiered_offset").asLong(-1);
-      if (tieredOffset >= 0) {
-        log.addEvent(new TieredOffset(startNanos, line.required("bucket").asInt(), tieredOffset));
-      }
-      complete &= tieredOffset == line.required("end_offset").asLong(Long.MAX_VALUE);
-    }
-    return complete;
-  }
-
-  private void checkHistoryIsComplete() {
-    if (!sampleTieredOffsets()) {
-      throw new UnavailableException("a tiered offset is below its end offset");
     }
   }
 

@@ -4,21 +4,25 @@ import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.endpoint.RowChange;
 import io.lodestar.check.endpoint.UnavailableException;
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Lookup;
+import io.lodestar.check.event.Event.ProjectedScan;
 import io.lodestar.check.event.Event.Scan;
 import io.lodestar.check.event.Event.StreamFinished;
 import io.lodestar.check.event.Event.StreamOpened;
 import io.lodestar.check.event.Event.WriteAttempt;
 import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ProjectedRow;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.core.schema.Schema;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +35,19 @@ import org.jspecify.annotations.Nullable;
 /** Makes requests through endpoints, and logs each with its times and its result. Thread-safe. */
 final class RecordingClient {
   private final EventLog log;
+  private final Schema schema;
   private final RequestGenerator generator;
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Integer, Long> deliveredEndOffsets = new ConcurrentHashMap<>();
 
-  RecordingClient(EventLog log, RequestGenerator generator) {
+  RecordingClient(EventLog log, Schema schema, RequestGenerator generator) {
     this.log = log;
+    this.schema = schema;
     this.generator = generator;
+  }
+
+  Schema getSchema() {
+    return schema;
   }
 
   long allocateId() {
@@ -99,8 +109,23 @@ final class RecordingClient {
   void scanRows(String client, ScanQuery query, Function<ScanQuery, Endpoint.ScanResult> scanner) {
     long startNanos = log.getNanos();
     Endpoint.ScanResult result = scanner.apply(query);
+    long endNanos = log.getNanos();
     log.addEvent(
-        new Scan(client, startNanos, log.getNanos(), query, result.endOffsets(), result.rows()));
+        query.columns() == null
+            ? new Scan(
+                client,
+                startNanos,
+                endNanos,
+                query,
+                result.endOffsets(),
+                result.rows().stream().map(row -> ItemRows.toItem(schema, row)).toList())
+            : new ProjectedScan(
+                client,
+                startNanos,
+                endNanos,
+                query,
+                result.endOffsets(),
+                result.rows().stream().map(ProjectedRow::copyOf).toList()));
   }
 
   /**
@@ -112,15 +137,18 @@ final class RecordingClient {
       String client,
       StreamQuery query,
       Function<StreamQuery, Endpoint.ChangeSource> opener,
-      Predicate<@Nullable Change> consumer) {
+      Predicate<@Nullable RowChange> consumer) {
     long streamId = allocateId();
     long startNanos = log.getNanos();
     try (Endpoint.ChangeSource source = opener.apply(query)) {
       log.addEvent(new StreamOpened(client, startNanos, log.getNanos(), streamId, query));
       while (!source.isFinished()) {
-        Change change = source.pollChange();
+        RowChange change = source.pollChange();
         if (change != null) {
-          log.addEvent(new Delivery(streamId, log.getNanos(), change));
+          log.addEvent(
+              query.columns() == null
+                  ? new Delivery(streamId, log.getNanos(), change.toChange(schema))
+                  : change.toProjectedDelivery(streamId));
           deliveredEndOffsets.merge(change.bucket(), change.offset() + 1, Math::max);
         }
         if (!consumer.test(change)) {
@@ -146,10 +174,11 @@ final class RecordingClient {
 
   private void logFailure(String client, Throwable failure) {
     Throwable cause = JavaEndpoint.translateFailure(failure);
-    // A node whose clock is behind refuses a scan as of a time that has passed here.
+    // Wrong or unverified clocks make a node refuse a read by time.
     boolean expected =
         cause instanceof UnavailableException
-            || String.valueOf(cause.getMessage()).contains("in the future");
+            || String.valueOf(cause.getMessage()).contains("in the future")
+            || String.valueOf(cause.getMessage()).contains("cannot be resolved");
     log.addEvent(
         new Failure(
             client,

@@ -18,6 +18,10 @@ final class RequestGenerator {
 
   private final Map<Key, Long> knownVersions = new ConcurrentHashMap<>();
 
+  static <T> T pickElement(List<T> choices) {
+    return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+  }
+
   /** Notes a version, on which later writes can be conditional. */
   void setKnownVersion(Key key, long version) {
     knownVersions.put(key, version);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.check.endpoint.HttpEndpoint;
 import io.lodestar.check.endpoint.UnavailableException;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
@@ -12,7 +13,6 @@ import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.schema.Schema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +22,6 @@ import java.util.Set;
  * or an acknowledged drop leaves none. Not thread-safe.
  */
 final class TableProbe implements AutoCloseable {
-  private static final Schema SCHEMA =
-      Schema.parse(Recorder.COLUMN_DEFINITIONS, Recorder.PRIMARY_KEY.split(","));
 
   private final Lodestar client;
   private final RecordingClient recordingClient;
@@ -80,7 +78,9 @@ final class TableProbe implements AutoCloseable {
       client
           .getAdmin()
           .createTable(
-              TableSpec.of(name, SCHEMA).withBucketCount(1).withReplicaCount(replicaCount));
+              TableSpec.of(name, ItemRows.PLAIN_SCHEMA)
+                  .withBucketCount(1)
+                  .withReplicaCount(replicaCount));
     } catch (LodestarException e) {
       if (e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
         absentNames.add(name);
@@ -93,7 +93,7 @@ final class TableProbe implements AutoCloseable {
   }
 
   private void checkRow(String httpAddress, String tableName) {
-    try (var http = new HttpEndpoint(List.of(httpAddress), tableName)) {
+    try (var http = new HttpEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA)) {
       var row = http.submitLookup(new Key(0, 0)).join();
       checkState(
           row.isPresent() && row.get().item().writeId() == tableCount,

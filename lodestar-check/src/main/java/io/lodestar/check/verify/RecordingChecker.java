@@ -6,10 +6,14 @@ import com.google.common.base.Ascii;
 import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.EarliestOffset;
+import io.lodestar.check.event.Event.ExpiringWrite;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Fault;
 import io.lodestar.check.event.Event.Header;
 import io.lodestar.check.event.Event.Lookup;
+import io.lodestar.check.event.Event.ProjectedDelivery;
+import io.lodestar.check.event.Event.ProjectedScan;
 import io.lodestar.check.event.Event.ReaderCommit;
 import io.lodestar.check.event.Event.ReaderOffsets;
 import io.lodestar.check.event.Event.Scan;
@@ -18,7 +22,9 @@ import io.lodestar.check.event.Event.StreamOpened;
 import io.lodestar.check.event.Event.TieredOffset;
 import io.lodestar.check.event.Event.Trailer;
 import io.lodestar.check.event.Event.WriteAttempt;
+import io.lodestar.check.event.Event.WrongClockMajority;
 import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.TableEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -60,15 +66,18 @@ public final class RecordingChecker {
         EventLog.FORMAT_VERSION);
     var report = new Report();
     selectEvents(events, Failure.class).forEach(failure -> checkFailure(failure, report));
+    ReusedNameChecker.checkEvents(events, report);
+    report.updateMaximum("columns", header.schema().getColumnCount());
+    report.updateMaximum("key columns", header.schema().getKeyColumnCount());
     List<Change> changes = readFinalChanges(events, header.bucketCount(), report);
     if (changes != null) {
       new RecordingChecker(events, new Changelog(header.bucketCount(), changes, report), report)
-          .checkRequests();
+          .checkRequests(header);
     }
     return report;
   }
 
-  private static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
+  static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast);
   }
 
@@ -116,10 +125,11 @@ public final class RecordingChecker {
     return changes;
   }
 
-  private void checkRequests() {
+  private void checkRequests(Header header) {
     checkWrites();
-    var streams = new StreamChecker(changelog, report);
-    var scans = new ScanChecker(changelog, linearizability, report);
+    var times = new TimeChecker(header.originMicros(), report);
+    var streams = new StreamChecker(changelog, header.schema(), times, report);
+    var scans = new ScanChecker(changelog, header.schema(), times, linearizability, report);
     for (Event event : events) {
       switch (event) {
         case WriteAttempt write ->
@@ -131,18 +141,27 @@ public final class RecordingChecker {
               (scan.query().owner() == null ? "scans: " : "bucket key scans: ") + scan.client());
           scans.checkScan(scan);
         }
+        case ProjectedScan scan -> {
+          report.incrementCount("scans: " + scan.client());
+          report.incrementCount("projected scans: " + scan.client());
+          scans.checkScan(scan);
+        }
         case StreamOpened opened -> streams.addStream(opened);
         case Delivery delivery -> {
           streams.checkDelivery(delivery);
           linearizability.get(delivery.change().bucket()).addDelivery(delivery);
         }
+        case ProjectedDelivery delivery -> streams.checkDelivery(delivery);
         case StreamFinished finished -> streams.checkEnd(finished);
         case ReaderCommit commit -> addCommit(commit);
         case ReaderOffsets offsets -> checkReaderOffsets(offsets);
         case TieredOffset sample -> checkHistoryLag(sample);
+        case ExpiringWrite write -> times.addWrite(write);
+        case EarliestOffset sample -> times.checkExpiry(sample);
+        case WrongClockMajority _ -> times.allowWrongTimes();
         case Fault fault ->
             report.incrementCount("faults: " + fault.description().replaceAll(" .*", ""));
-        case Header _, Failure _, Trailer _ -> {}
+        case Header _, Failure _, Trailer _, TableEvent _ -> {}
       }
     }
     linearizability.forEach(LinearizabilityChecker::checkRequests);

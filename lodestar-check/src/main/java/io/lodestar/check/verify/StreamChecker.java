@@ -3,12 +3,19 @@ package io.lodestar.check.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.check.event.Change;
+import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.ProjectedDelivery;
 import io.lodestar.check.event.Event.StreamFinished;
 import io.lodestar.check.event.Event.StreamOpened;
+import io.lodestar.check.event.Item;
+import io.lodestar.check.event.ItemRows;
+import io.lodestar.check.event.ProjectedRow;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.core.schema.Schema;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks where each stream starts and ends, and that it delivers the changelog in between. */
@@ -19,14 +26,18 @@ final class StreamChecker {
   private record StartRange(long lowest, long highest) {}
 
   private final Changelog changelog;
+  private final Schema schema;
+  private final TimeChecker times;
   private final Report report;
   private final Map<Long, OpenStream> streams = new HashMap<>();
 
   /** The exclusive end of what all processes of the named reader have printed, by bucket. */
   private final Map<Integer, Long> namedReaderEnds = new HashMap<>();
 
-  StreamChecker(Changelog changelog, Report report) {
+  StreamChecker(Changelog changelog, Schema schema, TimeChecker times, Report report) {
     this.changelog = changelog;
+    this.schema = schema;
+    this.times = times;
     this.report = report;
   }
 
@@ -36,36 +47,24 @@ final class StreamChecker {
 
   void checkDelivery(Delivery delivery) {
     OpenStream stream = requireNonNull(streams.get(delivery.streamId()));
-    StreamOpened opened = stream.opened();
     Change change = delivery.change();
-    report.incrementCount("changes read: " + opened.client());
-    Long position = stream.positions().put(change.bucket(), change.offset() + 1);
-    if (position == null) {
-      StartRange range = findStartRange(opened, change.bucket());
-      if (range == null || change.offset() < range.lowest() || change.offset() > range.highest()) {
-        report.addViolation(
-            Violation.Rule.STREAM_START, "%s starts with %s, outside %s", opened, delivery, range);
-      }
-    } else if (position != change.offset()) {
-      report.addViolation(
-          Violation.Rule.STREAM_ORDER,
-          "%s expected offset %s, but got %s",
-          opened,
-          position,
-          delivery);
-    }
+    checkPosition(stream, change.bucket(), change.offset(), delivery);
     Change expected = changelog.getBucket(change.bucket()).findChange(change.offset());
-    if (expected == null
-        || !change.equals(opened.query().omitsNote() ? expected.withoutNote() : expected)) {
-      report.addViolation(
-          Violation.Rule.STREAM_CONTENT,
-          "%s got %s, but the changelog has %s",
-          opened,
-          delivery,
-          expected);
+    if (!change.equals(expected)) {
+      reportContent(stream, delivery, expected);
     }
-    if (opened.query().start() == StreamQuery.Start.NAMED_READER) {
-      namedReaderEnds.merge(change.bucket(), change.offset() + 1, Math::max);
+  }
+
+  void checkDelivery(ProjectedDelivery delivery) {
+    OpenStream stream = requireNonNull(streams.get(delivery.streamId()));
+    checkPosition(stream, delivery.bucket(), delivery.offset(), delivery);
+    report.incrementCount("projected changes: " + stream.opened().client());
+    Change expected = changelog.getBucket(delivery.bucket()).findChange(delivery.offset());
+    if (expected == null
+        || expected.timestampMicros() != delivery.timestampMicros()
+        || !Objects.equals(projectImage(stream, expected.before()), delivery.before())
+        || !Objects.equals(projectImage(stream, expected.after()), delivery.after())) {
+      reportContent(stream, delivery, expected);
     }
   }
 
@@ -88,6 +87,45 @@ final class StreamChecker {
     }
   }
 
+  private void checkPosition(OpenStream stream, int bucket, long offset, Event delivery) {
+    StreamOpened opened = stream.opened();
+    report.incrementCount("changes read: " + opened.client());
+    Long position = stream.positions().put(bucket, offset + 1);
+    if (position == null) {
+      StartRange range = findStartRange(opened, bucket);
+      if (range == null || offset < range.lowest() || offset > range.highest()) {
+        report.addViolation(
+            Violation.Rule.STREAM_START, "%s starts with %s, outside %s", opened, delivery, range);
+      }
+    } else if (position != offset) {
+      report.addViolation(
+          Violation.Rule.STREAM_ORDER,
+          "%s expected offset %s, but got %s",
+          opened,
+          position,
+          delivery);
+    }
+    if (opened.query().start() == StreamQuery.Start.NAMED_READER) {
+      namedReaderEnds.merge(bucket, offset + 1, Math::max);
+    }
+  }
+
+  private @Nullable ProjectedRow projectImage(OpenStream stream, @Nullable Item item) {
+    return item == null
+        ? null
+        : ProjectedRow.selectColumns(
+            ItemRows.toRow(schema, item), requireNonNull(stream.opened().query().columns()));
+  }
+
+  private void reportContent(OpenStream stream, Event delivery, @Nullable Change expected) {
+    report.addViolation(
+        Violation.Rule.STREAM_CONTENT,
+        "%s got %s, but the changelog has %s",
+        stream.opened(),
+        delivery,
+        expected);
+  }
+
   /** Returns null if the stream does not read the bucket. */
   private @Nullable StartRange findStartRange(StreamOpened opened, int bucket) {
     BucketLog log = changelog.getBucket(bucket);
@@ -103,7 +141,7 @@ final class StreamChecker {
       }
       case TIME -> {
         // Without a change at or after the time, the stream starts at the current end.
-        long offset = log.findEndOffsetAsOf(query.timeMicros() - 1);
+        long offset = times.resolveTime(log, query.timeMicros() - 1, opened);
         yield new StartRange(Math.min(offset, minEndOffset), offset);
       }
     };

@@ -20,6 +20,12 @@ public record Violation(Rule rule, String description) {
     SCAN,
     NAMED_READER,
     HISTORY_LAG,
+    TRUE_TIME,
+    EARLY_EXPIRY,
+    STALE_TABLE,
+    ADMIN_EFFECT,
+    TABLE_CONTENT,
+    STALE_POSITION,
     UNEXPECTED_FAILURE
   }
 }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.Delivery;
+import io.lodestar.check.event.Event.EarliestOffset;
+import io.lodestar.check.event.Event.ExpiringWrite;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.Event.Header;
 import io.lodestar.check.event.Event.Lookup;
+import io.lodestar.check.event.Event.ProjectedDelivery;
+import io.lodestar.check.event.Event.ProjectedScan;
 import io.lodestar.check.event.Event.ReaderCommit;
 import io.lodestar.check.event.Event.ReaderOffsets;
 import io.lodestar.check.event.Event.Scan;
@@ -16,14 +20,20 @@ import io.lodestar.check.event.Event.StreamOpened;
 import io.lodestar.check.event.Event.TieredOffset;
 import io.lodestar.check.event.Event.Trailer;
 import io.lodestar.check.event.Event.WriteAttempt;
+import io.lodestar.check.event.Event.WrongClockMajority;
 import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.FilterTerm;
 import io.lodestar.check.event.Item;
+import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.ProjectedRow;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.TableEvent.PositionUse;
 import io.lodestar.check.event.VersionedItem;
+import io.lodestar.client.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +72,8 @@ class RecordingCheckerTest {
               new Change(0, 2, 2000, null, OTHER),
               new Change(0, 3, 3000, RESERVED, null)));
 
+  private long originMicros;
+
   /** An insert in 10..20, a batch in 30..40, and a delete from 50 whose outcome is unknown. */
   private final List<Event> events =
       new ArrayList<>(
@@ -79,14 +92,25 @@ class RecordingCheckerTest {
     addLookup(60, 61, new VersionedItem(RESERVED, 1));
     addLookup(70, 71, null);
     addScan(41, ScanQuery.CURRENT, RESERVED, OTHER);
-    addScan(80, new ScanQuery(1999L, null, null, null), INSERTED);
-    addScan(80, new ScanQuery(null, Map.of(0, 3L), 5L, null), OTHER);
-    addScan(80, new ScanQuery(null, null, null, 1L), OTHER);
+    addScan(80, new ScanQuery(1999L, null, null, List.of(), null), INSERTED);
+    addScan(
+        80,
+        new ScanQuery(null, Map.of(0, 3L), null, List.of(new FilterTerm("stock", ">=", "5")), null),
+        OTHER);
+    addScan(80, new ScanQuery(null, null, null, List.of(), 1L), OTHER);
     addStream(41, StreamQuery.ofOffsets(Map.of(0, 1L), false), 1, 2);
+    addProjectedScan("item", List.of(), 0L, 1L);
+    addProjectedScan("owner", List.of(), 1L, 1L);
+    addProjectedScan("stock", List.of(new FilterTerm("item", "!=", "0")), 9L);
+    addProjectedInsert(1L);
     events.addAll(
         List.of(
             new StreamFinished(41),
             new TieredOffset(90, 0, 1),
+            new ExpiringWrite(10, 0, 50),
+            new EarliestOffset(59, 0),
+            new EarliestOffset(60, 1),
+            new PositionUse("http", 1, new UUID(0, 1), false),
             new ReaderCommit(Map.of(0, 1L), false),
             new ReaderOffsets(Map.of(0, 1L)),
             new Failure("java", 1, true, "no leader")));
@@ -210,7 +234,7 @@ class RecordingCheckerTest {
 
   @Test
   void detectsAStaleBucketKeyScan() {
-    addScan(41, new ScanQuery(null, null, null, 1L), INSERTED);
+    addScan(41, new ScanQuery(null, null, null, List.of(), 1L), INSERTED);
     assertViolated(Violation.Rule.LINEARIZABILITY);
   }
 
@@ -236,7 +260,7 @@ class RecordingCheckerTest {
   @Test
   void detectsWrongStarts() {
     addStream(41, StreamQuery.of(StreamQuery.Start.LATEST, true), 2);
-    addStream(60, new StreamQuery(StreamQuery.Start.TIME, Map.of(), 2000, true, false, false), 2);
+    addStream(60, new StreamQuery(StreamQuery.Start.TIME, Map.of(), 2000, true, null, false), 2);
     addStream(70, StreamQuery.of(StreamQuery.Start.NAMED_READER, true), 0);
     addStream(80, StreamQuery.of(StreamQuery.Start.NAMED_READER, true), 2);
     assertViolated(
@@ -259,8 +283,8 @@ class RecordingCheckerTest {
   @Test
   void detectsStaleIncompleteAndDuplicatedScanRows() {
     addScan(41, ScanQuery.CURRENT, INSERTED);
-    addScan(80, new ScanQuery(2000L, null, null, null), OTHER);
-    addScan(80, new ScanQuery(null, Map.of(0, 3L), null, null), OTHER, OTHER);
+    addScan(80, new ScanQuery(2000L, null, null, List.of(), null), OTHER);
+    addScan(80, new ScanQuery(null, Map.of(0, 3L), null, List.of(), null), OTHER, OTHER);
     assertViolated(Violation.Rule.SCAN, Violation.Rule.SCAN, Violation.Rule.SCAN);
   }
 
@@ -284,6 +308,75 @@ class RecordingCheckerTest {
   void detectsAnUnexpectedFailure() {
     events.add(new Failure("java", 1, false, "internal error"));
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
+  void detectsAProjectedKeyColumnThatIsNull() {
+    addProjectedScan("item", List.of(), null, null);
+    addProjectedScan("owner", List.of(), null, null);
+    addProjectedInsert(null);
+    assertViolated(Violation.Rule.SCAN, Violation.Rule.SCAN, Violation.Rule.STREAM_CONTENT);
+  }
+
+  @Test
+  void detectsAnIgnoredFilterAndMergedEqualRows() {
+    addProjectedScan("stock", List.of(new FilterTerm("item", "=", "1")), 1L, 9L);
+    addProjectedScan("owner", List.of(), 1L);
+    assertViolated(Violation.Rule.SCAN, Violation.Rule.SCAN);
+  }
+
+  @Test
+  void detectsReadsByTimeThatTrustAClockThatWasAhead() {
+    originMicros = -10_000_000;
+    addScan(80, new ScanQuery(-5_000_000L, null, null, List.of(), null));
+    addStream(
+        81, new StreamQuery(StreamQuery.Start.TIME, Map.of(), -5_000_000, true, null, false), 0);
+    assertViolated(Violation.Rule.TRUE_TIME, Violation.Rule.TRUE_TIME);
+    events.addFirst(new WrongClockMajority(0));
+    assertViolated();
+  }
+
+  @Test
+  void detectsAReadByTimeThatTrustsAClockThatWasBehind() {
+    originMicros = 10_000_000;
+    addScan(80, new ScanQuery(5_000_000L, null, null, List.of(), null), OTHER);
+    assertViolated(Violation.Rule.TRUE_TIME);
+  }
+
+  @Test
+  void detectsEarlyExpiryEvenIfAllClocksAreWrong() {
+    events.addAll(
+        List.of(
+            new WrongClockMajority(0), new ExpiringWrite(10, 0, 50), new EarliestOffset(59, 1)));
+    assertViolated(Violation.Rule.EARLY_EXPIRY);
+  }
+
+  /** Adds a scan of one column as of end offset 3. */
+  private void addProjectedScan(String column, List<FilterTerm> filter, Long... values) {
+    events.add(
+        new ProjectedScan(
+            "http",
+            80,
+            81,
+            new ScanQuery(null, Map.of(0, 3L), List.of(column), filter, null),
+            null,
+            Arrays.stream(values)
+                .map(value -> ProjectedRow.copyOf(Row.of(column, value)))
+                .toList()));
+  }
+
+  /** Adds a stream of the column {@code item} that delivers offset 2. */
+  private void addProjectedInsert(Long item) {
+    events.add(
+        new StreamOpened(
+            "cli",
+            90,
+            90,
+            90,
+            new StreamQuery(
+                StreamQuery.Start.OFFSETS, Map.of(0, 2L), 0, true, List.of("item"), false)));
+    events.add(
+        new ProjectedDelivery(90, 0, 2, 2000, null, ProjectedRow.copyOf(Row.of("item", item))));
   }
 
   private static Outcome createApplied(long offset) {
@@ -312,7 +405,11 @@ class RecordingCheckerTest {
   }
 
   private List<Event> completeRecording() {
-    List<Event> all = new ArrayList<>(List.of(new Header(EventLog.FORMAT_VERSION, "table", 1)));
+    List<Event> all =
+        new ArrayList<>(
+            List.of(
+                new Header(
+                    EventLog.FORMAT_VERSION, "table", 1, ItemRows.PLAIN_SCHEMA, originMicros)));
     all.addAll(events);
     all.add(
         new StreamOpened(

@@ -3,6 +3,7 @@ package io.lodestar.testkit.process;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -96,6 +97,34 @@ public final class ProcessCluster implements AutoCloseable {
 
   public void startBlobStore() {
     redirectBlobStore(getDirectory().resolve("blob-objects"));
+  }
+
+  /** Gives a node its own path to the default blob store, for {@link #setBlobLink}. */
+  public static ClusterSpec addBlobLink(ClusterSpec spec, Path directory, int nodeId) {
+    Path link = directory.resolve("blob-" + nodeId);
+    replaceLink(link, directory.resolve("blob"));
+    return spec.withNodeSetting(nodeId, Settings.BLOB_LOCATION.name(), link.toString());
+  }
+
+  /** Cuts or restores the path that {@link #addBlobLink} gave a node. */
+  public void setBlobLink(int nodeId, boolean connected) {
+    Path link = getDirectory().resolve("blob-" + nodeId);
+    checkState(Files.isSymbolicLink(link), "addBlobLink was not called for node %s", nodeId);
+    replaceLink(link, connected ? getDirectory().resolve("blob") : Path.of("/dev/null"));
+  }
+
+  /** Replaces a node in the seeds, from each node's next start. */
+  public void replaceSeed(int oldNodeId, int newNodeId) {
+    String oldAddress = getAdvertisedAddress(getNode(oldNodeId));
+    String seeds =
+        Splitter.on(',')
+            .splitToStream(
+                requireNonNull(
+                    cluster.getSpec().settings().get(Settings.SEEDS.name()),
+                    "the cluster was not started with startWithProxies"))
+            .map(seed -> seed.equals(oldAddress) ? getAdvertisedAddress(getNode(newNodeId)) : seed)
+            .collect(Collectors.joining(","));
+    cluster.updateSpec(cluster.getSpec().withSetting(Settings.SEEDS.name(), seeds));
   }
 
   public Path getDirectory() {
@@ -251,8 +280,18 @@ public final class ProcessCluster implements AutoCloseable {
   private void redirectBlobStore(Path target) {
     try {
       Files.createDirectories(getDirectory().resolve("blob-objects"));
-      Path link = Files.createSymbolicLink(getDirectory().resolve("blob.tmp"), target);
-      Files.move(link, getDirectory().resolve("blob"), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    replaceLink(getDirectory().resolve("blob"), target);
+  }
+
+  private static void replaceLink(Path link, Path target) {
+    try {
+      Files.move(
+          Files.createSymbolicLink(link.resolveSibling("blob.tmp"), target),
+          link,
+          StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

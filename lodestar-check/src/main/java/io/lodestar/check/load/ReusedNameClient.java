@@ -1,0 +1,189 @@
+package io.lodestar.check.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.lodestar.check.endpoint.Endpoint;
+import io.lodestar.check.endpoint.HttpEndpoint;
+import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.ItemRows;
+import io.lodestar.check.event.Key;
+import io.lodestar.check.event.Operation;
+import io.lodestar.check.event.TableEvent.PositionUse;
+import io.lodestar.check.event.TableEvent.TableOpened;
+import io.lodestar.check.event.TableEvent.TableRows;
+import io.lodestar.check.event.TableEvent.TableWrite;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Uses the tables of {@link ReusedNameAdmin} through one node. Not thread-safe. */
+final class ReusedNameClient implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLog log;
+  private final RecordingClient client;
+  private final String server;
+  private final String tableName;
+  private final HttpEndpoint http;
+
+  /** A handle that stays open until the name has resolved to another table. */
+  private @Nullable JavaEndpoint oldHandle;
+
+  private @Nullable TablePosition savedPosition;
+
+  ReusedNameClient(
+      EventLog log, RecordingClient client, String server, String httpAddress, String tableName) {
+    this.log = log;
+    this.client = client;
+    this.server = server;
+    this.tableName = tableName;
+    http = new HttpEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA);
+  }
+
+  static TableOpened describeTable(String client, long startNanos, long endNanos, TableInfo table) {
+    String source = table.options().get(TableInfo.RESTORED_OPTION);
+    return new TableOpened(
+        client,
+        startNanos,
+        endNanos,
+        table.uuid(),
+        table.id(),
+        table.schema().getColumns().stream().map(Column::name).toList(),
+        source == null ? null : UUID.fromString(source));
+  }
+
+  /** Writes through the old handle, over HTTP and through a new client, and sometimes scans. */
+  void useTable() {
+    JavaEndpoint handle = oldHandle;
+    if (handle != null) {
+      tryRequest(() -> insertRow(handle, getUuid(handle)));
+    }
+    tryRequest(() -> insertRow(http, null));
+    tryRequest(this::useNewHandle);
+  }
+
+  @Override
+  public void close() {
+    Optional.ofNullable(oldHandle).ifPresent(JavaEndpoint::close);
+    http.close();
+  }
+
+  private void useNewHandle() {
+    long startNanos = log.getNanos();
+    var handle =
+        new JavaEndpoint("java", server, tableName, ItemRows.PLAIN_SCHEMA, REQUEST_TIMEOUT, 1);
+    JavaEndpoint unusedHandle = handle;
+    if (oldHandle == null || !getUuid(oldHandle).equals(getUuid(handle))) {
+      unusedHandle = oldHandle;
+      oldHandle = handle;
+    }
+    try (var _ = unusedHandle) {
+      Table table = handle.getTable();
+      log.addEvent(describeTable(server, startNanos, log.getNanos(), table.getInfo()));
+      insertRow(handle, getUuid(handle));
+      TablePosition position = savedPosition;
+      if (position != null && !getUuid(handle).equals(position.getTableUuid())) {
+        savedPosition = null;
+        usePosition(table, position);
+      }
+      if (savedPosition == null || ThreadLocalRandom.current().nextBoolean()) {
+        scanRows(table, startNanos);
+      }
+    }
+  }
+
+  private void insertRow(Endpoint endpoint, @Nullable UUID tableUuid) {
+    long writeId = client.allocateId();
+    var insert =
+        new Operation(Operation.Kind.UPSERT, new Key(writeId, 0), 0, Operation.Condition.NONE, 0);
+    long startNanos = log.getNanos();
+    if (endpoint.submitWrite(writeId, List.of(insert), null).join().isEvaluated()) {
+      log.addEvent(
+          new TableWrite(endpoint.getName(), startNanos, log.getNanos(), tableUuid, writeId));
+    }
+  }
+
+  private void scanRows(Table table, long startNanos) {
+    ScanPlan plan = table.newScan().plan();
+    Set<Long> writeIds = new HashSet<>();
+    plan.forEachRow(row -> writeIds.add(ItemRows.toItem(ItemRows.PLAIN_SCHEMA, row).writeId()));
+    log.addEvent(new TableRows(startNanos, table.getInfo().uuid(), writeIds));
+    // Offset 0 exists in every table, so only the table's identity can cause a refusal.
+    savedPosition =
+        plan.getEndOffsets().withOffsets(Maps.transformValues(plan.getEndOffsets(), _ -> 0L));
+  }
+
+  private void usePosition(Table table, TablePosition position) {
+    UUID tableUuid = requireNonNull(position.getTableUuid());
+    long startNanos = log.getNanos();
+    var options =
+        StreamOptions.DEFAULT.withStart(
+            new StreamStart.AtOffsets(TablePosition.parse(position.toString())));
+    log.addEvent(
+        new PositionUse(
+            "java stream",
+            startNanos,
+            tableUuid,
+            isAccepted(() -> table.openStream(options).close())));
+    log.addEvent(
+        new PositionUse(
+            "java scan",
+            startNanos,
+            tableUuid,
+            isAccepted(() -> table.newScan().asOfEndOffsets(position).forEachRow(_ -> {}))));
+    log.addEvent(
+        new PositionUse("http", startNanos, tableUuid, http.acceptsPosition(position.toString())));
+  }
+
+  private static boolean isAccepted(Runnable read) {
+    try {
+      read.run();
+      return true;
+    } catch (LodestarException e) {
+      if (e.getCode() != ErrorCode.FAILED_PRECONDITION) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** The table may be dropped at any time. */
+  private void tryRequest(Runnable request) {
+    client.tryRequest(
+        "reused name",
+        () -> {
+          try {
+            request.run();
+          } catch (RuntimeException e) {
+            Throwable cause = JavaEndpoint.translateFailure(e);
+            boolean isNotFound =
+                cause instanceof LodestarException error
+                    ? error.getCode() == ErrorCode.NOT_FOUND
+                    : String.valueOf(cause.getMessage()).startsWith("status 404");
+            if (!isNotFound) {
+              throw e;
+            }
+          }
+        });
+  }
+
+  private static UUID getUuid(JavaEndpoint handle) {
+    return handle.getTable().getInfo().uuid();
+  }
+}
