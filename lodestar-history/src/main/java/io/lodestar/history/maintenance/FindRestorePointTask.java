@@ -97,7 +97,8 @@ public record FindRestorePointTask(
     UnreliableTimes times = tiered.getLog(bucket).unreliableTimes();
     UnreliableTimes.Range regression = times.regression();
     // The leader may not have tiered anything since it noticed future timestamps.
-    long noticedMicros = regression == null ? nowMicros : regression.endMicros();
+    long noticedMicros =
+        regression == null ? nowMicros : Math.min(nowMicros, regression.endMicros());
     if (tiered.timestamps()[bucket] > noticedMicros + ClockRpcs.MAX_SKEW_MICROS) {
       times =
           times.withRegression(

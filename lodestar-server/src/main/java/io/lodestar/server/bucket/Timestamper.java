@@ -48,7 +48,7 @@ final class Timestamper {
   /** Returns whether {@code appliedTimes} are known to be exactly the unreliable ones. */
   boolean isComplete(UnreliableTimes appliedTimes) {
     ClusterClock.Reading now = clock.readTime();
-    return (now.verified() || !isLogAhead(now))
+    return (now.verified() || !isAhead(entry.getLastTimestampMicros(), now))
         && !needsSearch(appliedTimes)
         && computeTimes(now).equals(appliedTimes);
   }
@@ -82,7 +82,9 @@ final class Timestamper {
     long lastMicros = entry.getLastTimestampMicros();
     UnreliableTimes times = loggedTimes;
     Range regression = times.regression();
-    if (regression == null && isLogAhead(now)) {
+    // A further step back can put timestamps before a regression's start into the future too.
+    long reachedMicros = regression == null ? lastMicros : regression.endMicros();
+    if (isAhead(reachedMicros, now)) {
       regressionStartMicros = UnreliableTimes.UNKNOWN_START;
       return times
           .openRange(lastMicros)
@@ -101,8 +103,8 @@ final class Timestamper {
     return needsSearch(times) ? times : times.confirmRegression().closeRange(now.micros());
   }
 
-  private boolean isLogAhead(ClusterClock.Reading now) {
-    return entry.getLastTimestampMicros() > now.micros() + ClockRpcs.MAX_SKEW_MICROS;
+  private static boolean isAhead(long timeMicros, ClusterClock.Reading now) {
+    return timeMicros > now.micros() + ClockRpcs.MAX_SKEW_MICROS;
   }
 
   private static boolean needsSearch(UnreliableTimes times) {

@@ -132,6 +132,18 @@ class ClockScenarioTest {
   }
 
   @Test
+  void correctionInTwoStepsExtendsTheRefusal() {
+    TimedTable table = createTable(3, Map.of());
+    for (int days : List.of(10, 30, 20, 0)) {
+      shiftClocks(cluster.getNodes(), days);
+      runSeconds(3);
+      table.writeToEveryBucket();
+    }
+
+    assertRefused(table.getTable(), writeCheckpoint(table));
+  }
+
+  @Test
   void refusalOutlastsFutureTimestamps() {
     TimedTable table = createTable(3, Map.of());
     cluster.getNodes().forEach(node -> node.getHost().setClockOffset(Duration.ofSeconds(30)));
