@@ -76,6 +76,11 @@ final class TableRestorer {
       restore = startRestore(request, liveSource);
       restores.put(request.requestId(), restore);
     }
+    // An earlier leader's attempt may have created the table during this one.
+    TableInfo restored = restore.isCompletedExceptionally() ? findRestoredTable(request) : null;
+    if (restored != null) {
+      return CompletableFuture.completedFuture(new RestoreStatus(restored, null));
+    }
     return restore.isDone()
         ? restore.thenApply(table -> new RestoreStatus(table, null))
         : CompletableFuture.completedFuture(new RestoreStatus(null, null));

@@ -13,6 +13,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.metadata.HistoryStore;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -266,6 +268,65 @@ class DropScenarioTest {
     assertThatThrownBy(() -> restoreTable(table)).hasMessageContaining("no history");
     assertThat(listObjects(table)).isEmpty();
     assertThat(countKeys(successor, LongStream.range(0, 20))).isEqualTo(20);
+  }
+
+  @Test
+  void restoreSucceedsIfItsEarlierAttemptCreatesTheTableFirst() {
+    startCluster(3, Map.of());
+    TableInfo source = createTableWithUntieredKeys().getInfo();
+    admin.await(api.dropTableAsync(NAME));
+    var request =
+        new HistoryRpcs.RestoreTable(
+            new UUID(7, 0), NAME, NAME, Long.MAX_VALUE, 0, Long.MAX_VALUE, false, false, null);
+    assertThat(admin.call(HistoryRpcs.RESTORE_TABLE, request).table()).isNull();
+
+    TableInfo expected =
+        admin.call(
+            AdminRpcs.CREATE_TABLE,
+            new AdminRpcs.CreateTable(
+                new UUID(7, 1), NAME, source.schema(), 1, 3, Map.of(), Long.MAX_VALUE));
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    simulation.runFor(SHORT_TIMEOUT);
+
+    assertThat(admin.call(HistoryRpcs.RESTORE_TABLE, request).table()).isEqualTo(expected);
+  }
+
+  @Test
+  void restoreThatLosesTheControllerHasUnknownOutcome() {
+    startCluster(4, Map.of());
+    createTableWithUntieredKeys();
+    admin.await(api.dropTableAsync(NAME));
+    var restore = startClient(4).getAdmin().restoreTableAsync(NAME, NAME, null, 0);
+    simulation.runFor(Duration.ofMillis(100));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    assertFails(restore, "the restore may still complete");
+  }
+
+  @Test
+  void controllerResumesDropThatOnlyBucketsRemember() {
+    startCluster(3, Map.of());
+    Table table = createTableWithKeys(2);
+    long groupId = table.getInfo().getGroupId(0);
+    Shard shard = cluster.findLeader(groupId).orElseThrow().getNode().getShards().getFirst();
+    // As after a forced recovery of the controller that lost the mark.
+    shard.getLoop().execute(() -> shard.findBucket(groupId).markDropped());
+
+    awaitRemoval(table);
+
+    assertThat(countKeys(restoreTable(table), LongStream.range(0, 20))).isEqualTo(20);
+  }
+
+  @Test
+  void purgeNeedsNoLeaderIfAllHostsKnowOfIt() {
+    startCluster(3, Map.of());
+    Table table = createTableWithKeys(1);
+    cluster.getNodes().forEach(node -> failWrites(node, "shard"));
+    assertFails(startClient(1).getAdmin().dropTableAsync(NAME), "has begun");
+
+    admin.await(api.dropAndPurgeTableAsync(NAME));
+
+    awaitRemoval(table);
   }
 
   private void startCluster(int nodeCount, Map<String, String> settings) {

@@ -1,0 +1,53 @@
+# A name is free only after every bucket is fenced
+
+## Problem
+
+A drop was one entry in the controller's log. With five nodes split 3 to 2, a bucket with two replicas on the smaller side kept committing. After a drop and
+a create, a client that opened the name there read the old rows, and its acknowledged writes vanished at the heal. Besides, a delayed drop request dropped
+the next table of that name, and a mistyped drop deleted all history at once.
+
+## The fence
+
+| Option | Result |
+|---|---|
+| Opening a table needs the controller | Ends service without a controller, and open handles still write. |
+| Leases from the controller | Safety would depend on clocks, and writes on the controller. |
+| Wait until all hosts have stored the mark | One dead node blocks every drop, and a restored disk forgets the mark. |
+| **An entry in each bucket's log** | Needs only a majority, and reaches every later leader. Chosen. |
+
+The controller learns of fences from the leaders' heartbeats, so a drop makes no call per bucket. The entry alone was not enough:
+
+- A full index stops applying, and a follower on a full disk stops appending, but dropping a table is the remedy for both. A marked bucket therefore skips its
+  index and may use the WAL's reserve.
+- A sole survivor may lack the fence. A new epoch needs the controller anyway, which now refuses it until the bucket knows of the drop.
+- A bucket may never have a leader again. With a lost host, or for a purge, the third option applies after three heartbeat intervals. For a purge this is weaker
+  in one case: the hosts lose the controller before they hear of the removal, and one of them then returns with an old disk and no newer metadata.
+- A forced recovery can forget the mark while a log has the fence. The controller then marks the table again.
+- Fences stop whatever asks a leader, but the Iceberg catalog and scans of old offsets ask none. One serving bucket proves that the name is not free, so
+  an open without a controller probes up to four. The price: with neither a controller nor any leader, a table cannot be opened.
+
+## Late calls
+
+A longer list of request ids would not help: the late attempt may be the first of its id to arrive. A call now carries the table's UUID, or, where there is
+none or the order matters, the metadata version before its first attempt. The controller keeps the version of the last change per name, option set and node.
+Eviction raises a floor, so forgetting can only cause a refusal. One global version would have made all concurrent creations conflict.
+
+## Retention
+
+A drop could wait for tiering, but would then fail during a blob outage. It returns after the fences instead, and the replicas stay until they are tiered.
+The seven days start only then, and count the controller's monotonic age.
+
+## What the simulator finds
+
+Seeds that end in 40 to 47, from 40 upwards. With nothing reverted, 0 of 600 fail.
+
+| Reverted | Failing seeds | Violations |
+|---|---|---|
+| `TableDropper` frees the name without waiting for fences | 42 of 160 | 25 lookups, 15 writes and 2 opens succeed on the old table |
+| `TableOpener` accepts an unconfirmed routing | 26 of 80 | The old table opens |
+| `TableAdmin` matches by name alone, and `ChangeVersions` finds no conflict | 29 of 80 | 21 drops, 4 columns and 4 option changes hit a later table or undo a later call |
+
+The runs also found two restores that reported a refusal and yet created the table. A poll that timed out counted as having no effect (6 of the first 448 seeds).
+After an election, the new leader's copy lost the race against the old leader's, and reported that the table exists (one seed).
+
+A wrong guess: that hiding marked tables in `findTable` covered all readers of the metadata. Both listings iterate over it, and showed a dropped table until it was tiered.
