@@ -3,8 +3,6 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
-import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +30,7 @@ final class CsvSource implements FieldSource {
 
   private final boolean isPostgres;
   private final Records records;
+  private final CsvFields csvFields;
 
   /** A record that was read only to see whether its predecessor was the last. */
   private @Nullable List<@Nullable String> nextRecord;
@@ -71,6 +70,7 @@ final class CsvSource implements FieldSource {
       notes.accept(
           "the header is on line " + (header.lineIndex() + 1) + "; the lines above it are skipped");
     }
+    csvFields = new CsvFields(file, header, schema, columns, options);
     records =
         isPostgres
             ? new PostgresRecords(input.getReader(), header.delimiter())
@@ -127,6 +127,11 @@ final class CsvSource implements FieldSource {
   }
 
   @Override
+  public boolean mayHaveDecimalComma() throws IOException {
+    return DecimalCommaFilter.mayHaveDecimalComma(input.getReader(), header.delimiter());
+  }
+
+  @Override
   public long getPosition() {
     return header.lineIndex() + 1 + (heldLine > 0 ? heldLine : records.getLine());
   }
@@ -141,12 +146,9 @@ final class CsvSource implements FieldSource {
     input.close();
   }
 
-  private @Nullable String convertField(int index, @Nullable String field) {
-    Column column = schema.getColumn(index);
-    if (!isPostgres && (field == null || (field.isEmpty() && header.isQuoted()))) {
-      boolean needsText =
-          !column.nullable() && !schema.isKeyColumn(index) && column.type().equals(DataType.STRING);
-      return needsText ? "" : null;
+  private @Nullable String convertField(int column, @Nullable String field) throws IOException {
+    if (!isPostgres) {
+      return csvFields.decodeField(schema.getColumn(column), field);
     }
     return Objects.equals(field, options.nullText) ? null : field;
   }

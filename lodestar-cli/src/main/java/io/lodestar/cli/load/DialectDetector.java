@@ -3,6 +3,7 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.lodestar.cli.load.InputOptions.Dialect;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Tells CSV from the text format of PostgreSQL's {@code COPY}, by the whole file. */
 final class DialectDetector {
   private static final int MAX_QUOTED_LENGTH = 40;
+  private static final List<String> BACKSLASH = List.of("\\");
+  private static final List<String> BACKSLASH_OR_EMPTY_FIELD =
+      List.of("\\", "\t\t", "\t\n", "\t\r", "\n\t");
+
+  /** Characters that {@code COPY TO} does not write in a number, a boolean or an ISO date. */
+  private static final CharMatcher LOCALIZED_CHARACTER = CharMatcher.anyOf(",/(");
 
   private final CsvHeader header;
   private final Schema schema;
@@ -28,6 +35,9 @@ final class DialectDetector {
 
   /** Whether a record is short or has an empty number or date, as in a damaged file of either. */
   private boolean hasIncompleteRecord;
+
+  /** Whether a value is formatted as by a spreadsheet. */
+  private boolean hasLocalizedValue;
 
   // The locations of the first fields that the two dialects read differently.
   private @Nullable String firstNullMarker;
@@ -45,8 +55,9 @@ final class DialectDetector {
 
   /** Throws {@link IllegalArgumentException} if the dialect is in doubt and changes a value. */
   Dialect detectDialect(Path file, InputOptions options) throws IOException {
+    boolean hasTabs = header.delimiter() == '\t';
     try (TextInput input = TextInput.open(file, options.encoding)) {
-      if (!input.skipPast('\\')) {
+      if (!input.skipPast(hasTabs ? BACKSLASH_OR_EMPTY_FIELD : BACKSLASH)) {
         return Dialect.CSV;
       }
     }
@@ -54,7 +65,7 @@ final class DialectDetector {
       input.skipLines(header.lineIndex() + 1);
       inspectRecords(new PostgresRecords(input.getReader(), header.delimiter()));
     }
-    boolean hasTabs = header.delimiter() == '\t';
+
     if (hasTabs
         && hasPostgresSyntax
         && !hasCsvSyntax
@@ -70,6 +81,16 @@ final class DialectDetector {
     }
     if (hasPostgresSyntax && !hasCsvSyntax) {
       refuseField(firstQuotedField);
+      refuseField(firstEmptyField);
+    }
+    // The output of COPY for a table without nulls has no signature.
+    if (hasTabs
+        && options.nullText == null
+        && header.lineIndex() == 0
+        && !hasCsvSyntax
+        && !hasIncompleteRecord
+        && !hasLocalizedValue
+        && firstQuotedField == null) {
       refuseField(firstEmptyField);
     }
     return Dialect.CSV;
@@ -113,8 +134,13 @@ final class DialectDetector {
     if (column.type().getWidth() != DataType.VARIABLE_WIDTH) {
       hasIncompleteRecord |= text.isEmpty();
       hasCsvSyntax |= text.startsWith("\"");
+      hasLocalizedValue |=
+          LOCALIZED_CHARACTER.matchesAnyOf(text)
+              || (column.type().equals(DataType.BOOLEAN) && text.length() > 1);
     } else if (text.isEmpty()) {
-      firstEmptyField = keepFirst(firstEmptyField, column, text, line);
+      if (!CsvFields.requiresString(schema, column)) {
+        firstEmptyField = keepFirst(firstEmptyField, column, text, line);
+      }
     } else if (text.equals(PostgresRecords.NULL_MARKER)) {
       firstNullMarker = keepFirst(firstNullMarker, column, text, line);
     } else {

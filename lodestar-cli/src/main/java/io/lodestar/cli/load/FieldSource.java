@@ -21,6 +21,14 @@ interface FieldSource extends Closeable {
     return false;
   }
 
+  /**
+   * Consumes the input, and returns false if a quick search of it rules out numbers with a decimal
+   * comma.
+   */
+  default boolean mayHaveDecimalComma() throws IOException {
+    return true;
+  }
+
   /** Returns the number, from 1, of the line or row that was read last or that failed. */
   long getPosition();
 

@@ -27,6 +27,16 @@ final class InputOptions {
     POSTGRES
   }
 
+  enum Apostrophes {
+    STRIP,
+    KEEP
+  }
+
+  enum QuotedEmpty {
+    STRING,
+    NULL
+  }
+
   enum MissingColumns {
     KEEP,
     NULL
@@ -44,6 +54,18 @@ final class InputOptions {
       paramLabel = "csv|postgres",
       description = "Decides between CSV and the text format of PostgreSQL's COPY.")
   @Nullable Dialect dialect;
+
+  @Option(
+      names = "--apostrophes",
+      paramLabel = "strip|keep",
+      description = "Decides CSV text such as '=A1, to which --format csv adds the apostrophe.")
+  @Nullable Apostrophes apostrophes;
+
+  @Option(
+      names = "--quoted-empty",
+      paramLabel = "string|null",
+      description = "Decides the CSV field \"\".")
+  @Nullable QuotedEmpty quotedEmpty;
 
   @Option(
       names = "--truncate-timestamps",

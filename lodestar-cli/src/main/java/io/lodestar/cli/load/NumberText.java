@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * two readings.
  */
 final class NumberText {
+  /** The separators of digit groups that go with either decimal separator. */
+  static final String NEUTRAL_GROUP_SEPARATORS = " '\u2019\u00a0\u202f";
+
   private static final Pattern WITH_DECIMAL_POINT = compileSyntax(',', '.');
   private static final Pattern WITH_DECIMAL_COMMA = compileSyntax('.', ',');
   private static final Pattern NON_DIGIT = Pattern.compile("[^\\d+-]");
@@ -52,6 +55,11 @@ final class NumberText {
     } else if (hasComma) {
       spellings.addEvidence(Evidence.LOCALIZED_NUMBER, column);
     }
+  }
+
+  /** Returns the ASCII form of a full-width {@code character}, and any other unchanged. */
+  static char toAscii(char character) {
+    return character >= '！' && character <= '～' ? (char) (character - '！' + '!') : character;
   }
 
   /** Returns the plain form of {@code text}, or the text itself if it is no number. */
@@ -159,8 +167,8 @@ final class NumberText {
     String ascii = text.replace('\u2212', '-');
     for (int index = 0; index < text.length(); index++) {
       char next = ascii.charAt(index);
-      if (next >= '！' && next <= '～') {
-        ascii = ascii.replace(next, (char) (next - '！' + '!'));
+      if (toAscii(next) != next) {
+        ascii = ascii.replace(next, toAscii(next));
       }
     }
     if (ascii.startsWith("(") && ascii.endsWith(")")) {
@@ -173,7 +181,8 @@ final class NumberText {
     return Pattern.compile(
         "(?<integer>[+-]?(?:\\d*|[1-9]\\d{0,2}(?:["
             + groupSeparator
-            + " '\u2019\u00a0\u202f]\\d{3})+))"
+            + NEUTRAL_GROUP_SEPARATORS
+            + "]\\d{3})+))"
             + "(?:["
             + decimalSeparator
             + "](?<fraction>\\d*))?(?<exponent>[eE][+-]?\\d+)?");

@@ -177,10 +177,10 @@ final class ParquetSource implements FieldSource {
     return page;
   }
 
-  /** DuckDB truncates UTC nanoseconds as it reads them, which could merge distinct keys unseen. */
+  /** DuckDB truncates UTC nanoseconds and INT96, which could merge distinct keys unseen. */
   private void checkKeyPrecision(Schema schema, ColumnMatcher matcher) throws SQLException {
     String query =
-        "SELECT name FROM parquet_schema(?) WHERE logical_type LIKE '%isAdjustedToUTC=1%NanoSeconds%'";
+        "SELECT name FROM parquet_schema(?) WHERE type = 'INT96' OR logical_type LIKE '%isAdjustedToUTC=1%NanoSeconds%'";
     try (PreparedStatement statement = database.getConnection().prepareStatement(query)) {
       statement.setString(1, path);
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {

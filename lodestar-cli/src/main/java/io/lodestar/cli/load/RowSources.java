@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,22 @@ final class RowSources {
       FieldSource fields = openFields(input.path(), schema, options, notes);
       // Most files have no ambiguous value, and so need no second pass.
       Supplier<Spellings> spellings =
-          Suppliers.memoize(() -> collectSpellings(input.path(), schema, options));
+          Suppliers.memoize(() -> collectSpellings(input.path(), schema, options, _ -> false));
+      // If nothing can contradict it, the first number with a decimal point decides.
+      Supplier<Spellings> numberSpellings =
+          Suppliers.memoize(
+              () ->
+                  mayHaveDecimalComma(input.path(), schema, options)
+                      ? spellings.get()
+                      : collectSpellings(
+                          input.path(),
+                          schema,
+                          options,
+                          found -> found.hasEvidence(Spellings.Evidence.DECIMAL_POINT)));
       return new RowSource(
           input,
           fields,
-          new TextConverter(options, fields.suggestsDecimalComma(), spellings),
+          new TextConverter(options, fields.suggestsDecimalComma(), numberSpellings, spellings),
           options);
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -67,7 +79,17 @@ final class RowSources {
     }
   }
 
-  private static Spellings collectSpellings(Path file, Schema schema, InputOptions options) {
+  private static boolean mayHaveDecimalComma(Path file, Schema schema, InputOptions options) {
+    try (FieldSource fields = openFields(file, schema, options, _ -> {})) {
+      return fields.mayHaveDecimalComma();
+    } catch (IOException e) {
+      // The full pass reports the failure with its position.
+      return true;
+    }
+  }
+
+  private static Spellings collectSpellings(
+      Path file, Schema schema, InputOptions options, Predicate<Spellings> isSufficient) {
     var spellings = new Spellings();
     FieldSource.Sink sink =
         (column, value) -> {
@@ -77,7 +99,7 @@ final class RowSources {
         };
     try (FieldSource fields = openFields(file, schema, options, _ -> {})) {
       try {
-        while (fields.readRow(sink)) {
+        while (!isSufficient.test(spellings) && fields.readRow(sink)) {
           // The sink collects the evidence.
         }
         return spellings;

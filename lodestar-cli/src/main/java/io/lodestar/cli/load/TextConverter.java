@@ -23,9 +23,13 @@ final class TextConverter {
   private final NumberText numbers;
   private final DateText dates;
 
-  TextConverter(InputOptions options, boolean suspectsDecimalComma, Supplier<Spellings> spellings) {
-    numbers = new NumberText(options, suspectsDecimalComma, spellings);
-    dates = new DateText(options, spellings);
+  TextConverter(
+      InputOptions options,
+      boolean suspectsDecimalComma,
+      Supplier<Spellings> numberSpellings,
+      Supplier<Spellings> dateSpellings) {
+    numbers = new NumberText(options, suspectsDecimalComma, numberSpellings);
+    dates = new DateText(options, dateSpellings);
   }
 
   /** Adds what {@code field} reveals about its file to {@code spellings}. */

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 
 /** A text file, decoded strictly and without its byte-order mark. */
 final class TextInput implements Closeable {
@@ -53,11 +54,15 @@ final class TextInput implements Closeable {
     }
   }
 
-  /** Reads to some position after the next {@code character}, or returns false if there is none. */
-  boolean skipPast(char character) throws IOException {
-    char[] text = new char[BUFFER_SIZE];
-    for (int count; (count = reader.read(text)) >= 0; ) {
-      if (new String(text, 0, count).indexOf(character) >= 0) {
+  /**
+   * Reads to some position after any of {@code patterns}, each of one or two characters, or returns
+   * false if there is none.
+   */
+  boolean skipPast(List<String> patterns) throws IOException {
+    char[] text = new char[BUFFER_SIZE + 1];
+    // Index 0 holds the last character of the previous read.
+    for (int count; (count = reader.read(text, 1, BUFFER_SIZE)) >= 0; text[0] = text[count]) {
+      if (patterns.stream().anyMatch(new String(text, 0, count + 1)::contains)) {
         return true;
       }
     }

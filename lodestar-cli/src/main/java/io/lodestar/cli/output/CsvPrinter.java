@@ -8,14 +8,11 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** CSV with a header line. Null is an empty cell, and the empty string is {@code ""}. */
 final class CsvPrinter extends ResultPrinter {
   private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf(",;\"\t\r\n");
-  private static final CharMatcher STARTS_FORMULA = CharMatcher.anyOf("=+-@\t\r");
-  private static final Pattern SIGNED_NUMBER = Pattern.compile("[+-]\\d+(\\.\\d+)?");
 
   private final Writer writer;
   private final boolean verbatim;
@@ -55,8 +52,8 @@ final class CsvPrinter extends ResultPrinter {
 
   private void writeCell(@Nullable Object value) throws IOException {
     String text = formatCell(value);
-    if (value instanceof String && !verbatim && isFormula(text)) {
-      text = "'" + text;
+    if (value instanceof String && !verbatim) {
+      text = SpreadsheetFormulas.escapeText(text);
     }
     boolean isEmptyValue = text.isEmpty() && value != null && !ABSENT.equals(value);
     // Without quotes, \N is the null of PostgreSQL's text format.
@@ -64,11 +61,5 @@ final class CsvPrinter extends ResultPrinter {
         isEmptyValue || text.equals("\\N") || NEEDS_QUOTES.matchesAnyOf(text)
             ? '"' + text.replace("\"", "\"\"") + '"'
             : text);
-  }
-
-  private static boolean isFormula(String text) {
-    return !text.isEmpty()
-        && STARTS_FORMULA.matches(text.charAt(0))
-        && !SIGNED_NUMBER.matcher(text).matches();
   }
 }

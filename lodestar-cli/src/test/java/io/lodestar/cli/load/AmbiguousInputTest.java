@@ -11,13 +11,25 @@ import io.lodestar.cli.sql.EmbeddedDatabase;
 import io.lodestar.client.Row;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +138,113 @@ class AmbiguousInputTest {
     options.dialect = Dialect.CSV;
     assertThat(readRows(NOTE_COLUMNS, "id\tv\tstock\n1\t\\N\t1").getFirst().getValue("v"))
         .isEqualTo("\\N");
+  }
+
+  @Test
+  void refusesEmptyFieldThatMayBeAnEmptyStringOfPostgres() throws IOException {
+    String text = "id\tv\tstock\n1\ta\t1\n2\t\t2\n";
+    assertThatThrownBy(() -> readRows(NOTE_COLUMNS, text))
+        .hasMessageContainingAll("line 3", "--dialect");
+    assertThat(readRows("v STRING NOT NULL, stock INT", text).get(1).getValue("v")).isEqualTo("");
+    assertThat(readRows(NOTE_COLUMNS, text + "3\tc\t\n").get(1).getValue("v")).isNull();
+    options.dialect = Dialect.POSTGRES;
+    assertThat(readRows(NOTE_COLUMNS, text).get(1).getValue("v")).isEqualTo("");
+  }
+
+  @Test
+  void decidesQuotedEmptyFieldByHowTheFileWritesNull() throws IOException {
+    String header = "\"id\",\"v\",\"stock\"\n";
+    String text = header + "1,\"\",1\n";
+    assertThat(readRows(NOTE_COLUMNS, text + "2,,2\n"))
+        .map(row -> row.getValue("v"))
+        .containsExactly("", null);
+    assertThat(readRows(NOTE_COLUMNS, text + "2,\"b\",\"\"\n"))
+        .map(row -> row.getValue("v"))
+        .containsExactly(null, "b");
+    assertThat(readRows(NOTE_COLUMNS, header + "\"1\",\"\",\"1\"\n\n").getFirst().getValue("v"))
+        .isNull();
+    assertThatThrownBy(() -> readRows(NOTE_COLUMNS, text)).hasMessageContaining("--quoted-empty");
+    options.quotedEmpty = InputOptions.QuotedEmpty.STRING;
+    assertThat(readRows(NOTE_COLUMNS, text).getFirst().getValue("v")).isEqualTo("");
+  }
+
+  @Test
+  void stripsOrKeepsTheApostropheOfCsvOutputOnlyByOption() throws IOException {
+    String text = "id,v\n1,'tis\n2,'=A1\n3,''=A1\n";
+    assertThatThrownBy(() -> readRows("v STRING", text)).hasMessageContaining("--apostrophes");
+    assertThat(rows).hasSize(1);
+    options.apostrophes = InputOptions.Apostrophes.STRIP;
+    assertThat(readRows("v STRING", text))
+        .map(row -> row.getValue("v"))
+        .containsExactly("'tis", "=A1", "'=A1");
+    options.apostrophes = InputOptions.Apostrophes.KEEP;
+    assertThat(readRows("v STRING", text))
+        .map(row -> row.getValue("v"))
+        .containsExactly("'tis", "'=A1", "''=A1");
+  }
+
+  /** A second pass would report the invalid last row before the first row is returned. */
+  @Test
+  void parsesFileWithoutDecimalCommasOnlyOnce() {
+    String text = "id,v,note\n1,1.234,\"size 1, red\"\n2,2.5,x\n3";
+    assertThatThrownBy(() -> readRows("v DOUBLE, note STRING", text))
+        .hasMessageNotContaining("rest of the file");
+    assertThat(rows).map(row -> row.getValue("v")).containsExactly(1.234, 2.5);
+  }
+
+  @Test
+  void decimalCommaFilterHasNoFalseNegatives() throws IOException {
+    List<String> parts =
+        List.of(
+            "1", "23", "456", "789", ".", ".", ",", " ", "'", "\u00a0", "，", "．", "１", "-", "e",
+            "(", ")");
+    Column column = Column.parse("v DOUBLE");
+    var random = new Random(1);
+    int evidenceCount = 0;
+    for (int iteration = 0; iteration < 50_000; iteration++) {
+      String number =
+          random
+              .ints(random.nextInt(2, 7), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
+      var spellings = new Spellings();
+      TextConverter.collectEvidence(column, number, spellings);
+      if (spellings.hasEvidence(Spellings.Evidence.DECIMAL_COMMA)
+          && number.chars().anyMatch(Character::isDigit)) {
+        evidenceCount++;
+        assertThat(
+                DecimalCommaFilter.mayHaveDecimalComma(
+                    new StringReader("a,\"" + number + "\",b"), ','))
+            .as(number)
+            .isTrue();
+        assertThat(
+                DecimalCommaFilter.mayHaveDecimalComma(
+                    new StringReader("a,b\t" + number + "\nc,d"), '\t'))
+            .as(number)
+            .isTrue();
+      }
+    }
+    assertThat(evidenceCount).isGreaterThan(1000);
+  }
+
+  @Test
+  void refusesParquetKeysOfTypeInt96() throws IOException {
+    var footer = new ByteArrayOutputStream();
+    List<SchemaElement> elements =
+        List.of(
+            new SchemaElement("root").setNum_children(1),
+            new SchemaElement("seen")
+                .setType(Type.INT96)
+                .setRepetition_type(FieldRepetitionType.REQUIRED));
+    Util.writeFileMetaData(new FileMetaData(1, elements, 0, List.of()), footer);
+    byte[] magic = "PAR1".getBytes(ISO_8859_1);
+    ByteBuffer bytes = ByteBuffer.allocate(footer.size() + 12).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.put(magic).put(footer.toByteArray()).putInt(footer.size()).put(magic);
+    Path file = Files.write(directory.resolve("int96.parquet"), bytes.array());
+
+    assertThatThrownBy(
+            () -> RowSources.open(file, Schema.parse("seen TIMESTAMP", "seen"), options, _ -> {}))
+        .hasMessageContainingAll("key column 'seen'", "--truncate-timestamps");
   }
 
   @Test

@@ -165,7 +165,7 @@ class RowSourcesTest {
       """)
   void convertsUnambiguousSpellings(String type, String text, String expected) {
     assertThat(
-            new TextConverter(options, false, Spellings::new)
+            new TextConverter(options, false, Spellings::new, Spellings::new)
                 .convert(Column.parse("value " + type), text))
         .hasToString(expected);
   }
@@ -175,14 +175,18 @@ class RowSourcesTest {
     Column date = Column.parse("due DATE");
     Column number = Column.parse("weight DOUBLE");
     assertThatThrownBy(
-            () -> new TextConverter(options, false, Spellings::new).convert(date, "01/02/2027"))
+            () ->
+                new TextConverter(options, false, Spellings::new, Spellings::new)
+                    .convert(date, "01/02/2027"))
         .hasMessageContaining("--date-order");
     assertThatThrownBy(
-            () -> new TextConverter(options, false, Spellings::new).convert(number, "1,234"))
+            () ->
+                new TextConverter(options, false, Spellings::new, Spellings::new)
+                    .convert(number, "1,234"))
         .hasMessageContaining("--decimal-separator");
     options.dateOrder = InputOptions.DateOrder.MDY;
     options.decimalSeparator = InputOptions.DecimalSeparator.COMMA;
-    TextConverter converter = new TextConverter(options, false, Spellings::new);
+    TextConverter converter = new TextConverter(options, false, Spellings::new, Spellings::new);
     assertThat(converter.convert(date, "01/02/2027")).isEqualTo(LocalDate.of(2027, 1, 2));
     assertThatThrownBy(() -> converter.convert(date, "13/01/2027"))
         .hasMessageContaining("invalid DATE");

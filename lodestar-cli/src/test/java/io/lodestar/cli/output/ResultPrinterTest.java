@@ -35,6 +35,8 @@ class ResultPrinterTest {
         .isEqualTo("name,value\n\"\",\n\"a,\"\"b\"\"\n\",-5\n'=SUM(A1),-12.5\n");
     assertThat(print(out -> new CsvPrinter(out, FIELDS, true), cells))
         .endsWith("\n=SUM(A1),-12.5\n");
+    assertThat(print(out -> new CsvPrinter(out, FIELDS, false), "'=A1", "'tis"))
+        .endsWith("\n''=A1,'tis\n");
     assertThat(print(out -> new CsvPrinter(out, FIELDS, false))).isEqualTo("name,value\n");
   }
 
