@@ -231,7 +231,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
     assertThat(input.readByte()).isEqualTo(LookupRequests.KEY);
     long tag = input.readVarLong();
     assertThat(input.readVarLong()).isEqualTo(table.getGroupId(0));
-    int columnCount = input.readVarInt();
+    int columnCount = Schema.extractColumnCount(input.readVarInt());
     long id = Bytes.getLong(input.readSizedBytes(), 0);
     Refusal refusal = checkLeadership(nodeId);
     if (refusal != null) {

@@ -119,6 +119,8 @@ abstract class BucketQueue {
     } else if (refusal == Refusal.UNKNOWN_BUCKET) {
       table.reportNotLeader(bucket, source.getNodeId(), NodeInfo.NO_NODE);
       table.requestRoutingRefresh();
+    } else if (refusal == Refusal.SCHEMA_MISMATCH) {
+      table.markSchemaLost();
     }
     backOff(
         source + ": " + (message.isEmpty() ? refusal : message),

@@ -18,8 +18,8 @@ public final class KeyLookup extends Lookup {
   }
 
   @Override
-  void encode(ByteWriter frame, long tag, long groupId, int columnCount) {
-    LookupRequests.writeKeyLookup(frame, tag, groupId, columnCount, payload, 0, payload.length);
+  void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
+    LookupRequests.writeKeyLookup(frame, tag, groupId, schemaId, payload, 0, payload.length);
   }
 
   /** {@code row} is null if the key is absent. */

@@ -29,5 +29,5 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
     return isFirst;
   }
 
-  abstract void encode(ByteWriter frame, long tag, long groupId, int columnCount);
+  abstract void encode(ByteWriter frame, long tag, long groupId, int schemaId);
 }

@@ -18,6 +18,9 @@ final class LookupQueue extends BucketQueue {
   private int inFlightCount;
   private int window = MAX_WINDOW;
 
+  /** The schema id of a leader that lacks the client's newest columns, else 0. */
+  private int leaderSchemaId;
+
   LookupQueue(Dispatcher dispatcher, TableQueues owner, Lookup first) {
     super(dispatcher, first.table, first.bucket);
     this.owner = owner;
@@ -44,7 +47,7 @@ final class LookupQueue extends BucketQueue {
 
   @Override
   void encodeRequests(ShardLink target, RequestFrames frames) {
-    int columnCount = table.getInfo().schema().getColumnCount();
+    int schemaId = leaderSchemaId != 0 ? leaderSchemaId : table.getInfo().schema().getId();
     while (canSend() && frames.hasLookupSpace()) {
       Lookup lookup = unsent.removeFirst();
       if (lookup.completed) {
@@ -53,7 +56,7 @@ final class LookupQueue extends BucketQueue {
       }
       inFlightCount++;
       lookup.queue = this;
-      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, columnCount);
+      lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, schemaId);
       frames.recordLookup();
     }
   }
@@ -98,7 +101,7 @@ final class LookupQueue extends BucketQueue {
       return;
     }
     requeue(lookup);
-    if (refusal == Refusal.SCHEMA_OUTDATED && table.addColumns(detail, message)) {
+    if (reconcileSchema(refusal, detail, message)) {
       requestSend();
     } else if (source.equals(link)) {
       handleRefusal(source, refusal, detail, message);
@@ -146,6 +149,19 @@ final class LookupQueue extends BucketQueue {
     while (!unsent.isEmpty()) {
       fail(unsent.removeFirst(), failure);
     }
+  }
+
+  /** Returns whether the leader's schema merely has more or fewer columns than the lookup's. */
+  private boolean reconcileSchema(Refusal refusal, long detail, String message) {
+    if (refusal == Refusal.SCHEMA_OUTDATED) {
+      leaderSchemaId = 0;
+      return table.addColumns(detail, message);
+    }
+    if (refusal == Refusal.SCHEMA_MISMATCH && table.getInfo().schema().hasPrefix((int) detail)) {
+      leaderSchemaId = (int) detail;
+      return true;
+    }
+    return false;
   }
 
   private void fail(Lookup lookup, LodestarException failure) {

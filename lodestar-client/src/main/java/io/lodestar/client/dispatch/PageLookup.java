@@ -29,8 +29,8 @@ public final class PageLookup extends Lookup {
   }
 
   @Override
-  void encode(ByteWriter frame, long tag, long groupId, int columnCount) {
-    LookupRequests.writePrefixLookup(frame, tag, groupId, columnCount, payload, afterKey);
+  void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
+    LookupRequests.writePrefixLookup(frame, tag, groupId, schemaId, payload, afterKey);
   }
 
   void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {

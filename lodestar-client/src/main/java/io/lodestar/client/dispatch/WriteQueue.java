@@ -113,7 +113,7 @@ final class WriteQueue extends BucketQueue {
         frame,
         getTag(),
         groupId,
-        table.getInfo().schema().getColumnCount(),
+        table.getInfo().schema().getId(),
         sessionId,
         sessionStamp,
         fingerprint,

@@ -189,6 +189,7 @@ public final class ScanReader implements AutoCloseable {
             HistoryRpcs.MAX_SLICE_COUNT,
             fallback.getUnreadableBases());
     HistoryPlan plan = client.await(() -> client.call(HistoryRpcs.PLAN_SCAN, request));
+    table.verifySchema(plan.schema());
     TablePosition end =
         PositionVerifier.verifyInHistory(
             table.getInfo(), getRemainingSplit().getEndOffsets(), plan.epochs());

@@ -192,7 +192,8 @@ public final class ClientContext {
     TableContext table =
         tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
     table.updateRouting(routing);
-    return table;
+    // A view that the routing invalidates removes itself from the map.
+    return table.getFailure() == null ? table : adoptRouting(routing);
   }
 
   NodeSelector getNodes() {
@@ -200,7 +201,7 @@ public final class ClientContext {
   }
 
   void removeTable(TableContext table) {
-    tables.remove(table.getInfo().uuid());
+    tables.remove(table.getInfo().uuid(), table);
   }
 
   private <Q, R> CompletableFuture<R> startCall(

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's view of a table: its definition, its replicas, and each bucket's presumed leader,
  * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getFailure},
- * {@link #getInfo} and {@link #refreshInfo} may be called off the event loop.
+ * {@link #getInfo}, {@link #refreshInfo} and {@link #verifySchema} may be called off the event
+ * loop.
  */
 public final class TableContext {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -52,7 +54,7 @@ public final class TableContext {
     return info;
   }
 
-  /** Returns why the table can never be used again, which is that it was dropped, or null. */
+  /** Returns why this view can never be used again, or null. */
   public @Nullable LodestarException getFailure() {
     return failure;
   }
@@ -134,19 +136,42 @@ public final class TableContext {
     return true;
   }
 
+  /** Throws if {@code stored}, the schema of rows to be read, conflicts with this view's. */
+  public void verifySchema(Schema stored) {
+    if (info.schema().conflictsWith(stored)) {
+      client.getLoop().execute(this::markSchemaLost);
+      throw newSchemaLostException();
+    }
+  }
+
+  /** Invalidates this view, whose requests are encoded with columns that the table may lack. */
+  public void markSchemaLost() {
+    if (failure == null) {
+      failure = newSchemaLostException();
+      client.removeTable(this);
+    }
+  }
+
   void updateRouting(TableRouting delta) {
     checkArgument(
         delta.table().id() == info.id(),
         "the routing of table id %s has the UUID of table id %s",
         delta.table().id(),
         info.id());
+    if (MetadataVersions.countRecoveries(delta.version())
+            > MetadataVersions.countRecoveries(routing.version())
+        && !delta.table().schema().hasPrefix(info.schema().getId())) {
+      markSchemaLost();
+    }
     routing = routing.applyDelta(delta);
     delta.nodes().values().forEach(node -> client.getNodes().addAddress(node.address()));
     updateInfo(routing.table());
   }
 
   void updateInfo(TableInfo newInfo) {
-    if (newInfo.schema().getColumnCount() >= info.schema().getColumnCount()) {
+    if (newInfo.schema().conflictsWith(info.schema())) {
+      markSchemaLost();
+    } else if (newInfo.schema().getColumnCount() >= info.schema().getColumnCount()) {
       info = newInfo;
     }
   }
@@ -185,7 +210,9 @@ public final class TableContext {
               } else if (delta.version() > routing.version()) {
                 return markDropped();
               }
-              return CompletableFuture.completedFuture(info);
+              return failure == null
+                  ? CompletableFuture.completedFuture(info)
+                  : CompletableFuture.<TableInfo>failedFuture(failure);
             })
         .thenCompose(Function.identity());
   }
@@ -196,6 +223,14 @@ public final class TableContext {
     }
     // A node with old metadata does not know a new table either.
     return fresh ? markDropped() : fetchRouting(true);
+  }
+
+  private LodestarException newSchemaLostException() {
+    return new LodestarException(
+        ErrorCode.FAILED_PRECONDITION,
+        "table '"
+            + info.name()
+            + "' lost an added column when nodes were declared lost; open the table again");
   }
 
   private CompletableFuture<TableInfo> markDropped() {

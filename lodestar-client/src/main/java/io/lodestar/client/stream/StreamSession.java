@@ -120,7 +120,10 @@ final class StreamSession {
   }
 
   void updateSchema(Schema newSchema) {
-    if (newSchema.getColumnCount() > schema.getColumnCount()) {
+    if (newSchema.conflictsWith(schema)) {
+      table.markSchemaLost();
+      stop(table.getFailure());
+    } else if (newSchema.getColumnCount() > schema.getColumnCount()) {
       schema = newSchema;
     }
   }
@@ -204,6 +207,7 @@ final class StreamSession {
 
   /** Throws if the changes of {@code plan} do not continue those that the stream has read. */
   void verifyPlan(HistoryPlan plan) {
+    table.verifySchema(plan.schema());
     epochs.verifyInHistory(
         plan.buckets().stream().map(planned -> buckets.get(planned.bucket())).toList(),
         plan.epochs());

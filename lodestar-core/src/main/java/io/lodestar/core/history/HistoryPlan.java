@@ -1,5 +1,6 @@
 package io.lodestar.core.history;
 
+import io.lodestar.core.schema.Schema;
 import java.util.List;
 
 /**
@@ -11,7 +12,11 @@ import java.util.List;
  * @param epochs includes every epoch that has a change in the files
  */
 public record HistoryPlan(
-    List<PlannedFile> files, List<BucketPlan> buckets, long lifetimeMillis, EpochHistory epochs) {
+    List<PlannedFile> files,
+    List<BucketPlan> buckets,
+    long lifetimeMillis,
+    EpochHistory epochs,
+    Schema schema) {
   /** A file of {@code length} bytes. {@code location} is an absolute path or a presigned URL. */
   public record PlannedFile(String location, long length) {}
 

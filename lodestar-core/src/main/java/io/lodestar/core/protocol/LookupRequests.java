@@ -9,7 +9,7 @@ import io.lodestar.core.bytes.ByteWriter;
  * byte KEY,    header, varint length, key
  * byte PREFIX, header, varint length, bucket key, varint length, afterKey
  *
- * header       varlong tag, varlong groupId, varint columnCount (of the client's schema)
+ * header       varlong tag, varlong groupId, varint schemaId
  * </pre>
  *
  * Each gets one response that echoes {@code tag}, in any order.
@@ -21,14 +21,8 @@ public final class LookupRequests {
   private LookupRequests() {}
 
   public static void writeKeyLookup(
-      ByteWriter frame,
-      long tag,
-      long groupId,
-      int columnCount,
-      byte[] key,
-      int offset,
-      int length) {
-    writeHeader(frame, KEY, tag, groupId, columnCount);
+      ByteWriter frame, long tag, long groupId, int schemaId, byte[] key, int offset, int length) {
+    writeHeader(frame, KEY, tag, groupId, schemaId);
     frame.writeSizedBytes(key, offset, length);
   }
 
@@ -37,22 +31,17 @@ public final class LookupRequests {
    * the previous page.
    */
   public static void writePrefixLookup(
-      ByteWriter frame,
-      long tag,
-      long groupId,
-      int columnCount,
-      byte[] bucketKey,
-      byte[] afterKey) {
-    writeHeader(frame, PREFIX, tag, groupId, columnCount);
+      ByteWriter frame, long tag, long groupId, int schemaId, byte[] bucketKey, byte[] afterKey) {
+    writeHeader(frame, PREFIX, tag, groupId, schemaId);
     frame.writeSizedBytes(bucketKey);
     frame.writeSizedBytes(afterKey);
   }
 
   private static void writeHeader(
-      ByteWriter frame, int kind, long tag, long groupId, int columnCount) {
+      ByteWriter frame, int kind, long tag, long groupId, int schemaId) {
     frame.writeByte(kind);
     frame.writeVarLong(tag);
     frame.writeVarLong(groupId);
-    frame.writeVarInt(columnCount);
+    frame.writeVarInt(schemaId);
   }
 }

@@ -46,7 +46,10 @@ public enum Refusal {
   SCHEMA_OUTDATED(9),
 
   /** A lost entry may have held the result of the idempotency key. A retry is refused too. */
-  OUTCOME_UNKNOWN(10);
+  OUTCOME_UNKNOWN(10),
+
+  /** The request's schema is no prefix of the replica's, whose id is the detail. */
+  SCHEMA_MISMATCH(11);
 
   private static final Refusal[] BY_CODE = values();
 

@@ -2,6 +2,7 @@ package io.lodestar.core.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns and keys of a table. Columns are only ever appended, so a column's index is its
- * permanent id, the column count is the schema id, and the newest schema decodes every older row.
+ * permanent id, and the newest schema decodes every older row.
  *
  * <p>A row is stored as a key (the primary-key cells, in primary-key order) and a value (the other
  * columns). A column's <em>slot</em> is its index among the key columns or among the value columns.
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 @JsonAutoDetect(getterVisibility = Visibility.NONE, isGetterVisibility = Visibility.NONE)
 public final class Schema {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final int ID_COUNT_MASK = Integer.highestOneBit(Limits.MAX_COLUMN_COUNT) * 2 - 1;
+
+  /** A schema id fits in a varint of four bytes. */
+  private static final int ID_HASH_MASK = ((1 << 28) - 1) & ~ID_COUNT_MASK;
 
   private final List<Column> columns;
   private final List<String> primaryKey;
@@ -42,6 +47,9 @@ public final class Schema {
   private final DataType[] types;
   private final int[] widths;
   private final boolean[] keyFlags;
+
+  /** By column count, the id of the schema that has only those first columns. */
+  private final int[] prefixIds;
 
   /**
    * Makes the key columns {@code NOT NULL}. {@code bucketKey} is a prefix of {@code primaryKey}.
@@ -93,6 +101,7 @@ public final class Schema {
     valueColumns = IntStream.range(0, columns.size()).filter(column -> !keyFlags[column]).toArray();
     types = columns.stream().map(Column::type).toArray(DataType[]::new);
     widths = Arrays.stream(types).mapToInt(DataType::getWidth).toArray();
+    prefixIds = computePrefixIds(this.columns);
   }
 
   /** Returns a schema whose bucket key is the whole primary key. See {@link Column#parseList}. */
@@ -131,7 +140,30 @@ public final class Schema {
     return bucketKey;
   }
 
-  /** Returns the number of columns, which is also the schema id. */
+  /**
+   * Returns the column count and a hash of the columns. The count alone is ambiguous, because a
+   * forced recovery of the controller can forget a column, whose index is then used again.
+   */
+  public int getId() {
+    return prefixIds[types.length];
+  }
+
+  public static int extractColumnCount(int schemaId) {
+    return schemaId & ID_COUNT_MASK;
+  }
+
+  /** Returns whether {@code schemaId} identifies this schema or one of its predecessors. */
+  public boolean hasPrefix(int schemaId) {
+    int columnCount = extractColumnCount(schemaId);
+    return columnCount < prefixIds.length && prefixIds[columnCount] == schemaId;
+  }
+
+  /** Returns whether {@code other} has a different column at some index. */
+  public boolean conflictsWith(Schema other) {
+    int commonCount = Math.min(getColumnCount(), other.getColumnCount());
+    return !columns.subList(0, commonCount).equals(other.columns.subList(0, commonCount));
+  }
+
   public int getColumnCount() {
     return types.length;
   }
@@ -246,5 +278,15 @@ public final class Schema {
   @Override
   public String toString() {
     return columns + " primary key " + primaryKey + " bucket key " + bucketKey;
+  }
+
+  private static int[] computePrefixIds(List<Column> columns) {
+    int[] ids = new int[columns.size() + 1];
+    HashStream64 hash = HASHER.hashStream();
+    for (int count = 1; count < ids.length; count++) {
+      hash.putString(columns.get(count - 1).toString());
+      ids[count] = (hash.getAsInt() & ID_HASH_MASK) | count;
+    }
+    return ids;
   }
 }

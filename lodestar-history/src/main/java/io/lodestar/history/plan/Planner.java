@@ -85,7 +85,8 @@ public final class Planner {
       }
       buckets.add(planner.apply(request));
     }
-    return new HistoryPlan(files, buckets, lifetime.toMillis(), head.listEpochs());
+    return new HistoryPlan(
+        files, buckets, lifetime.toMillis(), head.listEpochs(), head.table().schema());
   }
 
   private BucketPlan planRows(

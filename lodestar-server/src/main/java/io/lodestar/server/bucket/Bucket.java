@@ -171,7 +171,8 @@ public final class Bucket implements StateMachine, Changelog {
           Refusal.NOT_LEADER,
           replica.getLeaderId(),
           "this replica does not lead the bucket");
-    } else if (!isReady() || run.schemaId() > table.schema().getColumnCount()) {
+    } else if (!isReady()
+        || Schema.extractColumnCount(run.schemaId()) > table.schema().getColumnCount()) {
       Responses.writeWriteRefusal(
           responder.getFrame(),
           run,
@@ -180,6 +181,9 @@ public final class Bucket implements StateMachine, Changelog {
           isReady()
               ? "the leader does not have the added column yet"
               : "the leader's index is catching up");
+    } else if (!table.schema().hasPrefix(run.schemaId())) {
+      Responses.writeWriteRefusal(
+          responder.getFrame(), run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
       leader.submit(responder, run);
     }

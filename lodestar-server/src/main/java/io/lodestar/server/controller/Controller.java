@@ -85,7 +85,7 @@ public final class Controller {
                 .tables()
                 .dropTable(request, node.controlLoop().getCurrentTimeMicros())
                 .thenCompose(current.dropper()::awaitFences));
-    registerRpc(AdminRpcs.ADD_COLUMN, (current, request) -> current.tables().addColumn(request));
+    registerRpc(AdminRpcs.ADD_COLUMN, this::addColumn);
     registerRpc(ControllerRpcs.RESTORE_COLUMNS, this::restoreColumns);
     registerRpc(
         AdminRpcs.SET_TABLE_OPTIONS, (current, request) -> current.tables().setOptions(request));
@@ -123,6 +123,14 @@ public final class Controller {
         .waitForFirstReports()
         .thenCompose(_ -> replica.confirmLeadership())
         .thenApply(_ -> buildStatus(leadership));
+  }
+
+  private CompletableFuture<TableInfo> addColumn(Leader current, AdminRpcs.AddColumn request) {
+    // A repetition of a completed request gets its original result.
+    if (state.findRequest(request.requestId()).isEmpty()) {
+      ColumnRecovery.checkComplete(current.leadership(), state.getModules(), request.tableUuid());
+    }
+    return current.tables().addColumn(request);
   }
 
   private CompletableFuture<TableInfo> restoreColumns(Leader current, TableInfo stored) {

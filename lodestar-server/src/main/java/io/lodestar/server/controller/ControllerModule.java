@@ -47,8 +47,11 @@ public interface ControllerModule {
   /** Throws {@code RpcException} on the leader if no further dropped table can stay restorable. */
   default void checkRetentionCapacity() {}
 
-  /** Asked on the leader before a dropped table that stays restorable leaves the metadata. */
-  default boolean isTableRemovable(TableInfo table) {
+  /**
+   * Returns whether what the module stores outside the controller has exactly the definition {@code
+   * table}. Asked on the leader.
+   */
+  default boolean isDefinitionStored(TableInfo table) {
     return true;
   }
 

@@ -77,6 +77,7 @@ public final class ControllerRpcs {
    * @param leaderlessCount its replicas that know no leader
    * @param maxReplicaCount the replicas for which its heap has room
    * @param lostNodeIds nodes that were declared lost and are still members in its metadata
+   * @param unknownSchemaTableIds tables of which a replica has a column that its metadata lacks
    */
   public record NodeReport(
       NodeInfo node,
@@ -86,7 +87,8 @@ public final class ControllerRpcs {
       long diskFreeBytes,
       long maxReplicaCount,
       boolean diskUnproven,
-      List<Integer> lostNodeIds) {}
+      List<Integer> lostNodeIds,
+      List<Integer> unknownSchemaTableIds) {}
 
   /** A {@link NodeReport} and all buckets that the node leads. */
   public record FullReport(NodeReport report, List<LeaderReport> leaders) {}

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.BucketPlacement.Phase;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.TableDrop;
@@ -51,7 +52,7 @@ public final class MetadataEditor {
    * everything again.
    */
   static ClusterMetadata skipVersions(ClusterMetadata base) {
-    var editor = new MetadataEditor(base, base.version() + (1L << 32));
+    var editor = new MetadataEditor(base, base.version() + MetadataVersions.RECOVERY_INCREMENT);
     editor.lastTableId += 1000;
     base.nodes().values().forEach(node -> editor.putNode(node.info(), node.state()));
     base.forEachBucket((groupId, placement) -> editor.setPhase(groupId, placement.phase()));

@@ -140,6 +140,7 @@ final class TableAdmin {
 
   private static boolean lacksColumns(TableInfo table, TableInfo stored) {
     return table.uuid().equals(stored.uuid())
+        && !table.schema().conflictsWith(stored.schema())
         && table.schema().getColumnCount() < stored.schema().getColumnCount();
   }
 

@@ -150,7 +150,7 @@ final class TableDropper {
                 bucket ->
                     hasReached(table, bucket, DropPhase.TIERED)
                         || listRemainingHosts(table, bucket).isEmpty())
-        && modules.stream().allMatch(module -> module.isTableRemovable(table.info()));
+        && modules.stream().allMatch(module -> module.isDefinitionStored(table.info()));
   }
 
   private boolean hasReached(TableMetadata table, int bucket, DropPhase phase) {

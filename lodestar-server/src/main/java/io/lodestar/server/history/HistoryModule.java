@@ -122,7 +122,7 @@ final class HistoryModule implements ControllerModule {
 
   /** A restore takes the table's definition from its newest commit, so there must be one. */
   @Override
-  public boolean isTableRemovable(TableInfo table) {
+  public boolean isDefinitionStored(TableInfo table) {
     Commit commit = leader == null ? null : leader.getPublisher(table.id()).findMarkedCommit();
     return commit != null && commit.head().sequence() > 0 && commit.head().table().equals(table);
   }

@@ -25,6 +25,13 @@ final class ColumnRestorer {
     this.shard = shard;
   }
 
+  static boolean hasUnknownColumns(Bucket bucket, ClusterMetadata metadata) {
+    TableInfo logged = bucket.getTable();
+    TableMetadata known = metadata.tables().get(logged.id());
+    return known != null
+        && known.info().schema().getColumnCount() < logged.schema().getColumnCount();
+  }
+
   void scheduleCheck() {
     shard.getLoop().schedule(INTERVAL_NANOS, this::checkColumns);
   }
@@ -35,12 +42,9 @@ final class ColumnRestorer {
     }
     ClusterMetadata metadata = node.metadata().get();
     for (Bucket bucket : shard.getBuckets()) {
-      TableInfo logged = bucket.getTable();
-      TableMetadata known = metadata.tables().get(logged.id());
-      if (known != null
-          && known.info().schema().getColumnCount() < logged.schema().getColumnCount()) {
+      if (hasUnknownColumns(bucket, metadata)) {
         node.controller()
-            .callLeader(ControllerRpcs.RESTORE_COLUMNS, logged, INTERVAL_NANOS)
+            .callLeader(ControllerRpcs.RESTORE_COLUMNS, bucket.getTable(), INTERVAL_NANOS)
             .whenComplete((_, _) -> shard.getLoop().execute(this::scheduleCheck));
         return;
       }

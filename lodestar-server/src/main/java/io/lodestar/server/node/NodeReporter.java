@@ -58,7 +58,11 @@ final class NodeReporter {
             freeBytes,
             node.config().getMachine().heapBytes() / HEAP_BYTES_PER_REPLICA,
             diskState == DiskState.UNPROVEN,
-            cache.listUnrecordedLostNodes()),
+            cache.listUnrecordedLostNodes(),
+            reports.stream()
+                .flatMap(report -> report.unknownSchemaTableIds().stream())
+                .distinct()
+                .toList()),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,7 +33,11 @@ final class ShardAgent {
   /** A lighter load is too little to compile the new leader's code, or to overload it. */
   private static final int MIN_RAMPED_REQUESTS_PER_ROUND = 500;
 
-  record Report(List<LeaderReport> leaders, int recoveringCount, int leaderlessCount) {}
+  record Report(
+      List<LeaderReport> leaders,
+      int recoveringCount,
+      int leaderlessCount,
+      Set<Integer> unknownSchemaTableIds) {}
 
   /**
    * A term in which this node leads in place of the preferred leader.
@@ -64,7 +70,12 @@ final class ShardAgent {
     long nowNanos = shard.getLoop().getNanoTime();
     int recoveringCount = 0;
     int leaderlessCount = 0;
+    ClusterMetadata metadata = node.metadata().get();
+    Set<Integer> unknownSchemaTableIds = new TreeSet<>();
     for (Bucket bucket : shard.getBuckets()) {
+      if (ColumnRestorer.hasUnknownColumns(bucket, metadata)) {
+        unknownSchemaTableIds.add(bucket.getTable().id());
+      }
       Replica replica = bucket.getReplica();
       recoveringCount += replica.isRecovering() ? 1 : 0;
       leaderlessCount += replica.getLeaderId() == NodeInfo.NO_NODE ? 1 : 0;
@@ -82,7 +93,7 @@ final class ShardAgent {
       }
     }
     meters = currentMeters;
-    return new Report(leaders, recoveringCount, leaderlessCount);
+    return new Report(leaders, recoveringCount, leaderlessCount, unknownSchemaTableIds);
   }
 
   private static DropPhase getDropPhase(Bucket bucket) {

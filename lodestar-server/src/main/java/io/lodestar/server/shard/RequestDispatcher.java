@@ -106,7 +106,7 @@ final class RequestDispatcher {
       }
       long tag = input.readVarLong();
       Bucket bucket = buckets.apply(input.readVarLong());
-      int columnCount = input.readVarInt();
+      int schemaId = input.readVarInt();
       byte[] key = input.readSizedBytes();
       byte[] afterKey = kind == LookupRequests.PREFIX ? input.readSizedBytes() : null;
       if (bucket == null) {
@@ -119,8 +119,8 @@ final class RequestDispatcher {
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.READ, bucket.getTable().name()));
-      } else if (columnCount < bucket.getTable().schema().getColumnCount()) {
-        refuseOutdatedSchema(responder, tag, bucket.getTable().schema(), columnCount);
+      } else if (schemaId != bucket.getTable().schema().getId()) {
+        refuseSchema(responder, tag, bucket.getTable().schema(), schemaId);
       } else {
         bucket.submitLookup(responder, tag, key, afterKey);
       }
@@ -130,8 +130,13 @@ final class RequestDispatcher {
   /**
    * An old row does not reveal an added column, and the client must not need the controller for it.
    */
-  private static void refuseOutdatedSchema(
-      Responder responder, long tag, Schema schema, int knownColumnCount) {
+  private static void refuseSchema(Responder responder, long tag, Schema schema, int schemaId) {
+    if (!schema.hasPrefix(schemaId)) {
+      Responses.writeLookupRefusal(
+          responder.getFrame(), tag, Refusal.SCHEMA_MISMATCH, schema.getId(), "");
+      return;
+    }
+    int knownColumnCount = Schema.extractColumnCount(schemaId);
     String definitions =
         schema.getColumns().stream()
             .skip(knownColumnCount)

@@ -52,7 +52,7 @@ class DeltaDistributorTest {
   }
 
   private HeartbeatResponse sendHeartbeat(NodeInfo node, boolean acceptsReferral) {
-    var report = new ControllerRpcs.NodeReport(node, 0, 0, 0, 0, 0, false, List.of());
+    var report = new ControllerRpcs.NodeReport(node, 0, 0, 0, 0, 0, false, List.of(), List.of());
     return distributor.createResponse(
         metadata,
         new ControllerRpcs.Heartbeat(

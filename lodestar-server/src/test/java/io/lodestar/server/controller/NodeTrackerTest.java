@@ -56,7 +56,7 @@ class NodeTrackerTest {
     NodeInfo node = metadata.getMember(nodeId).info();
     tracker.recordReport(
         new FullReport(
-            new NodeReport(node, metadata.version(), 0, 0, 0, 0, false, lostNodeIds),
+            new NodeReport(node, metadata.version(), 0, 0, 0, 0, false, lostNodeIds, List.of()),
             List.of(
                 new LeaderReport(
                     GROUP_ID,

@@ -221,7 +221,8 @@ class StreamProtocolTest extends StreamFixture {
     var bucketPlan = new HistoryPlan.BucketPlan(0, 0, 10, false, List.of(), 2, 2, List.of());
     rpcServer.registerImmediate(
         HistoryRpcs.PLAN_CHANGES,
-        (_, _) -> new HistoryPlan(List.of(), List.of(bucketPlan), 1000, epochs));
+        (_, _) ->
+            new HistoryPlan(List.of(), List.of(bucketPlan), 1000, epochs, tableInfo.schema()));
 
     Reader reader =
         openReader(

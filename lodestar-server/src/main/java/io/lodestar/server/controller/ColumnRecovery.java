@@ -1,0 +1,63 @@
+package io.lodestar.server.controller;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MetadataVersions;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import java.util.Collection;
+import java.util.UUID;
+
+/**
+ * A forced recovery of the controller can forget a column that a log or history holds. A column
+ * that is added before that one is restored would take its index, and so its values.
+ */
+final class ColumnRecovery {
+  private ColumnRecovery() {}
+
+  /** Throws a retriable error unless the metadata has every stored column of {@code tableUuid}. */
+  static void checkComplete(
+      Leadership leadership, Collection<ControllerModule> modules, UUID tableUuid) {
+    ClusterMetadata metadata = leadership.getMetadata();
+    long recoveryCount = MetadataVersions.countRecoveries(metadata.version());
+    if (recoveryCount == 0) {
+      return;
+    }
+    for (TableMetadata table : metadata.tables().values()) {
+      if (table.info().uuid().equals(tableUuid) && !table.isDropped()) {
+        checkReplicas(table, leadership.getTracker(), recoveryCount);
+        if (!modules.stream().allMatch(module -> module.isDefinitionStored(table.info()))) {
+          throw newIncompleteException(table.info(), "its history");
+        }
+      }
+    }
+  }
+
+  private static void checkReplicas(TableMetadata table, NodeTracker tracker, long recoveryCount) {
+    TableInfo info = table.info();
+    for (int bucket = 0; bucket < info.bucketCount(); bucket++) {
+      // Only a leader is known to have applied every entry that can still commit.
+      if (tracker.findLeaderReport(info.getGroupId(bucket)) == null) {
+        throw newIncompleteException(info, "a leader of bucket " + bucket);
+      }
+      // A follower can have the column in its old metadata, and log it once it leads.
+      for (int nodeId : table.buckets().get(bucket).getHosts()) {
+        NodeReport report = tracker.findReport(nodeId);
+        if (report == null
+            || MetadataVersions.countRecoveries(report.metadataVersion()) < recoveryCount
+            || report.unknownSchemaTableIds().contains(info.id())) {
+          throw newIncompleteException(info, "node " + nodeId);
+        }
+      }
+    }
+  }
+
+  private static RpcException newIncompleteException(TableInfo table, String source) {
+    return new RpcException(
+        RpcError.UNAVAILABLE,
+        "nodes were declared lost, and the controller has yet to compare the columns of table '%s' with %s"
+            .formatted(table.name(), source));
+  }
+}
