@@ -3,6 +3,8 @@ package io.lodestar.check;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import io.lodestar.check.event.Event.DeclaredLoss;
+import io.lodestar.check.event.Event.WrongClockMajority;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.fault.FaultKind;
@@ -92,15 +94,25 @@ public final class CheckCommand {
       @Option(names = "--replicas", defaultValue = "3") int replicaCount,
       @Option(names = "--seconds", defaultValue = "180") int seconds,
       @Option(names = "--rate", defaultValue = "2000", description = "Writes per second.") int rate,
-      @Option(names = "--seed", defaultValue = "1", description = "Chooses the schema.") long seed)
+      @Option(names = "--seed", defaultValue = "1", description = "Chooses the schema.") long seed,
+      @Option(names = "--lost-node", description = "One node will be declared lost.")
+          boolean losesNode,
+      @Option(names = "--wrong-clocks", description = "A majority of clocks will be wrong.")
+          boolean hasWrongClocks)
       throws IOException {
     try (var log = new EventLog(file);
         var recorder =
             new Recorder(log, servers, httpAddresses, replicaCount, ItemRows.drawSchema(seed))) {
+      if (losesNode) {
+        log.addEvent(new DeclaredLoss(log.getNanos()));
+      }
+      if (hasWrongClocks) {
+        log.addEvent(new WrongClockMajority(log.getNanos()));
+      }
       recorder.startLoad(rate);
       System.err.println("The load runs for " + seconds + " s.");
       sleepUninterruptibly(Duration.ofSeconds(seconds));
-      recorder.finishRecording(/* expectsReadsByTime= */ true);
+      recorder.finishRecording(/* expectsReadsByTime= */ !hasWrongClocks);
     }
   }
 

@@ -24,6 +24,7 @@ public sealed interface Event
         Event.ExpiringWrite,
         Event.EarliestOffset,
         Event.WrongClockMajority,
+        Event.DeclaredLoss,
         Event.Failure,
         Event.Fault,
         Event.Trailer,
@@ -112,8 +113,14 @@ public sealed interface Event
   /** From now on a majority of clocks may be wrong, so reads by time may be too. */
   record WrongClockMajority(long startNanos) implements Event {}
 
+  /** From now on a node may be declared lost, so a reader may fail at a new epoch. */
+  record DeclaredLoss(long startNanos) implements Event {}
+
   /** A failed request or node. Only unavailability is {@code expected}. */
-  record Failure(String client, long endNanos, boolean expected, String message) implements Event {}
+  record Failure(String client, long endNanos, boolean expected, String message) implements Event {
+    /** Part of the error of a read that had passed the published history when an epoch began. */
+    public static final String NEW_EPOCH_MESSAGE = "was recovered after the loss of replicas";
+  }
 
   /** The start of an injected fault, for the person who investigates a violation. */
   record Fault(long startNanos, String description) implements Event {}

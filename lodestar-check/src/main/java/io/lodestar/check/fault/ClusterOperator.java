@@ -1,5 +1,6 @@
 package io.lodestar.check.fault;
 
+import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Admin;
@@ -73,6 +74,7 @@ final class ClusterOperator {
   /** Follows the runbook for a node that is down and never returns. */
   void replaceLostNode(int nodeId) {
     lostNodeIds.add(nodeId);
+    log.addEvent(new DeclaredLoss(log.getNanos()));
     try (var client = connectToCluster()) {
       waitUntilLive(client.getAdmin(), getMembers().stream().map(LocalNode::getId).toList());
       client.getAdmin().removeLostNode(nodeId);

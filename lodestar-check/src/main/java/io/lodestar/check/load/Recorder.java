@@ -22,6 +22,7 @@ import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ScanQuery;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.time.Duration;
@@ -318,11 +319,21 @@ public final class Recorder implements AutoCloseable {
 
   /** Reads to the end of the command's output, because it may have committed all of that. */
   private void readAsNamedReader(boolean follows) {
-    client.readStream(
-        "cli",
-        StreamQuery.of(StreamQuery.Start.NAMED_READER, follows),
-        command::openStream,
-        _ -> true);
+    try {
+      client.readStream(
+          "cli",
+          StreamQuery.of(StreamQuery.Start.NAMED_READER, follows),
+          command::openStream,
+          _ -> true);
+    } catch (UnavailableException e) {
+      if (String.valueOf(e.getMessage()).contains(Failure.NEW_EPOCH_MESSAGE)) {
+        // Plain offsets are trusted. They are right, because the loss of one node loses no write.
+        NamedReaders readers = longTimeoutClient.getTable().getReaders();
+        readers.commitOffsets(
+            StreamQuery.READER_NAME, Map.copyOf(readers.findOffsets(StreamQuery.READER_NAME)));
+      }
+      throw e;
+    }
   }
 
   private void addColumn() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
+import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.EarliestOffset;
 import io.lodestar.check.event.Event.ExpiringWrite;
@@ -65,7 +66,13 @@ public final class RecordingChecker {
         header.formatVersion(),
         EventLog.FORMAT_VERSION);
     var report = new Report();
-    selectEvents(events, Failure.class).forEach(failure -> checkFailure(failure, report));
+    long lossNanos =
+        selectEvents(events, DeclaredLoss.class)
+            .mapToLong(DeclaredLoss::startNanos)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    selectEvents(events, Failure.class)
+        .forEach(failure -> checkFailure(failure, lossNanos, report));
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
@@ -81,8 +88,12 @@ public final class RecordingChecker {
     return events.stream().filter(type::isInstance).map(type::cast);
   }
 
-  private static void checkFailure(Failure failure, Report report) {
-    if (failure.expected()) {
+  private static void checkFailure(Failure failure, long lossNanos, Report report) {
+    boolean expected =
+        failure.message().contains(Failure.NEW_EPOCH_MESSAGE)
+            ? failure.endNanos() > lossNanos
+            : failure.expected();
+    if (expected) {
       report.incrementCount(
           "unavailable: "
               + failure.client()
@@ -161,7 +172,7 @@ public final class RecordingChecker {
         case WrongClockMajority _ -> times.allowWrongTimes();
         case Fault fault ->
             report.incrementCount("faults: " + fault.description().replaceAll(" .*", ""));
-        case Header _, Failure _, Trailer _, TableEvent _ -> {}
+        case Header _, DeclaredLoss _, Failure _, Trailer _, TableEvent _ -> {}
       }
     }
     linearizability.forEach(LinearizabilityChecker::checkRequests);

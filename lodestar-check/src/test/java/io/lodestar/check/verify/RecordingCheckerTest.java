@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
+import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.EarliestOffset;
 import io.lodestar.check.event.Event.ExpiringWrite;
@@ -349,6 +350,14 @@ class RecordingCheckerTest {
         List.of(
             new WrongClockMajority(0), new ExpiringWrite(10, 0, 50), new EarliestOffset(59, 1)));
     assertViolated(Violation.Rule.EARLY_EXPIRY);
+  }
+
+  @Test
+  void acceptsAFailureAtANewEpochOnlyAfterADeclaredLoss() {
+    events.add(new Failure("cli", 1, true, Failure.NEW_EPOCH_MESSAGE));
+    events.add(new DeclaredLoss(2));
+    events.add(new Failure("java", 3, false, Failure.NEW_EPOCH_MESSAGE));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
   }
 
   /** Adds a scan of one column as of end offset 3. */
