@@ -9,7 +9,6 @@ import io.lodestar.modeltest.generator.RandomChoices;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.harness.RegionalSettings;
-import io.lodestar.modeltest.harness.StorageInspector;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,7 +36,7 @@ import org.assertj.core.api.ThrowingConsumer;
  */
 final class ModelRun {
   /** The seeds with the same quotient have the same time zones and locales, and can share a run. */
-  static final int GROUP_SIZE = 36;
+  static final int GROUP_SIZE = 48;
 
   private static final int READER_THREAD_COUNT = 6;
   private static final Duration STEP_TIMEOUT = ModelCluster.TIMEOUT.multipliedBy(3);
@@ -84,7 +83,7 @@ final class ModelRun {
     for (Phase nextPhase : Phase.values()) {
       var stopwatch = Stopwatch.createStarted();
       phase = nextPhase;
-      RegionalSettings.getTested(getGroup(seeds.getFirst()) + phase.getIndex()).applyToThisJvm();
+      getClientRegion(seeds.getFirst(), phase).applyToThisJvm();
       if (phase == Phase.HOT) {
         runConcurrently(
             seeds,
@@ -101,16 +100,11 @@ final class ModelRun {
       // Preparing is mostly waiting, so all tables do it at once.
       runConcurrently(tables.keySet(), seeds.size(), this::prepareTable);
 
-      runReadSteps(readers.getSteps());
-      runReadSteps(ReadSteps.SQL_STEPS);
-      runReadSteps(
-          List.of(
-              new TableStep(
-                  "storage state",
-                  1,
-                  (table, _) ->
-                      new StorageInspector(table)
-                          .assertColdBoundary(table.model().getTieredOffsets()))));
+      runReadSteps(readers.getGeneralSteps());
+      // Flink formats memory sizes with the locale's digits, and then cannot parse them.
+      getClientRegion(seeds.getFirst(), phase).withAsciiDigits().applyToThisJvm();
+      runReadSteps(readers.getFlinkSteps());
+      runReadSteps(ReadSteps.FINAL_STEPS);
       System.err.println(
           "Seeds "
               + seeds.getFirst()
@@ -173,7 +167,7 @@ final class ModelRun {
       result.cancel(true);
       String context =
           "clients in "
-              + RegionalSettings.getCurrent()
+              + getClientRegion(seed, phase)
               + ", servers in "
               + getServerRegion(seed, phase)
               + ", table "
@@ -196,6 +190,10 @@ final class ModelRun {
           .toList()
           .forEach(CompletableFuture::join);
     }
+  }
+
+  private static RegionalSettings getClientRegion(long seed, Phase phase) {
+    return RegionalSettings.getTested(getGroup(seed) + phase.getIndex());
   }
 
   /** Advances faster with the group than the clients' settings do, so that all pairs occur. */

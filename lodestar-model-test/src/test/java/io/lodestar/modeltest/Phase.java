@@ -1,5 +1,7 @@
 package io.lodestar.modeltest;
 
+import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
+
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.harness.StorageInspector;
 import io.lodestar.modeltest.write.RandomWriter;
@@ -39,12 +41,18 @@ enum Phase {
     }
   },
 
-  /** All changes are in compacted files. There are bases at the end and at earlier offsets. */
+  /**
+   * All changes are in compacted files. There are bases at the end and at earlier offsets. In some
+   * tables the older changes have expired.
+   */
   COMPACTED {
     @Override
     RandomTable prepareTable(RandomTable table, Random random) throws IOException {
       var inspector = new StorageInspector(table);
       inspector.waitUntilCompacted();
+      if (drawChance(random, 0.3)) {
+        table.expireAllChanges();
+      }
       RandomWriter.writeRandomly(table, random);
       inspector.waitUntilCompacted();
       table.model().markAllTiered();
@@ -56,7 +64,8 @@ enum Phase {
   RESTORED {
     @Override
     RandomTable prepareTable(RandomTable table, Random random) throws IOException {
-      return writeHotChanges(table.restoreCopy(random), random);
+      RandomTable source = random.nextBoolean() ? writeHotChanges(table, random) : table;
+      return writeHotChanges(source.restoreCopy(random), random);
     }
   };
 

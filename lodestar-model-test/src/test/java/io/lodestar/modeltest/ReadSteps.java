@@ -4,11 +4,13 @@ import com.google.common.io.Closer;
 import io.lodestar.modeltest.flink.FlinkChecks;
 import io.lodestar.modeltest.flink.FlinkCluster;
 import io.lodestar.modeltest.harness.ModelCluster;
+import io.lodestar.modeltest.harness.StorageInspector;
 import io.lodestar.modeltest.iceberg.IcebergCatalog;
 import io.lodestar.modeltest.iceberg.JavaIcebergReader;
 import io.lodestar.modeltest.iceberg.PyIcebergReader;
 import io.lodestar.modeltest.iceberg.SparkEngine;
 import io.lodestar.modeltest.read.ChangeQueryChecks;
+import io.lodestar.modeltest.read.ExpiryChecks;
 import io.lodestar.modeltest.read.LookupChecks;
 import io.lodestar.modeltest.read.ScanChecks;
 import io.lodestar.modeltest.read.StreamChecks;
@@ -19,14 +21,23 @@ import java.util.List;
 
 /** Every way of reading a table, and the engines that some of them need. */
 final class ReadSteps implements AutoCloseable {
-  /** These set the JVM's default time zone to UTC, so they run after all other steps of a phase. */
-  static final List<TableStep> SQL_STEPS =
+  /** SQL sets the JVM's default time zone to UTC, so it runs after the other reads of a phase. */
+  static final List<TableStep> FINAL_STEPS =
       List.of(
           new TableStep("SQL rows", 1, SqlCommandEngine::checkRows),
-          new TableStep("SQL changelog", 1, SqlCommandEngine::checkChangelog));
+          new TableStep("SQL changelog", 1, SqlCommandEngine::checkChangelog),
+          new TableStep("expired history", 3, ExpiryChecks::checkRefusal),
+          // Last, to prove that every read saw the intended state.
+          new TableStep(
+              "storage state",
+              1,
+              (table, _) ->
+                  new StorageInspector(table)
+                      .assertColdBoundary(table.model().getTieredOffsets())));
 
   private final Closer engines = Closer.create();
-  private final List<TableStep> steps =
+  private final List<TableStep> flinkSteps = new ArrayList<>();
+  private final List<TableStep> generalSteps =
       new ArrayList<>(
           List.of(
               new TableStep("Java lookup", 1, LookupChecks::checkJava),
@@ -38,35 +49,56 @@ final class ReadSteps implements AutoCloseable {
               new TableStep("HTTP stream", 1, ChangeQueryChecks::checkHttp),
               new TableStep("Java scan", 6, ScanChecks::checkJava),
               new TableStep("command-line scan", 2, ScanChecks::checkCommandLine),
-              new TableStep("HTTP scan", 2, ScanChecks::checkHttp)));
+              new TableStep("HTTP scan", 2, ScanChecks::checkHttp),
+              // Only an audit reads the followers' indexes.
+              new TableStep(
+                  "audit",
+                  0.3,
+                  (table, random) -> table.runCommand(random, List.of("audit", table.name())))));
 
   /** Starts Flink and the Iceberg readers, and adds their steps. */
   void startEngines(ModelCluster cluster, boolean usesPython) throws Exception {
     var catalog = engines.register(new IcebergCatalog(cluster));
-    steps.add(new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
+    generalSteps.add(new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
     if (usesPython) {
-      steps.add(
+      generalSteps.add(
           new TableStep(
               "PyIceberg",
               0.5,
               engines.register(new PyIcebergReader(cluster, catalog))::checkTables));
-      steps.add(
-          new TableStep(
-              "Spark", 0.2, engines.register(new SparkEngine(cluster, catalog))::checkRelations));
+      generalSteps.add(
+          createSlowStep(
+              "Spark", 0.25, engines.register(new SparkEngine(cluster, catalog))::checkRelations));
     }
     var flink = new FlinkChecks(engines.register(new FlinkCluster(cluster)));
-    steps.add(new TableStep("Flink bounded source", 0.2, flink::checkBoundedSource));
-    steps.add(new TableStep("Flink changelog source", 0.2, flink::checkChangelogSource));
-    steps.add(new TableStep("Flink lookup join", 0.2, flink::checkLookupJoin));
+    flinkSteps.add(createSlowStep("Flink bounded source", 0.25, flink::checkBoundedSource));
+    flinkSteps.add(createSlowStep("Flink changelog source", 0.25, flink::checkChangelogSource));
+    flinkSteps.add(createSlowStep("Flink lookup join", 0.2, flink::checkLookupJoin));
+    flinkSteps.add(createSlowStep("Flink sink", 0.1, flink::checkSink));
   }
 
-  /** Returns all steps but {@link #SQL_STEPS}. */
-  List<TableStep> getSteps() {
-    return steps;
+  List<TableStep> getGeneralSteps() {
+    return generalSteps;
+  }
+
+  List<TableStep> getFlinkSteps() {
+    return flinkSteps;
   }
 
   @Override
   public void close() throws IOException {
     engines.close();
+  }
+
+  /** Returns a step that takes only the first quarter of each group of seeds. */
+  private static TableStep createSlowStep(String name, double frequency, TableStep.Check check) {
+    return new TableStep(
+        name,
+        frequency,
+        (table, random) -> {
+          if (Math.floorMod(table.seed(), ModelRun.GROUP_SIZE) < ModelRun.GROUP_SIZE / 4) {
+            check.run(table, random);
+          }
+        });
   }
 }

@@ -29,6 +29,7 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.IcebergTools;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -62,8 +63,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("integration")
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class IcebergReadersIT {
-  private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
-  private static final Path TOOLS = ROOT.resolve("build/tools");
+
   private static final Schema SCHEMA =
       Schema.parse(
           "shop INT, sku STRING, stock BIGINT NOT NULL, listed BOOLEAN, weight FLOAT, rating DOUBLE,"
@@ -95,9 +95,7 @@ class IcebergReadersIT {
       var inspector =
           new BlobInspector(
               BlobStore.openDirectory(cluster.getDirectory().resolve("blob")), table.getInfo());
-      Process spark =
-          startScript(
-              "spark_query.py", TOOLS.resolve("iceberg-spark-runtime-4.1_2.13.jar").toString());
+      Process spark = startScript("spark_query.py", IcebergTools.SPARK_RUNTIME_JAR.toString());
       try {
         awaitTiering(inspector);
         verifyView(spark);
@@ -309,40 +307,15 @@ class IcebergReadersIT {
     if (line == null) {
       int exitCode = process.onExit().join().exitValue();
       assertThat(exitCode)
-          .withFailMessage(Files.readString(directory.resolve("errors.log")))
+          .withFailMessage(Files.readString(IcebergTools.getErrorLog(directory)))
           .isZero();
     }
     return rows;
   }
 
   private Process startScript(String script, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>();
-    command.add(TOOLS.resolve("iceberg/bin/python").toString());
-    command.add(ROOT.resolve("examples/iceberg").resolve(script).toString());
-    command.add("http://" + cluster.getNode(2).getHttpAddress() + "/iceberg");
-    command.addAll(List.of(arguments));
-    var builder = new ProcessBuilder(command).directory(directory.toFile());
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "JAVA_HOME",
-                TOOLS.resolve("iceberg/lib/jvm").toString(),
-                // Spark's JVM shares the script's standard output, and would print warnings there.
-                "JAVA_TOOL_OPTIONS",
-                "-Xlog:disable -Xlog:all=warning:stderr",
-                "PYSPARK_PYTHON",
-                command.getFirst(),
-                "SPARK_LOCAL_IP",
-                "127.0.0.1",
-                "SPARK_LOCAL_DIRS",
-                directory.toString(),
-                "PYTHONDONTWRITEBYTECODE",
-                "1",
-                "AWS_EC2_METADATA_DISABLED",
-                "true"));
-    return builder
-        .redirectError(ProcessBuilder.Redirect.appendTo(directory.resolve("errors.log").toFile()))
-        .start();
+    String catalogUri = "http://" + cluster.getNode(2).getHttpAddress() + "/iceberg";
+    return IcebergTools.startScript(
+        directory, "examples/iceberg/" + script, Lists.asList(catalogUri, arguments));
   }
 }

@@ -5,12 +5,17 @@ import static io.lodestar.modeltest.harness.ResultAssertions.assertSameElements;
 import static io.lodestar.modeltest.harness.ResultAssertions.assertSameSequence;
 import static java.util.stream.Collectors.joining;
 
+import io.lodestar.client.Lodestar;
+import io.lodestar.modeltest.format.ClientObjects;
 import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.generator.TableShape;
+import io.lodestar.modeltest.harness.ClientRole;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ModelChange;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
+import io.lodestar.modeltest.model.Relation;
+import io.lodestar.modeltest.model.Selection;
 import io.lodestar.modeltest.model.TableModel;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,7 +29,7 @@ import org.apache.flink.table.api.internal.TableResultInternal;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.util.CloseableIterator;
 
-/** Flink SQL jobs over the connector's bounded source, changelog source and lookup join. */
+/** Flink SQL jobs over the connector's bounded source, changelog source, lookup join and sink. */
 public record FlinkChecks(FlinkCluster flink) {
   /** Reads the current rows, or those as of a time. */
   public void checkBoundedSource(RandomTable table, Random random) throws Exception {
@@ -53,7 +58,7 @@ public record FlinkChecks(FlinkCluster flink) {
     List<ModelChange> changes =
         switch (mode) {
           case "snapshot" -> model.computeSnapshot(model.getEndOffsets());
-          case "earliest" -> model.listAllChanges();
+          case "earliest" -> model.listRetainedChanges();
           default -> model.listChanges(model.findOffsetsAt(time), model.getEndOffsets());
         };
     compareRecords(table, random, formatSource(table, options) + " AS t", false, changes);
@@ -90,6 +95,25 @@ public record FlinkChecks(FlinkCluster flink) {
                 .map(column -> "probe.`?` = t.`?`".replace("?", column.name()))
                 .collect(joining(" AND "));
     compareRecords(table, random, join, true, matches);
+  }
+
+  /** Copies the current rows into a new table, and scans that. */
+  public void checkSink(RandomTable table, Random random) throws Exception {
+    String copyName = "sink_" + random.nextLong(Long.MAX_VALUE);
+    RandomTable.createEmptyTable(table.cluster(), random, copyName, table.model().getSchema());
+    flink
+        .createSession(random, "batch")
+        .executeSql("INSERT INTO " + copyName + " SELECT * FROM `" + table.name() + "`")
+        .await();
+    Lodestar client = table.cluster().getClient(ClientRole.ADMIN);
+    List<Map<String, Object>> rows = new ArrayList<>();
+    client.openTable(copyName).newScan().forEachRow(row -> rows.add(ClientObjects.toModelRow(row)));
+    assertSameElements(
+        "a copy by Flink",
+        Relation.ofRows(table.model(), table.model().getEndOffsets())
+            .selectRows(new Selection(table.getColumns(), List.of())),
+        rows);
+    client.getAdmin().dropTable(copyName);
   }
 
   /** Selects random columns of the alias {@code t} in {@code from}. */

@@ -15,7 +15,7 @@ public final class NameGenerator {
       List.of(
           ("t select order table main default ID Items from group user values result NULL AND IS NOT "
                   + "key row rowid op bucket offset timestamp position version error status before after c0 "
-                  + "c1 f0 Total INT date count true NaN e1 a_ a__b old_c1 TITLE index value class file_row_number")
+                  + "c1 f0 Total INT date count true NaN e1 a_ a__b old_c1 TITLE index value class file_row_number rows")
               .split(" "));
   private static final List<String> TABLE_SUFFIXES =
       List.of(
@@ -23,7 +23,7 @@ public final class NameGenerator {
 
   private NameGenerator() {}
 
-  /** Returns a name that differs from those of the 40 seeds before and after {@code seed}. */
+  /** Returns a name that differs from those of the 47 seeds before and after {@code seed}. */
   public static String drawTableName(Random random, long seed) {
     return random.nextBoolean()
         ? AWKWARD_NAMES.get(Math.floorMod(seed, AWKWARD_NAMES.size()))

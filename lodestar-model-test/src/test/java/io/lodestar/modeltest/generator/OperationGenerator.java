@@ -65,12 +65,13 @@ public final class OperationGenerator {
         .toList();
   }
 
-  /** Returns a valid, unconditional upsert that names every column. */
-  public Operation drawFullUpsert(Random random, ModelSchema schema) {
+  /** Returns an unconditional operation that sets {@code valueColumns} to valid values. */
+  public Operation drawImportedRow(
+      Random random, Operation.Type type, List<ModelColumn> valueColumns) {
     return new Operation(
-        Operation.Type.UPSERT,
+        type,
         pickOne(random, keys),
-        drawValues(random, schema.getValueColumns()),
+        drawValues(random, valueColumns),
         Map.of(),
         Operation.Conditions.NONE);
   }
@@ -144,6 +145,8 @@ public final class OperationGenerator {
     return new Operation.Conditions(
         drawChance(random, 0.3) ? random.nextBoolean() : null,
         drawChance(random, 0.3) ? version : null,
-        drawChance(random, 0.6) ? QueryGenerator.drawFilter(random, row) : List.of());
+        drawChance(random, 0.6)
+            ? QueryGenerator.perturbOperands(random, QueryGenerator.drawFilter(random, row))
+            : List.of());
   }
 }

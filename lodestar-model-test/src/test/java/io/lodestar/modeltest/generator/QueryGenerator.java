@@ -9,6 +9,7 @@ import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.model.Selection;
 import io.lodestar.modeltest.model.TableModel;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class QueryGenerator {
 
   /** Returns a time at, or one microsecond beside, that of a change. It has passed. */
   public static Instant drawTime(Random random, TableModel model) {
-    return pickOne(random, model.listAllChanges())
+    return pickOne(random, model.listRetainedChanges())
         .timestamp()
         .plus(random.nextInt(-1, 2), ChronoUnit.MICROS);
   }
@@ -66,7 +67,7 @@ public final class QueryGenerator {
   /** Returns any valid offset for each of some buckets. */
   public static Map<Integer, Long> drawPosition(Random random, TableModel model) {
     return drawBucketSubset(
-        random, drawOffsets(random, model.getStartOffsets(), model.getEndOffsets()));
+        random, drawOffsets(random, model.getEarliestOffsets(), model.getEndOffsets()));
   }
 
   /**
@@ -86,6 +87,29 @@ public final class QueryGenerator {
   static List<FilterTerm> drawFilter(Random random, Relation relation) {
     return Stream.generate(() -> drawTerm(random, relation))
         .limit(pickOne(random, List.of(1, 1, 1, 2, 3)))
+        .toList();
+  }
+
+  /**
+   * Moves some integer and decimal operands between, or beyond, the values of their column's type.
+   * Lodestar's own filters compare them exactly, but a SQL engine would cast them.
+   */
+  public static List<FilterTerm> perturbOperands(Random random, List<FilterTerm> terms) {
+    return terms.stream()
+        .map(
+            term ->
+                term.operand() instanceof Number number
+                        && !term.column().kind().isFloatingPoint()
+                        && drawChance(random, 0.3)
+                    ? new FilterTerm(
+                        term.column(),
+                        term.operator(),
+                        new BigDecimal(number.toString())
+                            .add(
+                                BigDecimal.valueOf(
+                                    random.nextBoolean() ? 1 : -1,
+                                    pickOne(random, List.of(term.column().scale() + 1, 45, -40)))))
+                    : term)
         .toList();
   }
 

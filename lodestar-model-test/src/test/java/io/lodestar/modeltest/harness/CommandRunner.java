@@ -49,10 +49,9 @@ public record CommandRunner(String servers, Path scratchDirectory) {
     // Other characters do not survive as process arguments in every native locale.
     boolean isPrintableAscii =
         allArguments.stream().allMatch(argument -> argument.matches("[ -~]*"));
-    // This sets the JVM's default time zone, which concurrent steps depend on.
-    boolean importsParquet = arguments.getLast().endsWith(".parquet");
+
     try {
-      return (drawChance(random, SUBPROCESS_PROBABILITY) && isPrintableAscii) || importsParquet
+      return drawChance(random, SUBPROCESS_PROBABILITY) && isPrintableAscii
           ? runInSubprocess(input, allArguments)
           : runInProcess(input, allArguments);
     } catch (IOException e) {

@@ -1,17 +1,17 @@
 package io.lodestar.modeltest.harness;
 
-import static io.lodestar.modeltest.generator.RandomChoices.drawChance;
-import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Admin;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Column;
 import io.lodestar.modeltest.format.TextFormat;
 import io.lodestar.modeltest.generator.NameGenerator;
 import io.lodestar.modeltest.generator.OperationGenerator;
+import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.generator.SchemaGenerator;
 import io.lodestar.modeltest.generator.TableShape;
 import io.lodestar.modeltest.model.ModelColumn;
@@ -32,11 +32,23 @@ public record RandomTable(
     OperationGenerator operations,
     Map<ClientRole, Table> handles) {
 
-  /** Draws a table, and creates it through the Java client or the command line. */
   public static RandomTable create(ModelCluster cluster, long seed, Random random) {
     TableShape shape = TableShape.ofSeed(seed);
     ModelSchema schema = SchemaGenerator.drawSchema(random, shape);
     String name = NameGenerator.drawTableName(random, seed);
+    createEmptyTable(cluster, random, name, schema);
+    return new RandomTable(
+        cluster,
+        seed,
+        name,
+        new TableModel(schema),
+        new OperationGenerator(random, schema, shape),
+        openHandles(cluster, name));
+  }
+
+  /** Creates a table through the Java client or the command line. */
+  public static void createEmptyTable(
+      ModelCluster cluster, Random random, String name, ModelSchema schema) {
     String columns = schema.columns().stream().map(ModelColumn::toString).collect(joining(", "));
     if (random.nextBoolean()) {
       cluster
@@ -65,21 +77,17 @@ public record RandomTable(
                   "--bucket-key=" + ModelColumn.joinNames(schema.getBucketKey()),
                   "--buckets=" + schema.bucketCount()));
     }
-    return new RandomTable(
-        cluster,
-        seed,
-        name,
-        new TableModel(schema),
-        new OperationGenerator(random, schema, shape),
-        openHandles(cluster, name));
   }
 
-  /** Restores this table under a new name, whole or as of a random time. */
+  /**
+   * Restores this table under a new name, with a random option. Its newest bases must be at its
+   * tiered offsets.
+   */
   public RandomTable restoreCopy(Random random) {
     String copyName = "restored_" + seed;
-    // The time of a change, so that the copy has at least that one.
-    Instant asOf =
-        drawChance(random, 0.7) ? pickOne(random, model.listAllChanges()).timestamp() : null;
+    Instant asOf = random.nextBoolean() ? QueryGenerator.drawTime(random, model) : null;
+    TableModel copy =
+        model.copyUpTo(asOf == null ? model.getEndOffsets() : model.findOffsetsAfter(asOf));
     if (random.nextBoolean()) {
       cluster.getClient(ClientRole.ADMIN).getAdmin().restoreTable(copyName, name, asOf, 0);
     } else {
@@ -87,13 +95,23 @@ public record RandomTable(
           new ArrayList<>(List.of("table", "restore", copyName, "--from=" + name));
       if (asOf != null) {
         arguments.add("--as-of=" + TextFormat.formatTime(random, asOf));
+      } else if (random.nextBoolean()) {
+        arguments.add("--skip-old-history");
+        copy.expireChangesBelow(model.getTieredOffsets());
       }
       runCommand(random, arguments);
     }
-    TableModel copy =
-        model.copyUpTo(asOf == null ? model.getEndOffsets() : model.findOffsetsAfter(asOf));
     return new RandomTable(
         cluster, seed, copyName, copy, operations, openHandles(cluster, copyName));
+  }
+
+  /** Sets a short retention until the existing changes have expired. */
+  public void expireAllChanges() {
+    Admin admin = cluster.getClient(ClientRole.ADMIN).getAdmin();
+    admin.setTableOptionsAndExpireHistory(name, Map.of("retention", "1s"));
+    new StorageInspector(this).waitUntilAllExpired();
+    admin.setTableOptions(name, Map.of("retention", "forever"));
+    model.expireChangesBelow(model.getEndOffsets());
   }
 
   public void addRandomColumn(Random random) {

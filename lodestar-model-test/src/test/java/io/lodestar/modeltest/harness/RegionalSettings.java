@@ -30,6 +30,11 @@ public record RegionalSettings(ZoneId zone, Locale locale) {
     Locale.setDefault(locale);
   }
 
+  public RegionalSettings withAsciiDigits() {
+    return new RegionalSettings(
+        zone, new Locale.Builder().setLocale(locale).setUnicodeLocaleKeyword("nu", "latn").build());
+  }
+
   public List<String> toJvmOptions() {
     return List.of(
         "-Duser.timezone=" + zone,

@@ -17,13 +17,10 @@ import java.util.function.ToLongFunction;
 
 /** Reports where a table's changes are stored. */
 public record StorageInspector(RandomTable table) {
-  public Map<Integer, Long> fetchTieredOffsets() {
-    return fetchOffsets(BucketStatus::tieredOffset);
-  }
 
   /** Checks that the changes below {@code offsets} are only cold, and the others only hot. */
   public void assertColdBoundary(Map<Integer, Long> offsets) {
-    assertThat(fetchTieredOffsets()).as("tiered offsets").isEqualTo(offsets);
+    assertThat(fetchOffsets(BucketStatus::tieredOffset)).as("tiered offsets").isEqualTo(offsets);
     assertThat(fetchOffsets(BucketStatus::hotStartOffset))
         .as("hot start offsets")
         .isEqualTo(offsets);
@@ -57,6 +54,11 @@ public record StorageInspector(RandomTable table) {
                   Maps.toMap(
                       endOffsets.keySet(), bucket -> head.baseSummaries().get(bucket).endOffset()));
         });
+  }
+
+  public void waitUntilAllExpired() {
+    Polling.waitUntil(
+        "all changes have expired", ModelCluster.TIMEOUT, () -> readHead().segments().isEmpty());
   }
 
   private Head readHead() {

@@ -41,7 +41,7 @@ public final class IcebergCatalog implements Closeable {
     return List.of(
         new IcebergRelation(
             table.name() + "_changelog",
-            Relation.ofChangelog(model, model.getStartOffsets(), model.getTieredOffsets())),
+            Relation.ofChangelog(model, model.getEarliestOffsets(), model.getTieredOffsets())),
         new IcebergRelation(
             snapshotName, Relation.ofSnapshot(model, fetchEndOffsets(snapshotName))));
   }

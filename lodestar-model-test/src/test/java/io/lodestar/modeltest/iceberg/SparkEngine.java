@@ -3,6 +3,7 @@ package io.lodestar.modeltest.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lodestar.modeltest.format.TextFormat;
+import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ByteString;
@@ -40,6 +41,13 @@ public final class SparkEngine implements SqlEngine, Closeable {
     relations.add(
         new IcebergRelation(
             table.name(), Relation.ofRows(table.model(), table.model().getTieredOffsets())));
+    Instant time = QueryGenerator.drawTime(random, table.model());
+    Map<Integer, Long> offsets = table.model().findOffsetsAfter(time);
+    if (offsets.keySet().stream()
+        .allMatch(bucket -> offsets.get(bucket) <= table.model().getTieredOffsets().get(bucket))) {
+      relations.add(
+          new IcebergRelation(table.name() + "@" + time, Relation.ofRows(table.model(), offsets)));
+    }
     relations.forEach(
         relation ->
             RelationChecks.checkRandomQuery(

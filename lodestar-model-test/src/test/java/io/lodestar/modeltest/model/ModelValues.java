@@ -23,6 +23,9 @@ public final class ModelValues {
   /** Text and bytes are ordered as unsigned bytes. NaN equals itself and exceeds every number. */
   @SuppressWarnings("unchecked")
   public static int compareValues(Object left, Object right) {
+    if (right instanceof BigDecimal operand) {
+      return new BigDecimal(left.toString()).compareTo(operand);
+    }
     return switch (left) {
       case String text ->
           Arrays.compareUnsigned(text.getBytes(UTF_8), ((String) right).getBytes(UTF_8));

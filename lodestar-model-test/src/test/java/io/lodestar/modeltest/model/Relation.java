@@ -50,7 +50,7 @@ public record Relation(List<ModelColumn> columns, List<Map<String, Object>> rows
 
     List<Map<String, Object>> rows = new ArrayList<>();
     Map<Map<String, Object>, Long> versions = new HashMap<>();
-    for (ModelChange change : model.listChanges(model.getStartOffsets(), endOffsets)) {
+    for (ModelChange change : model.listChangesBelow(endOffsets)) {
       Long previousOffset =
           versions.put(
               schema.extractKey(change.getRow()), change.after() == null ? null : change.offset());

@@ -17,12 +17,14 @@ public final class TableModel {
   private final List<List<ModelChange>> logs = new ArrayList<>();
   private final Map<Map<String, Object>, ModelChange> lastChanges = new HashMap<>();
   private ModelSchema schema;
+  private Map<Integer, Long> earliestOffsets;
   private Map<Integer, Long> tieredOffsets;
 
   public TableModel(ModelSchema schema) {
     this.schema = schema;
     schema.listBuckets().forEach(_ -> logs.add(new ArrayList<>()));
-    tieredOffsets = getStartOffsets();
+    earliestOffsets = getEndOffsets();
+    tieredOffsets = earliestOffsets;
   }
 
   public ModelSchema getSchema() {
@@ -52,8 +54,12 @@ public final class TableModel {
     log.set(index, log.get(index).withTimestamp(timestamp));
   }
 
-  public Map<Integer, Long> getStartOffsets() {
-    return computeOffsets(_ -> 0);
+  public Map<Integer, Long> getEarliestOffsets() {
+    return earliestOffsets;
+  }
+
+  public void expireChangesBelow(Map<Integer, Long> offsets) {
+    earliestOffsets = offsets;
   }
 
   public Map<Integer, Long> getEndOffsets() {
@@ -92,14 +98,19 @@ public final class TableModel {
     return changes;
   }
 
-  public List<ModelChange> listAllChanges() {
-    return listChanges(getStartOffsets(), getEndOffsets());
+  public List<ModelChange> listRetainedChanges() {
+    return listChanges(getEarliestOffsets(), getEndOffsets());
+  }
+
+  /** Returns the changes of the buckets in {@code endOffsets}, expired ones included. */
+  public List<ModelChange> listChangesBelow(Map<Integer, Long> endOffsets) {
+    return listChanges(Maps.transformValues(endOffsets, _ -> 0L), endOffsets);
   }
 
   /** Replays the buckets in {@code endOffsets}, and returns each live row as an insert. */
   public List<ModelChange> computeSnapshot(Map<Integer, Long> endOffsets) {
     Map<Map<String, Object>, ModelChange> rows = new LinkedHashMap<>();
-    for (ModelChange change : listChanges(Maps.transformValues(endOffsets, _ -> 0L), endOffsets)) {
+    for (ModelChange change : listChangesBelow(endOffsets)) {
       Map<String, Object> key = schema.extractKey(change.getRow());
       // Removing first keeps the rows in version order.
       rows.remove(key);
@@ -113,7 +124,8 @@ public final class TableModel {
   /** Returns a restored copy: the newest schema and the changes below {@code endOffsets}. */
   public TableModel copyUpTo(Map<Integer, Long> endOffsets) {
     var copy = new TableModel(schema);
-    listChanges(getStartOffsets(), endOffsets).forEach(copy::appendChange);
+    listChangesBelow(endOffsets).forEach(copy::appendChange);
+    copy.expireChangesBelow(earliestOffsets);
     copy.markAllTiered();
     return copy;
   }

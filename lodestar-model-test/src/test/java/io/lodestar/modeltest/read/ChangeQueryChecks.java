@@ -99,7 +99,7 @@ public final class ChangeQueryChecks {
         : pickOne(
             random,
             List.of(
-                new Start("earliest", model.listAllChanges()),
+                new Start("earliest", model.listRetainedChanges()),
                 new Start("snapshot", model.computeSnapshot(endOffsets)),
                 new Start(
                     TextFormat.formatTime(random, time),

@@ -36,7 +36,11 @@ public final class ScanChecks {
       Selection selection =
           QueryGenerator.drawSelection(
               random, Relation.ofRows(table.model(), position.endOffsets()));
-      return new ScanCase(selection, selection.columns().equals(table.getColumns()), position);
+      return new ScanCase(
+          new Selection(
+              selection.columns(), QueryGenerator.perturbOperands(random, selection.filter())),
+          selection.columns().equals(table.getColumns()),
+          position);
     }
 
     void assertRows(RandomTable table, List<Map<String, Object>> actual) {

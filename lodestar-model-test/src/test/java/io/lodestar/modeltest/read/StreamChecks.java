@@ -9,6 +9,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ClientRole;
 import io.lodestar.modeltest.harness.RandomTable;
@@ -74,7 +75,7 @@ public final class StreamChecks {
         while (actual.size() < maxChangeCount && !stream.isFinished()) {
           mode.readNext(stream, columns, actual);
         }
-        position = new StreamStart.AtOffsets(stream.getPositions());
+        position = new StreamStart.AtOffsets(TablePosition.parse(stream.getPositions().toString()));
       }
     }
     assertSameChanges(mode + " of " + options, expected, actual);
@@ -83,13 +84,13 @@ public final class StreamChecks {
   private static Start drawStart(TableModel model, Random random) {
     Instant time = QueryGenerator.drawTime(random, model);
     Map<Integer, Long> offsets =
-        QueryGenerator.drawOffsets(random, model.getStartOffsets(), model.getEndOffsets());
+        QueryGenerator.drawOffsets(random, model.getEarliestOffsets(), model.getEndOffsets());
     return drawChance(random, 0.05)
         ? new Start(StreamStart.LATEST, model.getEndOffsets())
         : pickOne(
             random,
             List.of(
-                new Start(StreamStart.EARLIEST, model.getStartOffsets()),
+                new Start(StreamStart.EARLIEST, model.getEarliestOffsets()),
                 new Start(new StreamStart.AtTime(time), model.findOffsetsAt(time)),
                 new Start(new StreamStart.AtOffsets(offsets), offsets)));
   }

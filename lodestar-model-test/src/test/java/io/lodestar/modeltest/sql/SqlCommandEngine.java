@@ -43,7 +43,7 @@ public record SqlCommandEngine(RandomTable table, Random random) implements SqlE
             : engine.formatCall("_changelog_since", time),
         Relation.ofChangelog(
             model,
-            time == null ? model.getStartOffsets() : model.findOffsetsAt(time),
+            time == null ? model.getEarliestOffsets() : model.findOffsetsAt(time),
             model.getEndOffsets()));
   }
 

@@ -29,7 +29,7 @@ public final class RandomWriter {
     Map<Integer, Long> initialOffsets = table.model().getEndOffsets();
     try (var follower = new ChangeFollower(table)) {
       if (TableShape.ofSeed(table.seed()) == TableShape.MANY_ROWS
-          && table.model().listAllChanges().isEmpty()) {
+          && table.model().listChangesBelow(initialOffsets).isEmpty()) {
         submitRandomWrites(table, random, WriteInterface.JAVA_PIPELINED, BULK_WRITE_COUNT);
         follower.verifyNewChanges("the bulk write");
       }
