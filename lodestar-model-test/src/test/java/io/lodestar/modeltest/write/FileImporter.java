@@ -55,7 +55,10 @@ final class FileImporter {
         Files.createTempDirectory(table.cluster().getDirectory(), "import")
             .resolve("rows." + extension);
     switch (extension) {
-      case "csv" -> Files.writeString(file, CsvFormat.formatRows(columns, rows));
+      case "csv" -> {
+        Files.writeString(file, CsvFormat.formatRows(columns, rows));
+        arguments.add("--apostrophes=keep");
+      }
       case "jsonl" -> Files.writeString(file, JsonFormat.formatLines(rows));
       default -> ParquetFormat.writeRows(file, columns, rows, random.nextBoolean());
     }
