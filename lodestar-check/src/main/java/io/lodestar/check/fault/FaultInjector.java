@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -65,6 +66,8 @@ public final class FaultInjector {
         !order.isEmpty() && (round == 0 || log.getNanos() < deadlineNanos);
         round++) {
       Collections.shuffle(order, random);
+      // New idempotency keys have unknown outcomes after a loss, so it ends its round.
+      order.sort(Comparator.comparing(FaultKind.LOSE_NODE::equals));
       for (FaultKind kind : order) {
         if (round == 0 || log.getNanos() < deadlineNanos) {
           injectFault(kind);
