@@ -37,6 +37,8 @@ Eviction raises a floor, so forgetting can only cause a refusal. One global vers
 A drop could wait for tiering, but would then fail during a blob outage. It returns after the fences instead, and the replicas stay until they are tiered.
 The seven days start only then, and count the controller's monotonic age.
 
+One run on three local nodes, with 4,000 buckets and 20,000 rows: `table drop` took 1.4 s, and a `table restore` right after it 4.3 s, with the command's startup.
+
 ## What the simulator finds
 
 Seeds that end in 40 to 47, from 40 upwards. With nothing reverted, 0 of 600 fail.
