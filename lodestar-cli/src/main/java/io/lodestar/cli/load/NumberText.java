@@ -57,11 +57,6 @@ final class NumberText {
     }
   }
 
-  /** Returns the ASCII form of a full-width {@code character}, and any other unchanged. */
-  static char toAscii(char character) {
-    return character >= '！' && character <= '～' ? (char) (character - '！' + '!') : character;
-  }
-
   /** Returns the plain form of {@code text}, or the text itself if it is no number. */
   String normalize(Column column, String text) {
     String signed = normalizeSymbols(text);
@@ -167,8 +162,7 @@ final class NumberText {
     String ascii = text.replace('\u2212', '-');
     for (int index = 0; index < text.length(); index++) {
       char next = ascii.charAt(index);
-      if (toAscii(next) != next) {
-        ascii = ascii.replace(next, toAscii(next));
+      if (next >= '！' && next <= '～') { ascii = ascii.replace(next, (char) (next - '！' + '!'));
       }
     }
     if (ascii.startsWith("(") && ascii.endsWith(")")) {

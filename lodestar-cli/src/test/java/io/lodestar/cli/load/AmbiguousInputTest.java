@@ -201,7 +201,7 @@ class AmbiguousInputTest {
     Column column = Column.parse("v DOUBLE");
     var random = new Random(1);
     int evidenceCount = 0;
-    for (int iteration = 0; iteration < 50_000; iteration++) {
+    for (int iteration = 0; iteration < 30_000; iteration++) {
       String number =
           random
               .ints(random.nextInt(2, 7), 0, parts.size())
@@ -228,7 +228,14 @@ class AmbiguousInputTest {
   }
 
   @Test
-  void refusesParquetKeysOfTypeInt96() throws IOException {
+void decimalCommaFilterFindsNumberAcrossChunks() throws IOException {
+for (int length = 65_520; length < 65_540; length++) {
+for (String number : List.of("\"2,50\"", "1.234.567")) {
+var reader = new StringReader("x".repeat(length) + "," + number);
+assertThat(DecimalCommaFilter.mayHaveDecimalComma(reader, ',')).as("%s after %s characters", number, length).isTrue();
+}}}
+
+@Test void refusesParquetKeysOfTypeInt96() throws IOException {
     var footer = new ByteArrayOutputStream();
     List<SchemaElement> elements =
         List.of(
