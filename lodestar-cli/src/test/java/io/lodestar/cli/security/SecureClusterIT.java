@@ -1,5 +1,7 @@
 package io.lodestar.cli.security;
 
+import java.util.TreeMap;
+import io.lodestar.core.history.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -269,7 +271,14 @@ class SecureClusterIT {
   }
 
   @Test
-  void httpEnforcesSamePermissions() {
+void planExpiresWithTheCredentialsThatObtainedIt() {
+CliRun.run("", "certs", "issue", "brief", "--token", "--validity=10m", "--grant=read:orders", "--dir=" + certificates).expectExitCode(0);
+
+assertThat(fetchPlanLifetime("reader")).isEqualTo(Duration.ofHours(1));
+assertThat(fetchPlanLifetime("brief")).isBetween(Duration.ofMinutes(5), Duration.ofMinutes(10));
+}
+
+@Test void httpEnforcesSamePermissions() {
     assertThat(sendHttp("reader", "orders/lookup", KEY)).startsWith("200 {\"row\":{\"id\":1}");
     assertThat(sendHttp("reader", "orders/changes", null)).startsWith("200").contains("insert");
     assertThat(sendHttp("reader", "orders/write", UPSERT)).startsWith("403");
@@ -358,7 +367,15 @@ class SecureClusterIT {
     return Credentials.load(certificates.resolve(caller));
   }
 
-  private static Lodestar connect(String caller) {
+  private static Duration fetchPlanLifetime(String caller) {
+try (Lodestar client = connect(caller)) {
+var table = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
+var request = new HistoryRpcs.PlanRequest(table, List.of(new OffsetRange(0, 0, 1)), 1, new TreeMap<>());
+return Duration.ofMillis(client.getContext().call(HistoryRpcs.PLAN_CHANGES, request).join().lifetimeMillis());
+}
+}
+
+private static Lodestar connect(String caller) {
     return connect(caller, Duration.ofSeconds(30));
   }
 

@@ -81,8 +81,8 @@ class S3BlobStoreTest extends BlobStoreContract {
       List<String> locations =
           Stream.generate(() -> spread.signLocation("a", Duration.ofMinutes(1))).limit(2).toList();
 
-      assertThat(locations)
-          .map(location -> URI.create(location).getHost())
+      assertThat(locations).allMatch(location -> location.contains("X-Amz-Expires=60&"));
+assertThat(locations).map(location -> URI.create(location).getHost())
           .containsOnly("127.0.0.1", "localhost");
       assertThat(locations)
           .allSatisfy(

@@ -70,14 +70,16 @@ final class PlanHandler {
 
   private CompletableFuture<HistoryPlan> createPlan(
       TableReference table, RpcContext context, Function<Planner, HistoryPlan> planning) {
-    // A presigned URL must not outlive the credentials that obtained it.
+    return readHistory(table, context, index -> planning.apply(Planner.createSigning(index, computeUrlLifetime(context))));
+}
+
+/** A presigned URL must not outlive the credentials that obtained it. */
+private Duration computeUrlLifetime(RpcContext context) {
     Instant now = Timestamps.toInstant(service.getNode().controlLoop().getCurrentTimeMicros());
-    Duration lifetime =
-        Comparators.max(
+    return Comparators.max(
             MIN_URL_LIFETIME,
             context.caller().limitToExpiry(now, service.getOptions().planLifetime()));
-    return readHistory(
-        table, context, index -> planning.apply(Planner.createSigning(index, lifetime)));
+    
   }
 
   private <R> CompletableFuture<R> readHistory(
