@@ -21,9 +21,13 @@ final class DecimalCommaFilter {
     String text = "\n";
     for (int count = 0; count >= 0; ) {
       count = reader.read(buffer);
-      text = text.substring(Math.max(0, text.length() - MAX_FIELD_LENGTH - 1)) + (count < 0 ? "\n" : new String(buffer, 0, count));
+      text =
+          text.substring(Math.max(0, text.length() - MAX_FIELD_LENGTH - 1))
+              + (count < 0 ? "\n" : new String(buffer, 0, count));
       // An escape can stand for any character.
-      if (Stream.of("\\", "，", "．", "＇").anyMatch(text::contains) || hasGroupingPoint(text) || hasCommaField(text, delimiter)) {
+      if (Stream.of("\\", "，", "．", "＇").anyMatch(text::contains)
+          || hasGroupingPoint(text)
+          || hasCommaField(text, delimiter)) {
         return true;
       }
     }
@@ -31,7 +35,9 @@ final class DecimalCommaFilter {
   }
 
   private static boolean hasGroupingPoint(String text) {
-    for (int index = text.indexOf('.'); index >= 0 && index + 4 < text.length(); index = text.indexOf('.', index + 1)) {
+    for (int index = text.indexOf('.');
+        index >= 0 && index + 4 < text.length();
+        index = text.indexOf('.', index + 1)) {
       char next = text.charAt(index + 4);
       if ((next == '.' || NumberText.NEUTRAL_GROUP_SEPARATORS.indexOf(next) >= 0)
           && text.substring(index + 1, index + 4).chars().allMatch(Character::isDigit)) {
@@ -47,7 +53,9 @@ final class DecimalCommaFilter {
     String boundaries = delimiter == ',' ? "\"" : "\"\r\n" + delimiter;
     for (int index = text.indexOf(anchor); index >= 0; index = text.indexOf(anchor, index + 1)) {
       int start = index;
-      while (start >= 0 && boundaries.indexOf(text.charAt(start)) < 0 && index - start < MAX_FIELD_LENGTH) {
+      while (start >= 0
+          && boundaries.indexOf(text.charAt(start)) < 0
+          && index - start < MAX_FIELD_LENGTH) {
         start--;
       }
       if (start >= 0 && isCommaNumber(text, start + 1, boundaries)) {

@@ -162,7 +162,8 @@ final class NumberText {
     String ascii = text.replace('\u2212', '-');
     for (int index = 0; index < text.length(); index++) {
       char next = ascii.charAt(index);
-      if (next >= '！' && next <= '～') { ascii = ascii.replace(next, (char) (next - '！' + '!'));
+      if (next >= '！' && next <= '～') {
+        ascii = ascii.replace(next, (char) (next - '！' + '!'));
       }
     }
     if (ascii.startsWith("(") && ascii.endsWith(")")) {

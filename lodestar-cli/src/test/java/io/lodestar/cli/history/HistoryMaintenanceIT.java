@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -169,27 +170,30 @@ class HistoryMaintenanceIT {
       model.awaitColdOnly();
       String root = "http://" + cluster.getNode(1).getHttpAddress() + "/iceberg/v1/namespaces/";
       Map<String, String> expectedBodies =
-          Map.of(
-              "GET default/tables",
-              "open_snapshot",
-              "GET default/tables/open_changelog",
-              "lodestar.end-offsets",
-              "GET default/views/open",
-              "LEFT ANTI JOIN",
-              "GET default/views/open@yesterday",
-              "invalid time 'yesterday'",
-              "GET default/views/open@2200-01-01",
-              "in the future",
-              "GET default/tables/open",
-              "NoSuchTableException",
-              "GET default/tables/open_changelog@999999",
-              "NoSuchTableException",
-              "GET default/views/open_changelog",
-              "NoSuchViewException",
-              "GET other/tables",
-              "NoSuchNamespaceException",
-              "DELETE default/tables/open_changelog",
-              "read-only");
+          new TreeMap<>(
+              Map.of(
+                  "GET default/tables",
+                  "open_changelog",
+                  "GET default/tables/open_changelog",
+                  "lodestar.end-offsets",
+                  "GET default/views/open",
+                  "LEFT ANTI JOIN",
+                  "GET default/views/open@yesterday",
+                  "invalid time 'yesterday'",
+                  "GET default/views/open@2200-01-01",
+                  "in the future",
+                  "GET default/tables/open",
+                  "NoSuchTableException",
+                  "GET default/tables/open_changelog@999999",
+                  "NoSuchTableException",
+                  "GET default/views/open_changelog",
+                  "NoSuchViewException",
+                  "GET other/tables",
+                  "NoSuchNamespaceException",
+                  "DELETE default/tables/open_changelog",
+                  "read-only"));
+      expectedBodies.put("GET default/views/open@tiered", "LEFT ANTI JOIN");
+      expectedBodies.put("GET default/tables/open_changelog@tiered", "lodestar.end-offsets");
       for (Map.Entry<String, String> expected : expectedBodies.entrySet()) {
         String[] parts = expected.getKey().split(" ", 2);
         HttpRequest request =
@@ -198,7 +202,8 @@ class HistoryMaintenanceIT {
                 .build();
         assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
             .as(expected.getKey())
-            .contains(expected.getValue());
+            .contains(expected.getValue())
+            .doesNotContain("\"name\":\"open_snapshot\"");
       }
     }
   }

@@ -129,7 +129,7 @@ class IcebergReadersIT {
         verifySnapshot(scanWithPyIceberg("stock_snapshot"), inspector);
         assertThat(scanWithPyIceberg("stock_changelog", "_bucket == 1 and _offset < 10"))
             .hasSize(10);
-        assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(2);
+        assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(1);
         verifyAggregates(spark, "stock_snapshot");
         verifyAggregates(spark, "stock_changelog");
         verifyOlderRows(spark, beforeBases);

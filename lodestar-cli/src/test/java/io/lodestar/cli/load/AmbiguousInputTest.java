@@ -228,14 +228,19 @@ class AmbiguousInputTest {
   }
 
   @Test
-void decimalCommaFilterFindsNumberAcrossChunks() throws IOException {
-for (int length = 65_520; length < 65_540; length++) {
-for (String number : List.of("\"2,50\"", "1.234.567")) {
-var reader = new StringReader("x".repeat(length) + "," + number);
-assertThat(DecimalCommaFilter.mayHaveDecimalComma(reader, ',')).as("%s after %s characters", number, length).isTrue();
-}}}
+  void decimalCommaFilterFindsNumberAcrossChunks() throws IOException {
+    for (int length = 65_520; length < 65_540; length++) {
+      for (String number : List.of("\"2,50\"", "1.234.567")) {
+        var reader = new StringReader("x".repeat(length) + "," + number);
+        assertThat(DecimalCommaFilter.mayHaveDecimalComma(reader, ','))
+            .as("%s after %s characters", number, length)
+            .isTrue();
+      }
+    }
+  }
 
-@Test void refusesParquetKeysOfTypeInt96() throws IOException {
+  @Test
+  void refusesParquetKeysOfTypeInt96() throws IOException {
     var footer = new ByteArrayOutputStream();
     List<SchemaElement> elements =
         List.of(

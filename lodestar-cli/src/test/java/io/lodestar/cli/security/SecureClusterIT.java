@@ -1,7 +1,5 @@
 package io.lodestar.cli.security;
 
-import java.util.TreeMap;
-import io.lodestar.core.history.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +18,7 @@ import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.net.TlsContexts;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -41,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -271,14 +271,24 @@ class SecureClusterIT {
   }
 
   @Test
-void planExpiresWithTheCredentialsThatObtainedIt() {
-CliRun.run("", "certs", "issue", "brief", "--token", "--validity=10m", "--grant=read:orders", "--dir=" + certificates).expectExitCode(0);
+  void planExpiresWithTheCredentialsThatObtainedIt() {
+    CliRun.run(
+            "",
+            "certs",
+            "issue",
+            "brief",
+            "--token",
+            "--validity=10m",
+            "--grant=read:orders",
+            "--dir=" + certificates)
+        .expectExitCode(0);
 
-assertThat(fetchPlanLifetime("reader")).isEqualTo(Duration.ofHours(1));
-assertThat(fetchPlanLifetime("brief")).isBetween(Duration.ofMinutes(5), Duration.ofMinutes(10));
-}
+    assertThat(fetchPlanLifetime("reader")).isEqualTo(Duration.ofHours(1));
+    assertThat(fetchPlanLifetime("brief")).isBetween(Duration.ofMinutes(5), Duration.ofMinutes(10));
+  }
 
-@Test void httpEnforcesSamePermissions() {
+  @Test
+  void httpEnforcesSamePermissions() {
     assertThat(sendHttp("reader", "orders/lookup", KEY)).startsWith("200 {\"row\":{\"id\":1}");
     assertThat(sendHttp("reader", "orders/changes", null)).startsWith("200").contains("insert");
     assertThat(sendHttp("reader", "orders/write", UPSERT)).startsWith("403");
@@ -368,14 +378,16 @@ assertThat(fetchPlanLifetime("brief")).isBetween(Duration.ofMinutes(5), Duration
   }
 
   private static Duration fetchPlanLifetime(String caller) {
-try (Lodestar client = connect(caller)) {
-var table = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
-var request = new HistoryRpcs.PlanRequest(table, List.of(new OffsetRange(0, 0, 1)), 1, new TreeMap<>());
-return Duration.ofMillis(client.getContext().call(HistoryRpcs.PLAN_CHANGES, request).join().lifetimeMillis());
-}
-}
+    try (Lodestar client = connect(caller)) {
+      var table = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
+      var request =
+          new HistoryRpcs.PlanRequest(table, List.of(new OffsetRange(0, 0, 1)), 1, new TreeMap<>());
+      return Duration.ofMillis(
+          client.getContext().call(HistoryRpcs.PLAN_CHANGES, request).join().lifetimeMillis());
+    }
+  }
 
-private static Lodestar connect(String caller) {
+  private static Lodestar connect(String caller) {
     return connect(caller, Duration.ofSeconds(30));
   }
 

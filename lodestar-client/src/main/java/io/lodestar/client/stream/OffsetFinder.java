@@ -1,5 +1,7 @@
 package io.lodestar.client.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -84,6 +86,28 @@ public final class OffsetFinder {
       List<Integer> buckets, long timestampMicros) {
     return queryAll(buckets, OffsetKind.AS_OF_TIME, timestampMicros)
         .thenCompose(answers -> searchHistory(answers, timestampMicros + 1));
+  }
+
+  /**
+   * Returns the buckets that have a change before {@code timestampMicros} at or above their offset
+   * in {@code tieredOffsets}. It reads no history.
+   */
+  public CompletableFuture<List<Integer>> findLaggingBuckets(
+      Map<Integer, Long> tieredOffsets, long timestampMicros) {
+    Function<SortedMap<Integer, BucketOffsets>, List<Integer>> selectUntiered =
+        answers ->
+            answers.values().stream()
+                .filter(
+                    answer ->
+                        answer.outcome() == Outcome.FOUND
+                            && answer.offset() > requireNonNull(tieredOffsets.get(answer.bucket())))
+                .map(BucketOffsets::bucket)
+                .toList();
+    // Unlike an end offset, a time needs verified clocks and may need a disk read.
+    return queryAll(List.copyOf(tieredOffsets.keySet()), OffsetKind.END, 0)
+        .thenApply(selectUntiered)
+        .thenCompose(buckets -> queryAll(buckets, OffsetKind.AT_TIME, timestampMicros))
+        .thenApply(selectUntiered);
   }
 
   private CompletableFuture<SortedMap<Integer, BucketOffsets>> queryAll(

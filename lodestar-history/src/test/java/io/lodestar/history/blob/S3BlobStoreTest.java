@@ -82,7 +82,8 @@ class S3BlobStoreTest extends BlobStoreContract {
           Stream.generate(() -> spread.signLocation("a", Duration.ofMinutes(1))).limit(2).toList();
 
       assertThat(locations).allMatch(location -> location.contains("X-Amz-Expires=60&"));
-assertThat(locations).map(location -> URI.create(location).getHost())
+      assertThat(locations)
+          .map(location -> URI.create(location).getHost())
           .containsOnly("127.0.0.1", "localhost");
       assertThat(locations)
           .allSatisfy(

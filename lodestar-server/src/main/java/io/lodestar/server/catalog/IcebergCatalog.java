@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
@@ -38,14 +39,17 @@ import org.jspecify.annotations.Nullable;
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
  * each table NAME, the tables {@code NAME_changelog} and {@code NAME_snapshot} and the view {@code
  * NAME}. The suffix {@code @SEQUENCE} gives a table as of that commit, and {@code @TIME} the view
- * as of that time. A caller sees only the tables that it may read.
+ * as of that time. Without a suffix, both are refused while history lags; {@code @tiered} skips
+ * that check. A caller sees only the tables that it may read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
+  private static final String TIERED_SUFFIX = "@tiered";
   private static final Pattern TABLE_SYNTAX =
-      Pattern.compile("(\\w+)_(changelog|snapshot|bases)(?:@(\\d{1,12})(?:@([-0-9a-f]{36}))?)?");
+      Pattern.compile(
+          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12})(?:@([-0-9a-f]{36}))?)?");
   private static final Pattern VIEW_SYNTAX = Pattern.compile("(\\w+)(?:@([^@]+))?");
   private static final List<String> ENDPOINTS =
       List.of(
@@ -107,15 +111,13 @@ public final class IcebergCatalog implements HttpHandler {
         return Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
       }
       if (rest.size() <= 2 && rest.getFirst().equals("tables")) {
+        // Listed, the table of bases would be mistaken for the current rows.
         return rest.size() == 1
-            ? listIdentifiers(
-                call, List.of(TableKind.CHANGELOG.getSuffix(), TableKind.SNAPSHOT.getSuffix()))
+            ? listIdentifiers(call, TableKind.CHANGELOG.getSuffix())
             : loadTable(call, rest.getLast());
       }
       if (rest.size() <= 2 && rest.getFirst().equals("views")) {
-        return rest.size() == 1
-            ? listIdentifiers(call, List.of(""))
-            : loadView(call, rest.getLast());
+        return rest.size() == 1 ? listIdentifiers(call, "") : loadView(call, rest.getLast());
       }
     }
     throw new CatalogException(404, "NotFoundException", "unknown path /" + String.join("/", path));
@@ -133,14 +135,12 @@ public final class IcebergCatalog implements HttpHandler {
     return defaults;
   }
 
-  private Object listIdentifiers(HttpCall call, List<String> suffixes) {
+  private Object listIdentifiers(HttpCall call, String suffix) {
     List<Object> identifiers = new ArrayList<>();
     for (TableInfo table : node.metadata().get().listLiveTables()) {
       String name = table.name();
       if (call.getCaller().hasPermission(Permission.READ, name)) {
-        suffixes.forEach(
-            suffix ->
-                identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name + suffix)));
+        identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name + suffix));
       }
     }
     return Map.of("identifiers", identifiers);
@@ -159,6 +159,9 @@ public final class IcebergCatalog implements HttpHandler {
                       ? reader.openIndex(table)
                       : reader.findIndex(table, Long.parseLong(sequence)));
       if (index != null) {
+        if (kind == TableKind.CHANGELOG) {
+          checkLag(name, table, index);
+        }
         long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
         return createResponse(
             index,
@@ -183,13 +186,41 @@ public final class IcebergCatalog implements HttpHandler {
       throw new CatalogException(404, "NoSuchViewException", "View does not exist: " + name);
     }
     AsOfPosition position =
-        parts.group(2) == null ? null : AsOfPosition.resolve(client.get(), table, parts.group(2));
+        parts.group(2) == null || name.endsWith(TIERED_SUFFIX)
+            ? null
+            : AsOfPosition.resolve(client.get(), table, parts.group(2));
     RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
+    checkLag(name, table, index);
     RowsView view = position == null ? RowsView.ofTieredRows(index) : position.createView(index);
     return createResponse(
         index,
         TableKind.CHANGELOG,
         view.createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis()));
+  }
+
+  private void checkLag(String name, TableInfo table, RangeIndex index) {
+    if (name.contains("@")) {
+      return;
+    }
+    try {
+      TableContext context = client.get().openTable(table.name()).getContext();
+      if (!context.getInfo().uuid().equals(table.uuid())) {
+        throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
+      }
+      context
+          .getClient()
+          .await(
+              () ->
+                  LagCheck.verifyLag(
+                      context,
+                      index.getHead().tiered(),
+                      node.config().get(Settings.TIERING_INTERVAL),
+                      node.clock().readTime().micros()));
+    } catch (LodestarException e) {
+      throw CatalogException.newUnavailable(
+          "'%s' may be stale: %s; '%s' has what is tiered"
+              .formatted(name, e.getMessage(), name + TIERED_SUFFIX));
+    }
   }
 
   /** The location only identifies the version: readers take the metadata from the response. */

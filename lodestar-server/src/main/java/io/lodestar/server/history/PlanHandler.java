@@ -70,16 +70,17 @@ final class PlanHandler {
 
   private CompletableFuture<HistoryPlan> createPlan(
       TableReference table, RpcContext context, Function<Planner, HistoryPlan> planning) {
-    return readHistory(table, context, index -> planning.apply(Planner.createSigning(index, computeUrlLifetime(context))));
-}
+    return readHistory(
+        table,
+        context,
+        index -> planning.apply(Planner.createSigning(index, computeUrlLifetime(context))));
+  }
 
-/** A presigned URL must not outlive the credentials that obtained it. */
-private Duration computeUrlLifetime(RpcContext context) {
+  /** A presigned URL must not outlive the credentials that obtained it. */
+  private Duration computeUrlLifetime(RpcContext context) {
     Instant now = Timestamps.toInstant(service.getNode().controlLoop().getCurrentTimeMicros());
     return Comparators.max(
-            MIN_URL_LIFETIME,
-            context.caller().limitToExpiry(now, service.getOptions().planLifetime()));
-    
+        MIN_URL_LIFETIME, context.caller().limitToExpiry(now, service.getOptions().planLifetime()));
   }
 
   private <R> CompletableFuture<R> readHistory(

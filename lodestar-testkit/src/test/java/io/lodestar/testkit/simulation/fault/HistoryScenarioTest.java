@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
 import io.lodestar.client.Lodestar;
@@ -17,6 +18,7 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.server.catalog.LagCheck;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -74,6 +76,21 @@ class HistoryScenarioTest {
   }
 
   private Scenario scenario;
+
+  @Test
+  void lagCheckTellsStalledTieringFromIdleBuckets() {
+    scenario = new Scenario(SEED);
+    scenario.stopLoad();
+    scenario.runMillis(8000);
+    scenario.cluster.getBlobs().setFaultInjector((operation, _) -> operation == Operation.WRITE);
+    scenario.measureWrite();
+    scenario.runMillis(295_000);
+    scenario.await(verifyLag());
+
+    scenario.runMillis(10_000);
+    assertThatThrownBy(() -> scenario.await(verifyLag()))
+        .hasMessageContaining("has untiered changes");
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -341,6 +358,14 @@ class HistoryScenarioTest {
 
   private void setFault(MemoryFileIO.FaultInjector fault) {
     scenario.cluster.getBlobs().setFaultInjector(fault);
+  }
+
+  private CompletableFuture<Void> verifyLag() {
+    return LagCheck.verifyLag(
+        scenario.client.getTable().getContext(),
+        openReader().openIndex(scenario.workload.getTable()).getHead().tiered(),
+        Duration.ofSeconds(30),
+        scenario.client.getTable().getContext().getClient().getLoop().getCurrentTimeMicros());
   }
 
   private HistoryReader openReader() {
