@@ -44,29 +44,9 @@ class LostColumnScenarioTest {
   private SimulatedNode bucketLeader;
   private SimulatedNode survivor;
 
-  @BeforeEach
-  void createTable() {
-    cluster.awaitHealthy();
-    controller = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
-    bucketLeader = cluster.getNode(controller.getId() % 3 + 1);
-    survivor = cluster.getNode(bucketLeader.getId() % 3 + 1);
-    TableSpec spec = TableSpec.of(TABLE_NAME, Schema.parse("id INT", "id")).withBucketCount(1);
-    long groupId =
-        awaitResult(startClient(controller).getAdmin().createTableAsync(spec)).getGroupId(0);
-    simulation.runFor(Duration.ofSeconds(8));
-    cluster.pollUntil(
-        bucketLeader + " leads the bucket",
-        () -> {
-          cluster
-              .findLeader(groupId)
-              .flatMap(node -> node.findReplica(groupId))
-              .ifPresent(replica -> replica.transferLeadership(bucketLeader.getId()));
-          return bucketLeader.findReplica(groupId).orElseThrow().isLeader();
-        });
-  }
-
   @Test
   void newColumnWaitsForColumnThatOnlyHistoryHolds() {
+createTable(3);
     cluster.partitionFromNodes(survivor);
     awaitResult(addColumn(controller, "price INT"));
     awaitResult(writeValue(openTable(controller), "price"));
@@ -82,31 +62,28 @@ class LostColumnScenarioTest {
   }
 
   @Test
-  void newColumnWaitsForColumnThatOnlyLogHolds() {
-    simulation.getNetwork().partition(survivor.getHostName(), List.of(controller.getHostName()));
-    var admin = cluster.startClient(SimulatedCluster.TIMEOUT, controller);
-    admin.client().getAdmin().addColumnAsync(TABLE_NAME, Column.parse("price INT"));
-    simulation.runFor(Duration.ofMillis(100));
-    admin.process().kill();
-    awaitResult(writeValue(openTable(controller), "price"));
-    simulation.runFor(Duration.ofMillis(100));
-    assertThat(
-            survivor
-                .findMetadata()
-                .orElseThrow()
-                .getTable(TABLE_NAME)
-                .info()
-                .schema()
-                .hasColumn("price"))
-        .isFalse();
-    loseMajority();
+  void newColumnWaitsForColumnThatOnlyStoppedReplicaHolds() {
+SimulatedNode replica = cluster.addNode();
+createTable(4);
+cluster.getBlobs().setFaultInjector((_, _) -> true);
+cluster.partitionFromNodes(survivor);
+awaitResult(addColumn(controller, "price INT"));
+awaitResult(writeValue(openTable(controller), "price"));
+replica.kill();
+loseMajority();
+cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
 
-    assertPriceRestored(awaitResult(addColumn(survivor, "weight INT")));
-  }
+CompletableFuture<TableInfo> addition = addColumn(survivor, "weight INT");
+simulation.runFor(Duration.ofSeconds(3));
+replica.start();
+
+assertPriceRestored(awaitResult(addition));
+}
 
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 2", "2, 1"})
   void handleWithLostColumnCannotAccessColumnWithItsIndex(int lostCount, int addedCount) {
+createTable(3);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     cluster.partitionFromNodes(survivor);
     for (int index = 0; index < lostCount; index++) {
@@ -140,6 +117,7 @@ class LostColumnScenarioTest {
 
   @Test
   void leaderThatLacksAddedColumnServesLookups() {
+createTable(3);
     simulation
         .getNetwork()
         .partition(bucketLeader.getHostName(), List.of(controller.getHostName()));
@@ -152,6 +130,26 @@ class LostColumnScenarioTest {
     assertThat(table.getSchema().hasColumn("price")).isTrue();
     assertThat(bucketLeader.listBuckets())
         .noneMatch(bucket -> bucket.getTable().schema().hasColumn("price"));
+  }
+
+  private void createTable(int replicaCount) {
+    cluster.awaitHealthy();
+    controller = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    bucketLeader = cluster.getNode(controller.getId() % 3 + 1);
+    survivor = cluster.getNode(bucketLeader.getId() % 3 + 1);
+    TableSpec spec = TableSpec.of(TABLE_NAME, Schema.parse("id INT", "id")).withBucketCount(1).withReplicaCount(replicaCount);
+    long groupId =
+        awaitResult(startClient(controller).getAdmin().createTableAsync(spec)).getGroupId(0);
+    simulation.runFor(Duration.ofSeconds(8));
+    cluster.pollUntil(
+        bucketLeader + " leads the bucket",
+        () -> {
+          cluster
+              .findLeader(groupId)
+              .flatMap(node -> node.findReplica(groupId))
+              .ifPresent(replica -> replica.transferLeadership(bucketLeader.getId()));
+          return bucketLeader.findReplica(groupId).orElseThrow().isLeader();
+        });
   }
 
   private void assertPriceRestored(TableInfo table) {
@@ -174,17 +172,16 @@ class LostColumnScenarioTest {
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.FAILED_PRECONDITION));
   }
 
-  /** Returns before the recovery of the controller, so that the next call races with it. */
+  
   private void loseMajority() {
     controller.destroy();
     bucketLeader.destroy();
     simulation.getNetwork().resetConnections(survivor.getHostName(), 1);
     simulation.getNetwork().heal();
     awaitResult(declareLost(controller));
-    declareLost(bucketLeader);
+    awaitResult(declareLost(bucketLeader));
   }
 
-  @CanIgnoreReturnValue
   private CompletableFuture<?> declareLost(SimulatedNode node) {
     return startClient(survivor)
         .getContext()
