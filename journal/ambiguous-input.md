@@ -24,8 +24,8 @@ samples, half of them in the CSV parser. The test for a total row had 10%, and w
 ## PostgreSQL's text format
 
 It has no signature, so `DialectDetector` looks for what only one dialect writes, and refuses a file in which doubt changes a value. The
-output of PostgreSQL 18 showed two more forms: hexadecimal bytes, and offsets with seconds. A file without backslashes stays CSV: its empty
-fields may be empty strings, but refusing it would refuse every spreadsheet with an empty cell.
+output of PostgreSQL 18 showed two more forms: hexadecimal bytes, and offsets with seconds. A file without backslashes at first stayed CSV, which made its empty
+strings null. It is now refused, unless it has something that only a spreadsheet writes.
 
 ## Literals
 

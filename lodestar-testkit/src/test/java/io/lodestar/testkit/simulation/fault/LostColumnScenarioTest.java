@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,7 +45,7 @@ class LostColumnScenarioTest {
 
   @Test
   void newColumnWaitsForColumnThatOnlyHistoryHolds() {
-createTable(3);
+    createTable(3);
     cluster.partitionFromNodes(survivor);
     awaitResult(addColumn(controller, "price INT"));
     awaitResult(writeValue(openTable(controller), "price"));
@@ -63,27 +62,27 @@ createTable(3);
 
   @Test
   void newColumnWaitsForColumnThatOnlyStoppedReplicaHolds() {
-SimulatedNode replica = cluster.addNode();
-createTable(4);
-cluster.getBlobs().setFaultInjector((_, _) -> true);
-cluster.partitionFromNodes(survivor);
-awaitResult(addColumn(controller, "price INT"));
-awaitResult(writeValue(openTable(controller), "price"));
-replica.kill();
-loseMajority();
-cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    SimulatedNode replica = cluster.addNode();
+    createTable(4);
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    cluster.partitionFromNodes(survivor);
+    awaitResult(addColumn(controller, "price INT"));
+    awaitResult(writeValue(openTable(controller), "price"));
+    replica.kill();
+    loseMajority();
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
 
-CompletableFuture<TableInfo> addition = addColumn(survivor, "weight INT");
-simulation.runFor(Duration.ofSeconds(3));
-replica.start();
+    CompletableFuture<TableInfo> addition = addColumn(survivor, "weight INT");
+    simulation.runFor(Duration.ofSeconds(3));
+    replica.start();
 
-assertPriceRestored(awaitResult(addition));
-}
+    assertPriceRestored(awaitResult(addition));
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 2", "2, 1"})
   void handleWithLostColumnCannotAccessColumnWithItsIndex(int lostCount, int addedCount) {
-createTable(3);
+    createTable(3);
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     cluster.partitionFromNodes(survivor);
     for (int index = 0; index < lostCount; index++) {
@@ -117,7 +116,7 @@ createTable(3);
 
   @Test
   void leaderThatLacksAddedColumnServesLookups() {
-createTable(3);
+    createTable(3);
     simulation
         .getNetwork()
         .partition(bucketLeader.getHostName(), List.of(controller.getHostName()));
@@ -137,7 +136,10 @@ createTable(3);
     controller = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
     bucketLeader = cluster.getNode(controller.getId() % 3 + 1);
     survivor = cluster.getNode(bucketLeader.getId() % 3 + 1);
-    TableSpec spec = TableSpec.of(TABLE_NAME, Schema.parse("id INT", "id")).withBucketCount(1).withReplicaCount(replicaCount);
+    TableSpec spec =
+        TableSpec.of(TABLE_NAME, Schema.parse("id INT", "id"))
+            .withBucketCount(1)
+            .withReplicaCount(replicaCount);
     long groupId =
         awaitResult(startClient(controller).getAdmin().createTableAsync(spec)).getGroupId(0);
     simulation.runFor(Duration.ofSeconds(8));
@@ -172,7 +174,6 @@ createTable(3);
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.FAILED_PRECONDITION));
   }
 
-  
   private void loseMajority() {
     controller.destroy();
     bucketLeader.destroy();
