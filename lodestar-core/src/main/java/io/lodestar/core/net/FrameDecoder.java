@@ -1,10 +1,12 @@
 package io.lodestar.core.net;
 
+import com.google.common.base.CharMatcher;
 import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +103,7 @@ final class FrameDecoder {
     return complete;
   }
 
-  private boolean readHeader(ByteBuf input) throws DamagedFrameException {
+  private boolean readHeader(ByteBuf input) throws CloseNotice, DamagedFrameException {
     int count = Math.min(input.readableBytes(), headerBytes.capacity() - headerLength);
     input.readBytes(headerBytes.array(), headerLength, count);
     headerLength += count;
@@ -109,10 +111,25 @@ final class FrameDecoder {
       return false;
     }
     signedLength = headerBytes.getInt(0);
+    if (isHandshake) {
+      checkNotText();
+    }
     // With a damaged length, the decoder could wait forever for the end of the body.
     if (!isHandshake && headerBytes.getInt(Integer.BYTES) != ~signedLength) {
       throw new DamagedFrameException("the length of a frame");
     }
     return true;
+  }
+
+  /** No valid length has a printable high byte, so four such bytes are a text protocol's. */
+  private void checkNotText() throws CloseNotice {
+    String text = new String(headerBytes.array(), StandardCharsets.ISO_8859_1);
+    if (CharMatcher.inRange(' ', '~').matchesAllOf(text)) {
+      throw new CloseNotice(
+          "invalid handshake '"
+              + text
+              + "': the peer is not a Lodestar server or client; a node serves HTTP on a separate port",
+          true);
+    }
   }
 }

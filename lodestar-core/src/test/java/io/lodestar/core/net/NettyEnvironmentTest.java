@@ -185,6 +185,21 @@ class NettyEnvironmentTest {
         .hasMessage("no (the server runs release 0.2.0 or earlier)");
   }
 
+  @Test
+  void httpServerIsRefusedPermanently() throws Exception {
+    try (var httpServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var peer = connect(new Address("127.0.0.1", httpServer.getLocalPort()), 0);
+      try (Socket socket = httpServer.accept()) {
+        socket.getOutputStream().write("HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(US_ASCII));
+
+        assertThat(peer.closeCause.get())
+            .hasMessageContainingAll("not a Lodestar server", "'HTTP'")
+            .isInstanceOfSatisfying(
+                HandshakeException.class, refusal -> assertThat(refusal.isPermanent()).isTrue());
+      }
+    }
+  }
+
   /** Damages each byte of an exchange in turn, from the handshake to the end of the frame. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
