@@ -32,6 +32,11 @@ A longer list of request ids would not help: the late attempt may be the first o
 none or the order matters, the metadata version before its first attempt. The controller keeps the version of the last change per name, option set and node.
 Eviction raises a floor, so forgetting can only cause a refusal. One global version would have made all concurrent creations conflict.
 
+The resolution itself can be late. `table drop` through a paused node waited in its handshake, resolved the name after the resume, and dropped the next table.
+Such a client has seen no version, so after a response slower than 20 ms it asks again with the elapsed time, and the leader gives the version before the
+proposals of that period. Wall clocks would refuse a drop right after a create if the client's is behind. So would the times at which a follower
+applied entries, which is why a new leader knows only its own proposals.
+
 ## Retention
 
 A drop could wait for tiering, but would then fail during a blob outage. It returns after the fences instead, and the replicas stay until they are tiered.

@@ -35,9 +35,11 @@ public final class Admin {
   }
 
   private final ClientContext context;
+  private final GenerationResolver generations;
 
   Admin(ClientContext context) {
     this.context = context;
+    generations = new GenerationResolver(context);
   }
 
   @CanIgnoreReturnValue
@@ -233,15 +235,12 @@ public final class Admin {
     applyChange(AdminRpcs.REMOVE_NODE, unused -> new AdminRpcs.RemoveNode(nodeId, true));
   }
 
-  private CompletableFuture<AdminRpcs.Generation> fetchGeneration(String table) {
-    return context.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration(table));
-  }
-
   /** Like a single call, the result fails with a {@link LodestarException} that is not wrapped. */
   private <R> CompletableFuture<R> withGeneration(
       String table, Function<AdminRpcs.Generation, CompletableFuture<R>> change) {
     var result = new CompletableFuture<R>();
-    fetchGeneration(table)
+    generations
+        .resolveName(table)
         .thenCompose(change)
         .whenComplete(
             (response, failure) -> {
@@ -288,6 +287,12 @@ public final class Admin {
             throw new LodestarException(
                 ErrorCode.NOT_FOUND, "table '" + table + "' does not exist");
           }
+          if (generation.createdDuringCall()) {
+            throw new LodestarException(
+                ErrorCode.FAILED_PRECONDITION,
+                "table '%s' with UUID %s was created after this call began; repeat the call if it is meant for that table"
+                    .formatted(table, uuid));
+          }
           return precondition
               .get()
               .thenCompose(
@@ -298,7 +303,7 @@ public final class Admin {
   }
 
   private void changeDrain(int nodeId, boolean cancel) {
-    long version = context.await(() -> fetchGeneration(Grant.ALL_TABLES)).version();
+    long version = context.await(() -> generations.resolveName(Grant.ALL_TABLES)).version();
     applyChange(AdminRpcs.DRAIN_NODE, id -> new AdminRpcs.DrainNode(id, nodeId, cancel, version));
   }
 

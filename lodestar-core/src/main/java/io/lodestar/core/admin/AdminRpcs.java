@@ -33,15 +33,25 @@ public final class AdminRpcs {
 
   public record ProbeBucket(UUID tableUuid, long groupId) {}
 
-  /** {@code table} is a table's name, or {@code *} for a change to a node. */
-  public record GetGeneration(String table) {}
+  /**
+   * Resolves a name for an administration call.
+   *
+   * @param table a table's name, or {@code *} for a change to a node
+   * @param elapsedNanos a lower bound of the time since the call began
+   */
+  public record GetGeneration(String table, long elapsedNanos) {}
 
   /**
-   * What a name referred to at one {@code version} of the metadata.
+   * What a name refers to.
    *
-   * @param tableUuid null if the name was free
+   * @param version the metadata's version when the call began
+   * @param tableUuid null if the name is free
    */
-  public record Generation(long version, @Nullable UUID tableUuid) {}
+  public record Generation(long version, @Nullable UUID tableUuid, boolean createdDuringCall) {
+    public Generation(long version, @Nullable UUID tableUuid) {
+      this(version, tableUuid, /* createdDuringCall= */ false);
+    }
+  }
 
   /** {@code requestId} becomes the table's UUID. */
   public record CreateTable(

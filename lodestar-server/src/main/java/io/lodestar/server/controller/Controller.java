@@ -73,9 +73,7 @@ public final class Controller {
     registerRpc(
         AdminRpcs.GET_GENERATION,
         (current, request) ->
-            replica
-                .confirmLeadership()
-                .thenApply(_ -> current.tables().getGeneration(request.table())));
+            replica.confirmLeadership().thenApply(_ -> current.tables().getGeneration(request)));
     registerRpc(
         AdminRpcs.CREATE_TABLE, (current, request) -> current.tables().createTable(request));
     registerRpc(

@@ -37,6 +37,7 @@ final class Leadership {
   private final ControllerReplica replica;
   private final Executor planningExecutor;
   private final NodeTracker tracker;
+  private final RecentChanges recentChanges = new RecentChanges();
   private final DeltaCache deltas = new DeltaCache();
   private final DeltaDistributor distributor = new DeltaDistributor(deltas);
 
@@ -61,6 +62,12 @@ final class Leadership {
 
   ClusterMetadata getMetadata() {
     return Objects.requireNonNullElseGet(state.findMetadata(), node.metadata());
+  }
+
+  /** Returns the state before the administration calls of the last {@code elapsedNanos}. */
+  RecentChanges.Baseline getBaseline(long elapsedNanos) {
+    return recentChanges.getBaseline(
+        node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());
   }
 
   NodeTracker getTracker() {
@@ -269,6 +276,9 @@ final class Leadership {
   private CompletableFuture<?> commitDelta(
       byte[] delta, ControllerState.@Nullable CompletedRequest request) {
     checkLeading();
+    if (request != null) {
+      recentChanges.recordProposal(node.controlLoop().getNanoTime(), getMetadata());
+    }
     var command = new ControllerState.MetadataCommand(delta, state.getEpoch(), request);
     return replica
         .propose(ControllerState.METADATA_OWNER, Json.encode(command))

@@ -54,15 +54,18 @@ final class TableAdmin {
     modules.forEach(module -> optionValidators.putAll(module.getTableOptions()));
   }
 
-  AdminRpcs.Generation getGeneration(String name) {
-    ClusterMetadata metadata = leadership.getMetadata();
-    return new AdminRpcs.Generation(
-        metadata.version(),
-        metadata.tables().values().stream()
-            .filter(table -> table.holdsName() && table.info().name().equals(name))
-            .map(table -> table.info().uuid())
-            .findAny()
-            .orElse(null));
+  AdminRpcs.Generation getGeneration(AdminRpcs.GetGeneration request) {
+    RecentChanges.Baseline baseline = leadership.getBaseline(request.elapsedNanos());
+    return leadership.getMetadata().tables().values().stream()
+        .filter(TableMetadata::holdsName)
+        .map(TableMetadata::info)
+        .filter(table -> table.name().equals(request.table()))
+        .map(
+            table ->
+                new AdminRpcs.Generation(
+                    baseline.version(), table.uuid(), table.id() > baseline.lastTableId()))
+        .findAny()
+        .orElseGet(() -> new AdminRpcs.Generation(baseline.version(), null));
   }
 
   CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request) {

@@ -181,7 +181,8 @@ class ControllerTest {
   @Test
   void refusesFirstCopyOfDrainThatArrivesAfterItsCancellation() {
     startCluster(1, 4);
-    long version = admin.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration("*")).version();
+    long version =
+        admin.call(AdminRpcs.GET_GENERATION, new AdminRpcs.GetGeneration("*", 0)).version();
     admin.call(AdminRpcs.DRAIN_NODE, new AdminRpcs.DrainNode(new UUID(0, 2), 4, true, version));
 
     assertThatThrownBy(

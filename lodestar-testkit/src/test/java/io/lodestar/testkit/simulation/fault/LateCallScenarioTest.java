@@ -14,6 +14,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Administration calls whose attempts arrive after their caller has given up and gone on. */
+/** Administration calls whose attempts arrive after later calls have completed. */
 class LateCallScenarioTest {
   private static final String NAME = "stock";
   private static final TableSpec SPEC =
@@ -75,6 +76,46 @@ class LateCallScenarioTest {
   }
 
   @Test
+  void callsThatWaitForAPausedNodeLeaveTheNextTableAlone() {
+    await(admin.createTableAsync(SPEC));
+    SimulatedNode pausedNode = cluster.getNode(3);
+    Admin waitingAdmin = pauseNode(pausedNode);
+    var calls =
+        List.of(
+            waitingAdmin.addColumnAsync(NAME, Column.parse("note STRING")),
+            waitingAdmin.setTableOptionsAndExpireHistoryAsync(NAME, Map.of("retention", "1d")),
+            waitingAdmin.dropTableAsync(NAME),
+            waitingAdmin.dropAndPurgeTableAsync(NAME),
+            waitingAdmin.restoreTableAsync("copy", NAME, null, 0));
+    await(admin.dropTableAsync(NAME));
+    TableInfo expected = await(admin.createTableAsync(SPEC.withReplicaCount(2)));
+    pausedNode.getProcess().resume();
+
+    assertThat(listTablesAfterDelay()).containsExactly(expected);
+    assertThat(calls)
+        .allSatisfy(
+            call -> assertThatThrownBy(() -> await(call)).hasMessageContaining("this call began"));
+  }
+
+  @Test
+  void callsThatWaitForAPausedNodeDoNotUndoLaterCalls() {
+    await(admin.createTableAsync(TableSpec.of("other", SPEC.toSchema()).withBucketCount(1)));
+    SimulatedNode pausedNode = cluster.getNode(3);
+    Admin waitingAdmin = pauseNode(pausedNode);
+    waitingAdmin.createTableAsync(SPEC.withReplicaCount(2));
+    waitingAdmin.setTableOptionsAsync("other", Map.of("retention", "1d"));
+    var independentCall = waitingAdmin.addColumnAsync("other", Column.parse("note STRING"));
+    await(admin.createTableAsync(SPEC.withReplicaCount(2)));
+    await(admin.dropTableAsync(NAME));
+    await(admin.setTableOptionsAsync("other", Map.of("retention", "90d")));
+    pausedNode.getProcess().resume();
+
+    TableInfo expected = await(independentCall);
+    assertThat(expected.options()).containsEntry("retention", "90d");
+    assertThat(listTablesAfterDelay()).containsExactly(expected);
+  }
+
+  @Test
   void loserOfConcurrentCreationsLearnsThatTheTableExists() {
     var both =
         CompletableFuture.allOf(
@@ -82,6 +123,18 @@ class LateCallScenarioTest {
 
     assertThatThrownBy(() -> await(both)).hasMessageContaining("already exists");
     assertThat(await(admin.listTablesAsync())).hasSize(1);
+  }
+
+  /** Returns a client that reaches only the paused {@code node}. */
+  private Admin pauseNode(SimulatedNode node) {
+    node.getProcess().pause();
+    SimulatedClient client = cluster.startClient(SimulatedCluster.TIMEOUT, node);
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (other.getId() != node.getId()) {
+        simulation.getNetwork().block(client.hostName(), other.getHostName());
+      }
+    }
+    return client.client().getAdmin();
   }
 
   private void startLateCall(Function<Admin, CompletableFuture<TableInfo>> call) {
