@@ -6,6 +6,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,13 +17,13 @@ final class RestoreTableCommand extends NamedTableSubcommand {
       names = "--from",
       paramLabel = "SOURCE",
       description = "The name or UUID of the table to copy. Default: NAME.")
-  String source = "";
+  @Nullable String source;
 
   @Option(
       names = "--as-of",
       paramLabel = "TIME",
       description = "Leaves out later changes. Default: restore all.")
-  String asOf = "";
+  @Nullable String asOf;
 
   @Option(
       names = "--replicas",
@@ -33,7 +34,7 @@ final class RestoreTableCommand extends NamedTableSubcommand {
   @Option(
       names = "--tiered-only",
       description =
-          "Leaves out a live source's untiered changes, so that its buckets need no leader.")
+          "Leaves out the untiered changes of a source that is unavailable or in another cluster.")
   boolean tieredOnly;
 
   @Option(
@@ -44,8 +45,8 @@ final class RestoreTableCommand extends NamedTableSubcommand {
 
   @Override
   List<TableInfo> execute(Lodestar client) {
-    String sourceTable = source.isEmpty() ? name : source;
-    Instant time = asOf.isEmpty() ? null : Timestamps.parse(asOf);
+    String sourceTable = source == null ? name : source;
+    Instant time = asOf == null ? null : Timestamps.parseArgument(asOf);
     var options = new RestoreOptions(time, replicaCount, tieredOnly, skipsOldHistory);
     return List.of(client.getAdmin().restoreTable(name, sourceTable, options));
   }

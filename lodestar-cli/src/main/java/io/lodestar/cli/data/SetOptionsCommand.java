@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code lodestar table set}. */
 @Command(name = "set", description = "Sets table options. An empty value removes its option.")
@@ -26,8 +24,6 @@ final class SetOptionsCommand extends NamedTableSubcommand {
 
   @Option(names = "--yes", description = "Confirms a retention that expires existing history.")
   boolean confirmed;
-
-  @Spec CommandSpec spec = CommandSpec.create();
 
   @Override
   List<TableInfo> execute(Lodestar client) {

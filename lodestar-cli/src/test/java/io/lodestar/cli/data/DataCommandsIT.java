@@ -38,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The data commands against three server processes. JSON is written with backticks for quotes. */
 @Timeout(180)
@@ -77,6 +79,23 @@ class DataCommandsIT {
     assertThat(confirmed.err()).contains("2 of its 2 changes");
     assertThat(confirmed.out()).contains("1s");
     run("", "table", "set", "aging", "retention=1001ms").expectExitCode(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      table restore copy --as-of=NOW | invalid time 'NOW'
+      table restore copy --as-of= | invalid time ''
+      table restore copy --as-of=+999999999-01-01 | invalid time '+999999999-01-01'
+      table restore copy --from= | invalid table name ''
+      table restore copy --from=no-such | invalid table name 'no-such'
+      table set copy retention=9d retention=1d | option 'retention' is repeated
+      table create copy --columns=id --primary-key=id --buckets=1 --option=retention=9d --option=retention=1d | option 'retention' is repeated
+      """)
+  void invalidTableArgumentIsNamed(String commandLine, String expectedError) {
+    assertThat(run("", commandLine.split(" ")).expectExitCode(2).err()).contains(expectedError);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,7 +50,8 @@ class DropIT {
                   .out())
           .contains("second");
       assertThat(runCommand("table list-dropped").getField("uuid")).containsExactly(oldUuid);
-      runCommand("table restore old --replicas=2 --from=" + oldUuid).expectExitCode(0);
+      runCommand("table restore old --replicas=2 --from=" + oldUuid + " --as-of=" + Instant.now())
+          .expectExitCode(0);
       assertThat(runCommand("scan old").getField("note")).containsExactly("first");
 
       cluster.getProxies().healPartitions();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.RestoreOptions;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.ProcessCluster;
@@ -141,6 +142,14 @@ class HistoryFaultIT {
       assertThatThrownBy(() -> admin.restoreTable("copy", "absent", null, 0))
           .hasMessageContaining("no history of a table 'absent'");
       admin.restoreTable("earlier", "stock", earlierTime, 0);
+      Instant timeAfterLoss = Instant.now();
+      assertThatThrownBy(() -> admin.restoreTable("tiered", "stock", timeAfterLoss, 0))
+          .hasMessageContainingAll("may lack changes", "--tiered-only");
+      admin.restoreTable(
+          "tiered",
+          "stock",
+          new RestoreOptions(
+              timeAfterLoss, 0, /* tieredOnly= */ true, /* skipsOldHistory= */ false));
       TableInfo restored = admin.restoreTable("stock", "stock", null, 0);
       assertThat(restored.uuid()).isNotEqualTo(original.getTable().getInfo().uuid());
       assertThatThrownBy(() -> admin.restoreTable("stock", "stock", null, 0))

@@ -78,7 +78,7 @@ public record ChangeQuery(
       return StreamStart.LATEST;
     }
     if (Positions.isTime(from)) {
-      return new StreamStart.AtTime(Positions.parseTime(from));
+      return new StreamStart.AtTime(Timestamps.parseArgument(from));
     }
     TablePosition position =
         Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time");

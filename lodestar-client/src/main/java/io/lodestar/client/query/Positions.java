@@ -3,9 +3,6 @@ package io.lodestar.client.query;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.client.stream.TablePosition;
-import io.lodestar.core.row.Timestamps;
-import java.time.DateTimeException;
-import java.time.Instant;
 import java.util.regex.Pattern;
 
 /** Parses a position in a table: a time, or offsets written {@code BUCKET:OFFSET,...}. */
@@ -17,15 +14,6 @@ final class Positions {
 
   static boolean isTime(String text) {
     return TIME_START.matcher(text).lookingAt();
-  }
-
-  static Instant parseTime(String text) {
-    try {
-      return Timestamps.parse(text);
-    } catch (DateTimeException e) {
-      throw new IllegalArgumentException(
-          "invalid time '" + text + "'; expected ISO 8601, such as 2027-01-31T12:00:00Z", e);
-    }
   }
 
   /** {@code alternatives} lists the other forms that the caller accepts, for the error message. */

@@ -10,6 +10,7 @@ import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import java.util.List;
 import java.util.function.Consumer;
@@ -55,7 +56,7 @@ public record ScanQuery(
       return scan.plan();
     }
     if (Positions.isTime(asOf)) {
-      return scan.asOfTime(Positions.parseTime(asOf)).plan();
+      return scan.asOfTime(Timestamps.parseArgument(asOf)).plan();
     }
     TablePosition lastOffsets = Positions.parseOffsets(asOf, "an ISO 8601 time");
     return scan.asOfEndOffsets(

@@ -1,6 +1,7 @@
 package io.lodestar.core.row;
 
 import com.google.common.math.IntMath;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -41,6 +42,18 @@ public final class Timestamps {
         DateTimeFormatter.ISO_DATE_TIME.parseBest(
             iso.indexOf(':') < 0 ? iso + "T00:00" : iso, Instant::from, LocalDateTime::from);
     return time instanceof LocalDateTime local ? local.toInstant(ZoneOffset.UTC) : (Instant) time;
+  }
+
+  /** Like {@link #parse}, but an invalid or out-of-range time is an illegal argument. */
+  public static Instant parseArgument(String text) {
+    try {
+      Instant time = parse(text);
+      long unused = toMicros(time);
+      return time;
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "invalid time '" + text + "'; expected ISO 8601, such as 2027-01-31T12:00:00Z", e);
+    }
   }
 
   /**

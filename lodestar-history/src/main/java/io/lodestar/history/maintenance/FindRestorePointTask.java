@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Column;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.metadata.Base;
@@ -26,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +46,11 @@ public record FindRestorePointTask(
     implements MaintenanceTask {
   /** Returns the UUID that {@code source} gives, or null if it is a name. */
   public static @Nullable UUID parseUuid(String source) {
-    return source.contains("-") ? UUID.fromString(source) : null;
+    if (CharMatcher.is('-').countIn(source) == 4) {
+      return UUID.fromString(source);
+    }
+    Column.checkName("table", source);
+    return null;
   }
 
   @Override
@@ -65,10 +72,15 @@ public record FindRestorePointTask(
           endOffsets[bucket],
           minEndOffset);
     }
+    long[] tieredOffsets = commit.head().tiered().offsets();
+    boolean hasLaterChanges =
+        IntStream.range(0, endOffsets.length)
+            .allMatch(bucket -> endOffsets[bucket] < tieredOffsets[bucket]);
     return new Result(
         List.of(),
         List.of(),
-        new RestorePoint(table, commit.headName(), endOffsets, /* skipsOldHistory= */ false));
+        new RestorePoint(
+            table, commit.headName(), endOffsets, hasLaterChanges, /* skipsOldHistory= */ false));
   }
 
   private Commit findSource(HistoryReader reader) {
@@ -86,7 +98,7 @@ public record FindRestorePointTask(
         !candidates.isEmpty(), "%s has no history of a table '%s'", store.getBlobStore(), source);
     checkArgument(
         candidates.size() == 1,
-        "several tables are named '%s'; give the UUID of one of them: %s",
+        "several tables are named '%s'; give the UUID of one of them as the source (--from): %s",
         source,
         Lists.transform(candidates, candidate -> describeCandidate(candidate.head())));
     return candidates.getFirst();

@@ -9,12 +9,18 @@ import io.lodestar.history.plan.RangeIndex;
  * What a restore copies: the changes of a stored {@code head} below {@code endOffsets}.
  *
  * @param table the source's definition, from any cluster
+ * @param hasLaterChanges whether the head has a change beyond each end offset, which proves that no
+ *     earlier one is untiered
  * @param skipsOldHistory whether each bucket starts at its newest base up to its end offset
  */
 public record RestorePoint(
-    TableInfo table, String head, long[] endOffsets, boolean skipsOldHistory) {
+    TableInfo table,
+    String head,
+    long[] endOffsets,
+    boolean hasLaterChanges,
+    boolean skipsOldHistory) {
   public RestorePoint withoutOldHistory() {
-    return new RestorePoint(table, head, endOffsets, /* skipsOldHistory= */ true);
+    return new RestorePoint(table, head, endOffsets, hasLaterChanges, /* skipsOldHistory= */ true);
   }
 
   public RangeIndex openIndex(HistoryStore store) {

@@ -9,7 +9,6 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.plan.RangeIndex;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Map;
 
@@ -21,15 +20,15 @@ record AsOfPosition(long timestampMicros, long[] endOffsets) {
    */
   static AsOfPosition resolve(Lodestar client, TableInfo table, String time) {
     try {
-      Instant instant = Timestamps.parse(time);
+      Instant instant = Timestamps.parseArgument(time);
       Table opened = client.openTable(table.name());
       if (!opened.getInfo().uuid().equals(table.uuid())) {
         throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
       }
       Map<Integer, Long> offsets = opened.newScan().asOfTime(instant).plan().getEndOffsets();
       return new AsOfPosition(Timestamps.toMicros(instant), Longs.toArray(offsets.values()));
-    } catch (DateTimeException | ArithmeticException | IllegalArgumentException e) {
-      throw CatalogException.newBadRequest("invalid time '" + time + "': " + e.getMessage());
+    } catch (IllegalArgumentException e) {
+      throw CatalogException.newBadRequest(e.getMessage());
     } catch (LodestarException e) {
       throw e.getCode() == ErrorCode.INVALID_ARGUMENT
               || e.getCode() == ErrorCode.FAILED_PRECONDITION

@@ -8,6 +8,7 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -133,11 +134,26 @@ final class TableRestorer {
                 dispatcher.submitTask(
                     new FindRestorePointTask(
                         source, request.maxTimestampMicros(), endOffsets, context.getTimeMicros())))
-        .thenApply(result -> requireNonNull(result.restorePoint()))
+        .thenApply(result -> checkComplete(request, requireNonNull(result.restorePoint())))
         .thenCompose(
             point ->
                 copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, uuid)
                     .thenCompose(_ -> createTable(request, point.table(), uuid)));
+  }
+
+  /** Refuses a time up to which another cluster may not have tiered its table. */
+  private RestorePoint checkComplete(RestoreTable request, RestorePoint point) {
+    boolean isComplete =
+        request.endOffsets() != null
+            || point.hasLaterChanges()
+            || context.getState().getRetainedTables().containsKey(point.table().uuid());
+    if (!isComplete && !request.tieredOnly() && request.maxTimestampMicros() != Long.MAX_VALUE) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "table %s is not in this cluster, and its history may lack changes up to %s; to restore those that were tiered, use --tiered-only"
+              .formatted(point.table().uuid(), Timestamps.toInstant(request.maxTimestampMicros())));
+    }
+    return point;
   }
 
   private CompletableFuture<Empty> copyHistory(RestorePoint point, UUID uuid) {
