@@ -124,7 +124,8 @@ public final class FaultInjector {
             proxies.blockTraffic(outsideId, insideId);
           }
         }
-        sleepRandomly(8000);
+        // Long enough for the majority to drop a table and create it again.
+        sleepRandomly(15_000);
       }
       case BLOCK_ONE_WAY -> {
         List<Integer> ends =

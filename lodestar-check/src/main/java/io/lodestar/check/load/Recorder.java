@@ -170,6 +170,7 @@ public final class Recorder implements AutoCloseable {
     startLoop("retention", 500, retentionProbe::writeAndSample);
     startLoop("reused name admin", 500, reusedNameAdmin::makeNextCall);
     reusedNameClients.forEach(user -> startLoop("reused name", 400, user::useTable));
+    reusedNameClients.forEach(user -> startLoop("reused name", 400, user::writeOverHttp));
     List<Runnable> commands = new ArrayList<>(reads.listCommandReads(command));
     commands.addFirst(this::addColumn);
 

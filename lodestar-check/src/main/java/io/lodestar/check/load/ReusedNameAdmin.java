@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, drops, restores and alters tables of one name through random nodes. Not thread-safe. */
 final class ReusedNameAdmin implements AutoCloseable {
-  private static final int BUCKET_COUNT = 3;
+  private static final int BUCKET_COUNT = 6;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DELAYED_REQUEST_TIMEOUT = Duration.ofMillis(500);
 

@@ -29,12 +29,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Uses the tables of {@link ReusedNameAdmin} through one node. Not thread-safe. */
 final class ReusedNameClient implements AutoCloseable {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Enough to reach most buckets, of which a partition may leave only one serving. */
+  private static final int CONCURRENT_INSERT_COUNT = 12;
 
   private final EventLog log;
   private final RecordingClient client;
@@ -68,13 +73,18 @@ final class ReusedNameClient implements AutoCloseable {
         source == null ? null : UUID.fromString(source));
   }
 
-  /** Writes through the old handle, over HTTP and through a new client, and sometimes scans. */
+  /** Unlike the other methods, this may run on any thread. */
+  void writeOverHttp() {
+    tryRequest(() -> submitInsert(http, null).join());
+  }
+
+  /** Writes through the old handle and through a new client, and sometimes scans. */
   void useTable() {
     JavaEndpoint handle = oldHandle;
     if (handle != null) {
-      tryRequest(() -> insertRow(handle, getUuid(handle)));
+      tryRequest(() -> insertRows(handle));
     }
-    tryRequest(() -> insertRow(http, null));
+
     tryRequest(this::useNewHandle);
   }
 
@@ -96,7 +106,7 @@ final class ReusedNameClient implements AutoCloseable {
     try (var _ = unusedHandle) {
       Table table = handle.getTable();
       log.addEvent(describeTable(server, startNanos, log.getNanos(), table.getInfo()));
-      insertRow(handle, getUuid(handle));
+      insertRows(handle);
       TablePosition position = savedPosition;
       if (position != null && !getUuid(handle).equals(position.getTableUuid())) {
         savedPosition = null;
@@ -108,15 +118,29 @@ final class ReusedNameClient implements AutoCloseable {
     }
   }
 
-  private void insertRow(Endpoint endpoint, @Nullable UUID tableUuid) {
+  private void insertRows(JavaEndpoint handle) {
+    CompletableFuture.allOf(
+            Stream.generate(() -> submitInsert(handle, getUuid(handle)))
+                .limit(CONCURRENT_INSERT_COUNT)
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private CompletableFuture<?> submitInsert(Endpoint endpoint, @Nullable UUID tableUuid) {
     long writeId = client.allocateId();
     var insert =
         new Operation(Operation.Kind.UPSERT, new Key(writeId, 0), 0, Operation.Condition.NONE, 0);
     long startNanos = log.getNanos();
-    if (endpoint.submitWrite(writeId, List.of(insert), null).join().isEvaluated()) {
-      log.addEvent(
-          new TableWrite(endpoint.getName(), startNanos, log.getNanos(), tableUuid, writeId));
-    }
+    return endpoint
+        .submitWrite(writeId, List.of(insert), null)
+        .thenAccept(
+            outcome -> {
+              if (outcome.isEvaluated()) {
+                log.addEvent(
+                    new TableWrite(
+                        endpoint.getName(), startNanos, log.getNanos(), tableUuid, writeId));
+              }
+            });
   }
 
   private void scanRows(Table table, long startNanos) {
