@@ -90,7 +90,8 @@ public record FindRestorePointTask(
     List<Commit> candidates = new ArrayList<>();
     for (UUID uuid : uuids) {
       Marker marker = reader.findMarker(uuid);
-      if (marker != null) {
+      // The reader remembers the last marker of a table that has been purged since.
+      if (marker != null && store.getTable(uuid).findLatestSequence() > 0) {
         candidates.add(new Commit(marker.head(), store.getTable(uuid).readHead(marker.head())));
       }
     }

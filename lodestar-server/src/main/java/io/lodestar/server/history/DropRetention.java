@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.Caller;
 import io.lodestar.history.maintenance.FindRestorePointTask;
+import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerContext;
@@ -125,11 +126,21 @@ final class DropRetention {
             });
   }
 
+  /** A purge discards the untiered changes, and a node may still have cached an earlier commit. */
+  RestorePoint checkNotPurged(RestorePoint point) {
+    if (context.getState().getDroppedTables().containsKey(point.table().uuid())) {
+      throw new RpcException(
+          RpcError.INVALID_ARGUMENT,
+          "table " + point.table().uuid() + " was purged, and has no history");
+    }
+    return point;
+  }
+
   private List<DroppedTable> describeTables() {
     List<DroppedTable> tables = new ArrayList<>();
     for (TableMetadata table : controller.getMetadata().tables().values()) {
       TableDrop drop = table.drop();
-      if (drop != null && !(drop.purge() && drop.fenced())) {
+      if (drop != null && !drop.purge()) {
         var state = drop.fenced() ? DroppedTable.State.TIERING : DroppedTable.State.FENCING;
         tables.add(
             new DroppedTable(

@@ -134,7 +134,8 @@ final class TableRestorer {
                 dispatcher.submitTask(
                     new FindRestorePointTask(
                         source, request.maxTimestampMicros(), endOffsets, context.getTimeMicros())))
-        .thenApply(result -> checkComplete(request, requireNonNull(result.restorePoint())))
+        .thenApply(result -> drops.checkNotPurged(requireNonNull(result.restorePoint())))
+        .thenApply(point -> checkComplete(request, point))
         .thenCompose(
             point ->
                 copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, uuid)

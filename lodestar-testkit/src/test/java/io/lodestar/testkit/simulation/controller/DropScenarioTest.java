@@ -68,7 +68,7 @@ class DropScenarioTest {
             .filter(key -> !writes.get((int) key).isCompletedExceptionally())
             .toArray();
     assertThat(acknowledgedKeys).isNotEmpty();
-    assertThat(listStates()).containsExactly(DroppedTable.State.FENCING);
+    assertThat(listStates()).isEqualTo(purge ? List.of() : List.of(DroppedTable.State.FENCING));
 
     simulation.getNetwork().heal();
     awaitRemoval(table);
@@ -327,6 +327,26 @@ class DropScenarioTest {
     admin.await(api.dropAndPurgeTableAsync(NAME));
 
     awaitRemoval(table);
+  }
+
+  /** The nodes have cached the table's first commit, which has no rows and needs no file. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void purgedTableIsNotRestoredFromCachedMetadata(int delaySeconds) {
+    startCluster(3, Map.of("tiering.interval", "30s", "history.plan-lifetime", "20s"));
+    Table table = admin.createTable(NAME, 1);
+    simulation.runFor(Duration.ofSeconds(20));
+    for (SimulatedNode node : cluster.getNodes()) {
+      admin.await(
+          startClient(node.getId())
+              .getContext()
+              .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo())));
+    }
+    admin.await(writeKey(table, 1));
+    admin.await(api.dropAndPurgeTableAsync(NAME));
+    simulation.runFor(Duration.ofSeconds(delaySeconds));
+
+    assertThatThrownBy(() -> restoreTable(table)).hasMessageContaining("no history");
   }
 
   private void startCluster(int nodeCount, Map<String, String> settings) {
