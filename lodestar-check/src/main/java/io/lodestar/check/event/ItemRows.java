@@ -6,9 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.Row;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.simulation.check.PromiseViolation;
-import io.lodestar.testkit.simulation.cluster.DerivedColumns;
-import io.lodestar.testkit.simulation.cluster.RandomItemSchema;
+import io.lodestar.testkit.schema.DerivedColumns;
+import io.lodestar.testkit.schema.RandomItemSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -84,11 +83,10 @@ public final class ItemRows {
                 "column %s was never written: %s",
                 column,
                 row));
-    try {
-      DerivedColumns.checkRow(row);
-    } catch (PromiseViolation e) {
-      throw new IllegalStateException(e);
-    }
+    checkState(
+        DerivedColumns.recomputeRow(row).equals(row),
+        "a derived column was not written with its source: %s",
+        row);
     return new Item(
         new Key(getLong(row, "owner"), getLong(row, "item")),
         getLong(row, "write_id"),

@@ -13,10 +13,12 @@ import io.lodestar.client.Write;
 import io.lodestar.client.stream.Change;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.schema.DerivedColumns;
 import io.lodestar.testkit.simulation.check.Item;
 import io.lodestar.testkit.simulation.check.ItemChange;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.check.PromiseViolation;
 import io.lodestar.testkit.simulation.check.VersionedItem;
 import java.util.List;
 import java.util.stream.Stream;
@@ -82,7 +84,9 @@ final class ItemTable {
   }
 
   static Item toItem(Row row) {
-    DerivedColumns.checkRow(row);
+    if (!DerivedColumns.recomputeRow(row).equals(row)) {
+      throw new PromiseViolation("row %s was written as %s", row, DerivedColumns.recomputeRow(row));
+    }
     // The untyped getter does not validate the long strings again.
     return new Item(
         requireNonNull(row.getValue(WRITE_ID)),

@@ -12,6 +12,7 @@ import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.schema.RandomItemSchema;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -61,7 +62,7 @@ public final class Workload {
     this(cluster, ItemTable.PLAIN_SCHEMA, bucketCount, replicaCount);
   }
 
-  /** Creates the table with a schema from {@link RandomItemSchema}. */
+  /** Creates the table with a schema from {@link #drawSchema}. */
   public Workload(SimulatedCluster cluster, Schema schema, int bucketCount, int replicaCount) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
@@ -78,6 +79,11 @@ public final class Workload {
                         .withReplicaCount(replicaCount)));
     auditor = new RecordingClient(simulation, client, table, history);
     scanner = new HistoryScanner(simulation, table, history);
+  }
+
+  /** Draws a variant of the simulated table's schema. */
+  public static Schema drawSchema(RandomGenerator random) {
+    return RandomItemSchema.drawVariant(ItemTable.PLAIN_SCHEMA, ItemTable.ASSIGNED_COLUMNS, random);
   }
 
   public ClientHistory getHistory() {

@@ -3,7 +3,6 @@ package io.lodestar.testkit.simulation.fault;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
-import io.lodestar.testkit.simulation.cluster.RandomItemSchema;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -118,8 +117,7 @@ public final class RandomRun {
       workload = loss.createTableWithoutLaggingNode();
     } else {
       workload =
-          new Workload(
-              cluster, RandomItemSchema.drawSchema(random), random.nextInt(1, 5), replicaCount);
+          new Workload(cluster, Workload.drawSchema(random), random.nextInt(1, 5), replicaCount);
       cluster.awaitHealthy();
     }
     FaultSchedule faults;

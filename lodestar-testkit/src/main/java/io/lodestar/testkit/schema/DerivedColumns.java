@@ -1,18 +1,16 @@
-package io.lodestar.testkit.simulation.cluster;
+package io.lodestar.testkit.schema;
 
 import io.lodestar.client.Row;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.simulation.check.PromiseViolation;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -61,17 +59,15 @@ public final class DerivedColumns {
     return Row.copyOf(values);
   }
 
-  /** Throws unless each derived column of {@code row} matches its source. */
-  public static void checkRow(Row row) {
-    Map<String, @Nullable Object> values = row.toMap();
-    values.forEach(
+  /** Returns {@code row} with each of its derived columns computed again from its source. */
+  public static Row recomputeRow(Row row) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>(row.toMap());
+    values.replaceAll(
         (name, value) -> {
           String source = findSource(name);
-          if (source != null && !Objects.deepEquals(value, deriveValue(name, values.get(source)))) {
-            throw new PromiseViolation(
-                "column %s was not written with this %s: %s", name, source, row);
-          }
+          return source == null ? value : deriveValue(name, values.get(source));
         });
+    return Row.copyOf(values);
   }
 
   private static @Nullable String findSource(String name) {

@@ -1,4 +1,4 @@
-package io.lodestar.testkit.simulation.cluster;
+package io.lodestar.testkit.schema;
 
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -19,11 +19,6 @@ public final class RandomItemSchema {
           DataType.ofDecimal(38, 10));
 
   private RandomItemSchema() {}
-
-  /** Draws a variant of the simulated table's schema. */
-  public static Schema drawSchema(RandomGenerator random) {
-    return drawVariant(ItemTable.PLAIN_SCHEMA, ItemTable.ASSIGNED_COLUMNS, random);
-  }
 
   /**
    * Draws other numeric types for the BIGINT columns, adds {@link DerivedColumns} to the bucket

@@ -1,0 +1,2 @@
+/** Generates random schemas and their rows. */
+package io.lodestar.testkit.schema;
