@@ -15,6 +15,7 @@ scale or availability are not listed.
 | `INT96` keys | Distinct keys could merge. | Refused, like other nanosecond keys |
 | The Iceberg view is "normally under a minute old" | It could be any age while tiering stalled. | Refused beyond five minutes; `@tiered` opts in. |
 | `NAME_snapshot` is "not the current rows" | An engine without views listed it as the only table of rows. | Unlisted; it loads by its documented name. |
+| An interrupted restore's directory stays | No purge erased that copy of the rows. | The attempt that succeeds deletes it. |
 | Presigned URLs end with the credential | Untested, and computed before a queue | Tested, and computed after it |
 | A client's writes apply in order | Not so with idempotency keys, as the Javadoc said | The guarantee is corrected. |
 
@@ -29,6 +30,7 @@ scale or availability are not listed.
 | Bare offsets; `changes --reader` before a longer pipeline | The product cannot see their table, or their consumer. |
 | No consistent cut across buckets; a majority of wrong clocks | By design; no better source of time exists. |
 | A restore from a lost cluster lacks its untiered changes | They exist nowhere. |
+| The copy of a restore that is interrupted and never succeeds stays | A delayed call may still create its table, so deleting it could lose data. |
 | A restore's source is deleted by hand | Only the operator knows that its cluster is gone. |
 | A revoked caller's presigned URLs work until they expire | S3 cannot revoke one URL. They cover only files that the caller was allowed to fetch. |
 | Revocation needs a restart; no encryption at rest; a secret in `--set` is briefly visible; engines bypass grants | Each needs an operator's action, or access that the operator granted. |
@@ -60,4 +62,5 @@ Dry runs of the file of `bin/time-import`, alternately on an overloaded machine,
 | A state machine over every character | 7.8, 7.0, 8.8 | 9.5, 10.0, 10.6 |
 | `indexOf` for points, quotes and commas | 8.5, 8.2, 7.9 | 8.7, 9.6, 8.2 |
 
+`bin/time-import` itself gave 268k, 309k and 321k rows/s for 0.2.0, and 258k, 205k and 299k now, at a load average above 100 on 32 cores.
 A file with backslashes, or with text such as an IP address, still takes the second pass.

@@ -49,7 +49,11 @@ public final class HistoryStore {
   /** Returns the tables that are registered as {@code tableName}, by any cluster. */
   public List<UUID> findTables(String tableName) {
     Column.checkName("table", tableName);
-    String directory = NAME_DIRECTORY + "/" + tableName;
+    return listUuids(NAME_DIRECTORY + "/" + tableName);
+  }
+
+  /** Returns the names of those objects in {@code directory} that are UUIDs. */
+  public List<UUID> listUuids(String directory) {
     List<UUID> tableUuids = new ArrayList<>();
     for (String name : blobs.list(directory)) {
       String suffix = name.substring(directory.length() + 1);

@@ -16,7 +16,6 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.units.Units;
 import io.lodestar.history.Retention;
 import io.lodestar.history.maintenance.FindRestorePointTask;
-import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.restore.HistoryCopier;
@@ -120,6 +119,8 @@ final class TableRestorer {
     var uuid =
         new UUID(
             request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
+    var attempt =
+        new RestoreAttempt(context, dispatcher, request.requestId(), request.table(), uuid);
     long[] endOffsets = request.endOffsets();
     String source = liveSource == null ? request.source() : liveSource.uuid().toString();
     CompletableFuture<Empty> tiered =
@@ -138,8 +139,8 @@ final class TableRestorer {
         .thenApply(point -> checkComplete(request, point))
         .thenCompose(
             point ->
-                copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, uuid)
-                    .thenCompose(_ -> createTable(request, point.table(), uuid)));
+                copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, attempt)
+                    .thenCompose(_ -> createTable(request, point.table(), attempt)));
   }
 
   /** Refuses a time up to which another cluster may not have tiered its table. */
@@ -157,21 +158,29 @@ final class TableRestorer {
     return point;
   }
 
-  private CompletableFuture<Empty> copyHistory(RestorePoint point, UUID uuid) {
+  private CompletableFuture<Empty> copyHistory(RestorePoint point, RestoreAttempt attempt) {
     HistoryStore store = context.getService().getReader().getStore();
     long nowMicros = context.getTimeMicros();
     long ageMicros = context.getController().getAgeMicros();
     long seed = context.getLoop().getRandom().nextLong();
     return context
         .runBlocking(
-            () ->
-                new HistoryCopier(
-                    store, point, uuid, context.getOptions(), nowMicros, ageMicros, seed))
+            () -> {
+              attempt.registerCopy();
+              return new HistoryCopier(
+                  store,
+                  point,
+                  attempt.tableUuid(),
+                  context.getOptions(),
+                  nowMicros,
+                  ageMicros,
+                  seed);
+            })
         .thenCompose(this::runCopySteps)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                dispatcher.submitTask(new PurgeTask(point.table().name(), uuid));
+                attempt.discardCopy();
               }
             });
   }
@@ -194,7 +203,7 @@ final class TableRestorer {
   }
 
   private CompletableFuture<TableInfo> createTable(
-      RestoreTable request, TableInfo source, UUID uuid) {
+      RestoreTable request, TableInfo source, RestoreAttempt attempt) {
     Map<String, String> options = new TreeMap<>(source.options());
     // A stored ambiguous retention has no effect, and a new table may not have one.
     options.computeIfPresent(
@@ -202,7 +211,7 @@ final class TableRestorer {
     options.put(HistoryFence.RESTORED_OPTION, source.uuid().toString());
     var creation =
         new AdminRpcs.CreateTable(
-            uuid,
+            attempt.tableUuid(),
             request.table(),
             source.schema(),
             source.bucketCount(),
@@ -216,8 +225,10 @@ final class TableRestorer {
         .callLeader(AdminRpcs.CREATE_TABLE, creation, CREATE_TIMEOUT_NANOS)
         .whenComplete(
             (_, failure) -> {
-              if (failure != null && isRefusal(RpcException.from(failure).getError())) {
-                dispatcher.submitTask(new PurgeTask(source.name(), uuid));
+              if (failure == null) {
+                attempt.discardOtherCopies();
+              } else if (isRefusal(RpcException.from(failure).getError())) {
+                attempt.discardCopy();
               }
             });
   }

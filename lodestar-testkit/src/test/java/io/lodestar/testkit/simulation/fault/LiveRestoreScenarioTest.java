@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
@@ -23,6 +24,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -65,6 +67,28 @@ class LiveRestoreScenarioTest {
   }
 
   @Test
+  void copyThatAnElectionInterruptsIsDeleted() {
+    Table source = createSource(3);
+    writeRows(source, 0);
+    CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
+    simulation.runUntil(
+        "the first copy has an object",
+        SimulatedCluster.TIMEOUT,
+        () -> listTableDirectories().size() == 2);
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    leader.kill();
+    leader.start();
+
+    TableInfo copy = await(restore);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(listTableDirectories())
+        .containsExactlyInAnyOrder(source.getInfo().uuid().toString(), copy.uuid().toString());
+    assertThat(cluster.getBlobs().openStore().list("restores")).isEmpty();
+    assertThat(countRows("copy")).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void futureTimeIsRefused() {
     writeRows(createSource(3), 0);
     Instant time = getCurrentTime().plusSeconds(3600);
@@ -94,6 +118,13 @@ class LiveRestoreScenarioTest {
     HistoryReader reader = new BlobChecker(cluster, copy).getReader();
     assertThat(reader.findMarker(copy.uuid()).tieredOffsets())
         .isEqualTo(reader.findMarker(source.getInfo().uuid()).tieredOffsets());
+  }
+
+  private List<String> listTableDirectories() {
+    return Streams.stream(cluster.getBlobs().openStore().list("tables"))
+        .map(name -> name.split("/", 3)[1])
+        .distinct()
+        .toList();
   }
 
   private Table createSource(int replicaCount) {
