@@ -7,7 +7,6 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.node.NodeContext;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * since only the leader commits history. During an outage that all share, leadership stays.
  */
 final class ControllerHandover {
-  /** {@code storeId} is null until the controller has chosen a store. */
-  record ProbeStore(@Nullable UUID storeId) {}
+  /** Has {@code requirements} until the controller has chosen a store, and then {@code storeId}. */
+  record ProbeStore(@Nullable UUID storeId, @Nullable StoreRequirements requirements) {}
 
   static final RpcMethod<ProbeStore, Empty> PROBE_STORE =
       RpcMethod.of("history.probeStore", ProbeStore.class, Empty.class, Permission.NODE);
@@ -66,17 +65,16 @@ final class ControllerHandover {
         context.getLoop().getNanoTime() + node.config().get(Settings.TIERING_INTERVAL).toNanos();
   }
 
-  /** The order is cyclic from this node, so that each replica gets to try to claim a new store. */
   private CompletableFuture<List<Integer>> listCapableReplicas() {
     ClusterMetadata metadata = context.getController().getMetadata();
     int selfId = node.self().id();
-    var request = new ProbeStore(context.getState().findStoreId());
+    UUID storeId = context.getState().findStoreId();
+    var request =
+        new ProbeStore(
+            storeId, storeId == null ? StoreRequirements.of(metadata, context.getState()) : null);
     return Futures.collectSuccessful(
         metadata.controller().getHosts().stream()
             .filter(nodeId -> nodeId != selfId)
-            .sorted(
-                Comparator.comparing((Integer nodeId) -> nodeId < selfId)
-                    .thenComparing(Comparator.naturalOrder()))
             .map(
                 nodeId ->
                     node.rpcClient()

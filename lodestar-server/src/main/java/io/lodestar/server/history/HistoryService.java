@@ -77,7 +77,7 @@ public final class HistoryService {
     node.rpcServer()
         .register(
             ControllerHandover.PROBE_STORE,
-            (request, _) -> storeProbe.checkUsableByController(request.storeId()));
+            (request, _) -> storeProbe.checkUsableByController(request));
     var worker = new TaskWorker(node, reader);
     node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
   }

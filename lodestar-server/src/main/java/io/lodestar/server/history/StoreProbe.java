@@ -1,5 +1,7 @@
 package io.lodestar.server.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -12,7 +14,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tests whether this node can use the blob store, which tells a broken link from an outage that all
@@ -24,6 +25,7 @@ public final class StoreProbe {
 
   private final EventLoop loop;
   private final Executor executor;
+  private final BlobStore uncheckedBlobs;
   private final BlobStore blobs;
   private final StoreIdentity identity;
   private final String objectName;
@@ -33,6 +35,7 @@ public final class StoreProbe {
     UUID clusterId = node.metadata().get().clusterId();
     loop = node.controlLoop();
     executor = node.environment().newBlockingExecutor("history-probe", 1);
+    this.uncheckedBlobs = uncheckedBlobs;
     blobs = uncheckedBlobs.requireIdentity(clusterId);
     identity = new StoreIdentity(uncheckedBlobs, clusterId);
     objectName = "clusters/" + clusterId + "/probes/" + node.self().id();
@@ -40,27 +43,27 @@ public final class StoreProbe {
 
   /** Fails unless a write to the cluster's store succeeds within {@link #TIMEOUT_NANOS}. */
   public CompletableFuture<Empty> checkWritable() {
-    return runRequest(this::writeObject);
+    return runRequest(() -> writeObject(blobs));
   }
 
   /**
-   * Fails unless this node could commit to the store {@code storeId}, which is null until one is
-   * chosen.
+   * Fails unless this node could commit to the chosen store or, before the choice, claim its own.
    */
-  CompletableFuture<Empty> checkUsableByController(@Nullable UUID storeId) {
+  CompletableFuture<Empty> checkUsableByController(ControllerHandover.ProbeStore probe) {
     return runRequest(
         () -> {
-          if (storeId == null) {
-            var _ = identity.findStoreId();
+          if (probe.storeId() == null) {
+            requireNonNull(probe.requirements()).checkStore(uncheckedBlobs);
+            writeObject(uncheckedBlobs);
           } else {
-            identity.confirmClaim(storeId);
-            writeObject();
+            identity.confirmClaim(probe.storeId());
+            writeObject(blobs);
           }
         });
   }
 
-  private void writeObject() {
-    blobs.write(objectName, new byte[0]);
+  private void writeObject(BlobStore target) {
+    target.write(objectName, new byte[0]);
   }
 
   /** Shares the request in progress, so that none queue behind one that hangs. */

@@ -12,6 +12,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -104,6 +105,29 @@ class WrongBlobStoreScenarioTest {
     assertThat(wrongVolume.getObjects().keySet())
         .allMatch(location -> location.contains("/members/"));
     node.mountBlobs(cluster.getBlobs());
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeThatNoNodeCanClaimCausesNoElection(boolean isReadOnly) {
+    Map<String, byte[]> registrations = Map.copyOf(cluster.getBlobs().getObjects());
+    if (isReadOnly) {
+      cluster
+          .getBlobs()
+          .setFaultInjector((operation, _) -> operation == MemoryFileIO.Operation.WRITE);
+    } else {
+      cluster.getBlobs().getObjects().clear();
+    }
+    Replica replica = getControllerLeader().findReplica(GroupIds.CONTROLLER).orElseThrow();
+    long expectedTerm = replica.getTerm();
+
+    var scenario = new Scenario(cluster, new Workload(cluster, 3, 3));
+    scenario.runMillis(5000);
+
+    assertThat(replica.getTerm()).isEqualTo(expectedTerm);
+    cluster.getBlobs().getObjects().putAll(registrations);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     scenario.verify();
   }
 
