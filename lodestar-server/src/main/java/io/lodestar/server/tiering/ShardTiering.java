@@ -156,12 +156,17 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         });
   }
 
+  /** Ignores those of a follower or a deposed leader, which would replace the leader's. */
   void addDelegations(List<Delegation> newDelegations) {
     loop.execute(
-        () ->
-            newDelegations.stream()
-                .filter(delegation -> changelogs.containsKey(delegation.groupId()))
-                .forEach(delegation -> delegations.put(delegation.groupId(), delegation)));
+        () -> {
+          for (Delegation delegation : newDelegations) {
+            Changelog changelog = changelogs.get(delegation.groupId());
+            if (changelog != null && changelog.getLeaderId() == delegation.leaderId()) {
+              delegations.put(delegation.groupId(), delegation);
+            }
+          }
+        });
   }
 
   void recordAcceptedOffset(long groupId, long offset) {

@@ -48,6 +48,38 @@ final class CutLinks {
 
   private static final Duration MAX_WRITE_TIME = Duration.ofSeconds(1);
 
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+
+  /** Measures the time from its creation to the last refusal of a write because of overload. */
+  private final class OverloadTimer {
+    private final long startNanos = simulation.getNanoTime();
+    private long lastRefusalNanos = startNanos;
+    private long refusalCount = countOverloadRefusals();
+    private boolean stopped;
+
+    OverloadTimer() {
+      sampleRefusals();
+    }
+
+    Duration stopAndGetDuration() {
+      sampleRefusals();
+      stopped = true;
+      return Duration.ofNanos(lastRefusalNanos - startNanos);
+    }
+
+    private void sampleRefusals() {
+      if (stopped) {
+        return;
+      }
+      long newCount = countOverloadRefusals();
+      if (newCount != refusalCount) {
+        refusalCount = newCount;
+        lastRefusalNanos = simulation.getNanoTime();
+      }
+      simulation.schedule(SAMPLE_INTERVAL, this::sampleRefusals);
+    }
+  }
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Workload workload;
@@ -92,11 +124,15 @@ final class CutLinks {
   }
 
   void checkWithoutBlobLink(SimulatedNode node) {
+    checkWithoutBlobLinks(List.of(node));
+  }
+
+  void checkWithoutBlobLinks(List<SimulatedNode> nodes) {
     var unreachable = new MemoryFileIO();
     unreachable.setFaultInjector((_, _) -> true);
-    node.mountBlobs(unreachable);
-    checkService("the link from " + node + " to the blob store");
-    node.mountBlobs(cluster.getBlobs());
+    nodes.forEach(node -> node.mountBlobs(unreachable));
+    checkService("the link from " + nodes + " to the blob store");
+    nodes.forEach(node -> node.mountBlobs(cluster.getBlobs()));
     cluster.awaitHealthy();
   }
 
@@ -114,11 +150,13 @@ final class CutLinks {
     workload.await(
         "a column is added",
         client.getClient().client().getAdmin().addColumnAsync(workload.getTable().name(), column));
-    long refusalCount = countOverloadRefusals();
+    var overload = new OverloadTimer();
     Duration longest = workload.writeToEveryBucket(client);
     // Some seeds have a WAL that fills within one tiering interval, which delays writes by design.
-    if (longest.compareTo(MAX_WRITE_TIME) > 0 && countOverloadRefusals() == refusalCount) {
-      throw new PromiseViolation("liveness: a write took %s without %s", longest, link);
+    Duration limit = MAX_WRITE_TIME.plus(overload.stopAndGetDuration());
+    if (longest.compareTo(limit) > 0) {
+      throw new PromiseViolation(
+          "liveness: a write took %s without %s; the limit is %s", longest, link, limit);
     }
   }
 

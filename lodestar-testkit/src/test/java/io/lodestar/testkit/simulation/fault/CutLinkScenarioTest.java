@@ -52,6 +52,13 @@ class CutLinkScenarioTest {
   }
 
   @Test
+  void historyAdvancesWhileOneReplicaReachesTheBlobStore() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      links.checkWithoutBlobLinks(List.of(node, cluster.getNode(node.getId() % 4 + 1)));
+    }
+  }
+
+  @Test
   void outageOfTheWholeBlobStoreCausesNoElection() {
     simulation.runFor(Duration.ofSeconds(10));
     long term = getControllerTerm();
