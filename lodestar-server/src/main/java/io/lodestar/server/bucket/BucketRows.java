@@ -61,6 +61,7 @@ final class BucketRows {
   private final Runnable readinessListener;
   private long indexedOffset;
   private boolean ready;
+  private boolean closed;
   private @Nullable Recovery recovery;
 
   /** {@link #updateReadiness} must follow, once {@code changelog} has its state. */
@@ -116,13 +117,18 @@ final class BucketRows {
     updateReadiness();
   }
 
+  /** Ends the readiness and any recovery permanently. */
   void close() {
+    closed = true;
     recovery = null;
     ready = false;
   }
 
   /** Compares the index with the log's end, and starts or ends a recovery. */
   void updateReadiness() {
+    if (closed) {
+      return;
+    }
     long endOffset = changelog.getEndOffset();
     if (indexedOffset >= endOffset) {
       recovery = null;

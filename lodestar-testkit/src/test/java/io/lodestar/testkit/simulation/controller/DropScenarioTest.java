@@ -16,10 +16,12 @@ import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -347,6 +349,38 @@ class DropScenarioTest {
     simulation.runFor(Duration.ofSeconds(delaySeconds));
 
     assertThatThrownBy(() -> restoreTable(table)).hasMessageContaining("no history");
+  }
+
+  @Test
+  void wipedReplicaRebuildsNoIndexOfADroppedTable() {
+    startCluster(3, Map.of("wal.retained-size", "0"));
+    admin.createTable(NAME, 1);
+    admin.await(api.addColumnAsync(NAME, Column.parse("note STRING")));
+    Table table = admin.await(admin.getClient().openTableAsync(NAME));
+    for (long key = 0; key < 100; key++) {
+      admin.await(
+          table.writeAsync(Write.upsert(Row.of("id", key).withValue("note", "n".repeat(4000)))));
+    }
+    simulation.runFor(SHORT_TIMEOUT);
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) ->
+                operation == MemoryFileIO.Operation.WRITE && location.endsWith(".parquet"));
+    admin.await(writeKey(table, 100));
+    admin.await(api.dropTableAsync(NAME));
+
+    SimulatedNode node = cluster.getNode(3);
+    node.replaceDisk(new MemoryDisk());
+    node.start();
+    cluster.pollUntil(
+        "the replica has the fence", () -> node.listBuckets().stream().anyMatch(Bucket::isFenced));
+    simulation.runFor(SHORT_TIMEOUT);
+
+    ShardIndex index = node.getNode().getShards().getFirst().getIndex();
+    node.getNode().getShards().getFirst().getLoop().execute(() -> index.flush(() -> {}));
+    simulation.runFor(SHORT_TIMEOUT);
+    assertThat(index.getStatistics().flushedBytes()).isZero();
   }
 
   private void startCluster(int nodeCount, Map<String, String> settings) {
