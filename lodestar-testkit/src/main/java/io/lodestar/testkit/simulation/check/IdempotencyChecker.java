@@ -4,6 +4,7 @@ import io.lodestar.client.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * P5 for idempotency keys: a key makes at most one change, and a repetition gets the original
@@ -24,6 +25,9 @@ public final class IdempotencyChecker {
   private record KeyHistory(long startNanos, List<Attempt> attempts) {}
 
   private static final DataLoss NO_LOSS = new DataLoss(-1, -1, -1);
+
+  /** Under load and without faults, every replica has logged a key's commit after this time. */
+  private static final long MAX_COMMIT_RECORD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final List<KeyHistory> keys = new ArrayList<>();
   private final List<Integer> refusedKeys = new ArrayList<>();
@@ -62,11 +66,20 @@ public final class IdempotencyChecker {
       checkKey(key, changesByKey.getOrDefault(key, List.of()));
     }
     for (int key : refusedKeys) {
-      if (loss.equals(NO_LOSS) && !(allowsUnknownKeys && keys.get(key).attempts().isEmpty())) {
+      if (!mayBeUnknown(keys.get(key))) {
         throw new PromiseViolation(
-            "P5: key %d became unknown although nothing was lost: %s", key, keys.get(key));
+            "P5: key %d became unknown although its entry survived: %s", key, keys.get(key));
       }
     }
+  }
+
+  private boolean mayBeUnknown(KeyHistory history) {
+    if (history.attempts().isEmpty()) {
+      return allowsUnknownKeys || !loss.equals(NO_LOSS);
+    }
+    return !loss.equals(NO_LOSS)
+        && history.attempts().getFirst().endNanos()
+            > loss.partitionNanos() - MAX_COMMIT_RECORD_DELAY_NANOS;
   }
 
   private void checkKey(int key, List<WriteResult> changes) {
@@ -82,12 +95,13 @@ public final class IdempotencyChecker {
               && original.endNanos() >= loss.partitionNanos()
               && original.startNanos() <= loss.lossNanos()
               && attempt.endNanos() > loss.lossNanos();
-      if (!attempt.result().equals(original.result()) && !mayBeInBothLogs) {
+      boolean differs = !attempt.result().equals(original.result());
+      if (differs && !mayBeInBothLogs) {
         throw new PromiseViolation("P5: key %d got %s after %s", key, attempt, original);
       }
       List<WriteResult> expected =
           attempt.result().isApplied() ? List.of(attempt.result()) : List.of();
-      if (attempt.startNanos() > loss.lossNanos() && !changes.equals(expected)) {
+      if ((differs || attempt.startNanos() > loss.lossNanos()) && !changes.equals(expected)) {
         throw new PromiseViolation(
             "P5: key %d got %s, but made the changes %s", key, attempt, changes);
       }

@@ -14,10 +14,18 @@ import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.check.PromiseViolation;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Checks a table's objects as they are now, on a copy that no injected fault reaches. */
 public final class BlobChecker {
+  private static final Pattern TABLE_DIRECTORY = Pattern.compile("/tables/([-0-9a-f]{36})/");
+
   private final SimulatedCluster cluster;
   private final TableInfo table;
   private final HistoryReader reader;
@@ -25,10 +33,35 @@ public final class BlobChecker {
   public BlobChecker(SimulatedCluster cluster, TableInfo table) {
     this.cluster = cluster;
     this.table = table;
-    var copy = new MemoryFileIO();
-    copy.getObjects().putAll(cluster.getBlobs().getObjects());
-    var store = new HistoryStore(copy.openStore(), HistoryStore.DEFAULT_CACHE_BYTES);
-    reader = new HistoryReader(store, new MarkerTracker(store, () -> 0, Duration.ZERO));
+    reader = openCopy(cluster.getBlobs());
+  }
+
+  /**
+   * Returns one of {@code locations} that the newest marker of its table reaches. Deletions are
+   * checked as they happen, because the cluster recomputes a missing base, after which {@link
+   * #checkHistory} passes.
+   */
+  static Optional<String> findReachableObject(MemoryFileIO volume, Iterable<String> locations) {
+    HistoryReader reader = openCopy(volume);
+    Set<UUID> tableUuids = new HashSet<>();
+    Set<String> reachableLocations = new HashSet<>();
+    for (String location : locations) {
+      Matcher matcher = TABLE_DIRECTORY.matcher(location);
+      if (!matcher.find()) {
+        continue;
+      }
+      UUID tableUuid = UUID.fromString(matcher.group(1));
+      Marker marker = tableUuids.add(tableUuid) ? reader.findMarker(tableUuid) : null;
+      if (marker != null) {
+        TableStore store = reader.getStore().getTable(tableUuid);
+        store.forEachReachable(
+            marker.head(), name -> reachableLocations.add(store.getLocation(name)));
+      }
+      if (reachableLocations.contains(location)) {
+        return Optional.of(location);
+      }
+    }
+    return Optional.empty();
   }
 
   public HistoryReader getReader() {
@@ -64,6 +97,13 @@ public final class BlobChecker {
         }
       }
     }
+  }
+
+  private static HistoryReader openCopy(MemoryFileIO volume) {
+    var copy = new MemoryFileIO();
+    copy.getObjects().putAll(volume.getObjects());
+    var store = new HistoryStore(copy.openStore(), HistoryStore.DEFAULT_CACHE_BYTES);
+    return new HistoryReader(store, new MarkerTracker(store, () -> 0, Duration.ZERO));
   }
 
   private static void checkEachOffsetOnce(RangeIndex index, long[] tieredOffsets) {

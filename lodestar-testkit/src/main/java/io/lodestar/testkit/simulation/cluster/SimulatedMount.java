@@ -2,6 +2,8 @@ package io.lodestar.testkit.simulation.cluster;
 
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.testkit.simulation.Simulation;
+import java.util.List;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
@@ -11,9 +13,11 @@ import org.apache.iceberg.io.OutputFile;
 final class SimulatedMount implements DelegateFileIO {
   private static final long serialVersionUID = 1L;
 
+  private final transient Simulation simulation;
   private MemoryFileIO volume;
 
-  SimulatedMount(MemoryFileIO volume) {
+  SimulatedMount(Simulation simulation, MemoryFileIO volume) {
+    this.simulation = simulation;
     this.volume = volume;
   }
 
@@ -37,12 +41,17 @@ final class SimulatedMount implements DelegateFileIO {
 
   @Override
   public void deleteFile(String location) {
-    volume.deleteFile(location);
+    deleteFiles(List.of(location));
   }
 
   @Override
   public void deleteFiles(Iterable<String> locations) {
-    locations.forEach(this::deleteFile);
+    BlobChecker.findReachableObject(volume, locations)
+        .ifPresent(
+            location ->
+                simulation.fail(
+                    "P1: a node deletes " + location + ", which the newest commit needs", null));
+    locations.forEach(volume::deleteFile);
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class SimulatedNode {
   SimulatedNode(int id, Simulation simulation, MemoryFileIO blobs, Map<String, String> settings) {
     this.id = id;
     this.simulation = simulation;
-    this.blobs = new SimulatedMount(blobs);
+    this.blobs = new SimulatedMount(simulation, blobs);
     this.settings = settings;
   }
 
