@@ -11,4 +11,10 @@ import io.lodestar.core.history.UnreliableTimes;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record LogSummary(long checksum, UnreliableTimes unreliableTimes) {
   public static final LogSummary EMPTY = new LogSummary(0, UnreliableTimes.NONE);
+
+  public LogSummary {
+    // A decoded head would otherwise hold an empty instance and its list for each bucket.
+    unreliableTimes =
+        UnreliableTimes.NONE.equals(unreliableTimes) ? UnreliableTimes.NONE : unreliableTimes;
+  }
 }

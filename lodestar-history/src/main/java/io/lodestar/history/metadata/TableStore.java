@@ -104,7 +104,7 @@ public final class TableStore {
         name,
         Head.class,
         () -> readDocument(name, Head.class),
-        head -> 8192 + 100 * head.table().bucketCount() + 400 * head.segments().size());
+        head -> 8192 + 190 * head.table().bucketCount() + 400 * head.segments().size());
   }
 
   /** Stores {@code head} under a new name, which it returns. */
