@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata version at which an administration call last changed each subject: a table name, a
- * table's options or a node. Evicting a subject raises a floor that stands for all unknown ones, so
- * the bound on the size can refuse a very late call, but never admits one.
+ * table's options or columns, or a node. Evicting a subject raises a floor that stands for all
+ * unknown ones, so the bound on the size can refuse a very late call, but never admits one.
  */
 final class ChangeVersions {
   static final int MAX_SUBJECT_COUNT = 4096;
@@ -42,12 +42,21 @@ final class ChangeVersions {
     return "the options of table " + tableUuid;
   }
 
+  static String getColumnsSubject(UUID tableUuid) {
+    return "the columns of table " + tableUuid;
+  }
+
   static String getNodeSubject(int nodeId) {
     return "node " + nodeId;
   }
 
   Snapshot createSnapshot() {
     return new Snapshot(floorVersion, versions);
+  }
+
+  /** Returns whether {@code subject} is known to have changed since the last forced recovery. */
+  boolean hasRecordedChange(String subject) {
+    return versions.containsKey(subject);
   }
 
   void recordChange(String subject, long version) {

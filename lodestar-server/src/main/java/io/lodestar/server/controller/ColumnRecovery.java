@@ -7,7 +7,6 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
-import java.util.Collection;
 import java.util.UUID;
 
 /**
@@ -18,21 +17,29 @@ final class ColumnRecovery {
   private ColumnRecovery() {}
 
   /** Throws a retriable error unless the metadata has every stored column of {@code tableUuid}. */
-  static void checkComplete(
-      Leadership leadership, Collection<ControllerModule> modules, UUID tableUuid) {
+  static void checkComplete(Leadership leadership, ControllerState state, UUID tableUuid) {
     ClusterMetadata metadata = leadership.getMetadata();
     long recoveryCount = MetadataVersions.countRecoveries(metadata.version());
     if (recoveryCount == 0) {
       return;
     }
     for (TableMetadata table : metadata.tables().values()) {
-      if (table.info().uuid().equals(tableUuid) && !table.isDropped()) {
+      if (table.info().uuid().equals(tableUuid)
+          && !table.isDropped()
+          && !isKnownComplete(table.info(), state.getChangeVersions())) {
         checkReplicas(table, leadership.getTracker(), recoveryCount);
-        if (!modules.stream().allMatch(module -> module.isDefinitionStored(table.info()))) {
+        if (!state.getModules().stream()
+            .allMatch(module -> module.isDefinitionStored(table.info()))) {
           throw newIncompleteException(table.info(), "its history");
         }
       }
     }
+  }
+
+  /** Returns whether {@code table} was created, or has passed the check, since the recovery. */
+  private static boolean isKnownComplete(TableInfo table, ChangeVersions changes) {
+    return changes.hasRecordedChange(ChangeVersions.getNameSubject(table.name()))
+        || changes.hasRecordedChange(ChangeVersions.getColumnsSubject(table.uuid()));
   }
 
   private static void checkReplicas(TableMetadata table, NodeTracker tracker, long recoveryCount) {

@@ -126,7 +126,7 @@ public final class Controller {
   private CompletableFuture<TableInfo> addColumn(Leader current, AdminRpcs.AddColumn request) {
     // A repetition of a completed request gets its original result.
     if (state.findRequest(request.requestId()).isEmpty()) {
-      ColumnRecovery.checkComplete(current.leadership(), state.getModules(), request.tableUuid());
+      ColumnRecovery.checkComplete(current.leadership(), state, request.tableUuid());
     }
     return current.tables().addColumn(request);
   }

@@ -15,7 +15,6 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.placement.TablePlanner;
 import java.util.Collection;
 import java.util.List;
@@ -124,7 +123,10 @@ final class TableAdmin {
   CompletableFuture<TableInfo> addColumn(AdminRpcs.AddColumn request) {
     checkArgument(request.column() != null, "the request has no column");
     return updateTable(
-        new AdminRequest(request.requestId()),
+        new AdminRequest(
+            request.requestId(),
+            ChangeVersions.getColumnsSubject(request.tableUuid()),
+            AdminRequest.ANY_VERSION),
         editor -> getLiveTable(editor, request.table(), request.tableUuid()),
         table -> table.withSchema(table.schema().withColumn(request.column())));
   }
@@ -150,9 +152,9 @@ final class TableAdmin {
   CompletableFuture<TableInfo> setOptions(AdminRpcs.SetTableOptions request) {
     Map<String, String> changes = checkOptions(request.options());
     checkArgument(
-        !changes.containsKey(HistoryFence.RESTORED_OPTION),
+        !changes.containsKey(TableInfo.RESTORED_OPTION),
         "table option '%s' cannot be changed",
-        HistoryFence.RESTORED_OPTION);
+        TableInfo.RESTORED_OPTION);
     return updateTable(
         new AdminRequest(
             request.requestId(),

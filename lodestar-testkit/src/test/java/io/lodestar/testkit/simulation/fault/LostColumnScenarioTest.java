@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Admin;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
@@ -129,6 +130,27 @@ class LostColumnScenarioTest {
     assertThat(table.getSchema().hasColumn("price")).isTrue();
     assertThat(bucketLeader.listBuckets())
         .noneMatch(bucket -> bucket.getTable().schema().hasColumn("price"));
+  }
+
+  @Test
+  void onlyFirstNewColumnOfAnOlderTableWaitsForHistory() {
+    createTable(3);
+    loseMajority();
+    awaitResult(addColumn(survivor, "price INT"));
+    Admin admin = startClient(survivor).getAdmin();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    awaitResult(
+        admin.createTableAsync(
+            TableSpec.of("newer", Schema.parse("id INT", "id"))
+                .withBucketCount(1)
+                .withReplicaCount(1)));
+
+    for (String tableName : List.of("newer", TABLE_NAME)) {
+      for (Column column : Column.parseList("weight INT, height INT")) {
+        assertThat(awaitResult(admin.addColumnAsync(tableName, column)).schema().getColumns())
+            .endsWith(column);
+      }
+    }
   }
 
   private void createTable(int replicaCount) {
