@@ -1,6 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.replication.Replica;
 
@@ -28,8 +29,7 @@ final class EpochStarter {
 
   /** Returns the epoch that the log must reach before its leader serves. */
   static int getRequiredNumber(Replica replica, TableInfo table) {
-    return replica.getCommittedConfiguration().epoch()
-        + (table.options().containsKey(HistoryFence.RESTORED_OPTION) ? 1 : 0);
+    return replica.getCommittedConfiguration().epoch() + EpochHistory.getFirstEpoch(table);
   }
 
   void start() {

@@ -1,16 +1,10 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.metadata.LogSummary;
 import java.util.function.Consumer;
 
 /** Tells a bucket that starts a new {@link Epoch} where its history ends. */
 public interface HistoryFence {
-  /**
-   * The table option that marks a restored table, whose buckets start with history but with no log.
-   */
-  String RESTORED_OPTION = TableInfo.RESTORED_OPTION;
-
   /**
    * The exclusive end of a bucket's history, and the timestamp of its last change (0 if it has
    * none).

@@ -1,6 +1,5 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.history.UnreliableTimes.Range;
 import io.lodestar.server.clock.ClusterClock;
@@ -48,7 +47,7 @@ final class Timestamper {
   /** Returns whether {@code appliedTimes} are known to be exactly the unreliable ones. */
   boolean isComplete(UnreliableTimes appliedTimes) {
     ClusterClock.Reading now = clock.readTime();
-    return (now.verified() || !isAhead(entry.getLastTimestampMicros(), now))
+    return (now.verified() || !now.isInFuture(entry.getLastTimestampMicros()))
         && !needsSearch(appliedTimes)
         && computeTimes(now).equals(appliedTimes);
   }
@@ -84,7 +83,7 @@ final class Timestamper {
     Range regression = times.regression();
     // A further step back can put timestamps before a regression's start into the future too.
     long reachedMicros = regression == null ? lastMicros : regression.endMicros();
-    if (isAhead(reachedMicros, now)) {
+    if (now.isInFuture(reachedMicros)) {
       regressionStartMicros = UnreliableTimes.UNKNOWN_START;
       return times
           .openRange(lastMicros)
@@ -101,10 +100,6 @@ final class Timestamper {
       return times.withRegression(null).closeRange(now.micros());
     }
     return needsSearch(times) ? times : times.confirmRegression().closeRange(now.micros());
-  }
-
-  private static boolean isAhead(long timeMicros, ClusterClock.Reading now) {
-    return timeMicros > now.micros() + ClockRpcs.MAX_SKEW_MICROS;
   }
 
   private static boolean needsSearch(UnreliableTimes times) {

@@ -23,7 +23,14 @@ public final class ClusterClock {
   private static final long HOLDOVER_MICROS = TimeUnit.MINUTES.toMicros(20);
 
   /** A time since the epoch. Unless it is {@code verified}, it is only a lower bound. */
-  public record Reading(long micros, boolean verified) {}
+  public record Reading(long micros, boolean verified) {
+    /**
+     * Returns whether {@code timeMicros} is later by more than the maximum skew of right clocks.
+     */
+    public boolean isInFuture(long timeMicros) {
+      return timeMicros > micros + ClockRpcs.MAX_SKEW_MICROS;
+    }
+  }
 
   /** Offsets are from the monotonic clock, on which {@code expiryMicros} ends the verification. */
   private record Estimate(long offsetMicros, long wallOffsetMicros, long expiryMicros) {}

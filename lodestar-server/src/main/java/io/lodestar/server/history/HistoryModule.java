@@ -13,7 +13,6 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
-import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import java.util.Map;
@@ -106,7 +105,7 @@ final class HistoryModule implements ControllerModule {
   @Override
   public Map<String, Consumer<String>> getTableOptions() {
     return Map.of(
-        Retention.OPTION, Retention::parse, HistoryFence.RESTORED_OPTION, HistoryModule::checkUuid);
+        Retention.OPTION, Retention::parse, TableInfo.RESTORED_OPTION, HistoryModule::checkUuid);
   }
 
   @Override

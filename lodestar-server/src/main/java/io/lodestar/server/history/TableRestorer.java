@@ -19,7 +19,6 @@ import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.restore.HistoryCopier;
-import io.lodestar.server.bucket.HistoryFence;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -208,7 +207,7 @@ final class TableRestorer {
     // A stored ambiguous retention has no effect, and a new table may not have one.
     options.computeIfPresent(
         Retention.OPTION, (_, text) -> Units.isAmbiguousDuration(text) ? null : text);
-    options.put(HistoryFence.RESTORED_OPTION, source.uuid().toString());
+    options.put(TableInfo.RESTORED_OPTION, source.uuid().toString());
     var creation =
         new AdminRpcs.CreateTable(
             attempt.tableUuid(),

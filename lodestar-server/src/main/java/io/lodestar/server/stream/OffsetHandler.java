@@ -2,7 +2,6 @@ package io.lodestar.server.stream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcContext;
@@ -16,7 +15,6 @@ import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
 import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
 import io.lodestar.core.stream.StreamRpcs.Outcome;
 import io.lodestar.server.bucket.Changelog;
-import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +66,7 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
               endOffset -> {
                 if (endOffset == Changelog.NOT_LEADER) {
                   reply.accept(endOffset);
-                } else if (isInFuture(changelog.readTime(), timestampMicros)) {
+                } else if (changelog.readTime().isInFuture(timestampMicros)) {
                   answer.complete(
                       describe(
                           changelog,
@@ -93,11 +91,6 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                 }
               });
     }
-  }
-
-  /** The current time of a client whose clock is right does not count as the future. */
-  private static boolean isInFuture(ClusterClock.Reading now, long timeMicros) {
-    return timeMicros > now.micros() + ClockRpcs.MAX_SKEW_MICROS;
   }
 
   /** Completes {@code answer} and returns true, unless the timestamps resolve the time rightly. */
