@@ -31,7 +31,7 @@ class RandomQueryIT {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("flink.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("flink.seedCount", 10));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("flink.seedCount", 12));
   }
 
   @ParameterizedTest(name = "seed {0}")
