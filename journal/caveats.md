@@ -35,6 +35,7 @@ scale or availability are not listed.
 | A revoked caller's presigned URLs work until they expire | S3 cannot revoke one URL. They cover only files that the caller was allowed to fetch. |
 | Revocation needs a restart; no encryption at rest; a secret in `--set` is briefly visible; engines bypass grants | Each needs an operator's action, or access that the operator granted. |
 | `sql` casts `'1.5'` and `'…00.0000015'` to the column's type | Confirmed. It is DuckDB's defined behavior, in its binder; unquoted numbers are exact. Now documented. |
+| `COPY … TO` Parquet in `sql` can merge -0.0 with 0.0 | DuckDB's writer; the two compare equal. |
 | Nanoseconds are dropped from a Java or Parquet value outside the key | The type holds microseconds, and no rows merge. |
 | `NAME_changelog` lacks expired changes; a named reader does not hold back retention; `lease`; `sink.buffering` | Not defaults. A read of an expired offset fails. |
 | Spark's table cache; Flink's retractions of a lookup join, and jobs without state | The engine's behavior, which the server cannot change |
@@ -45,7 +46,7 @@ scale or availability are not listed.
 |---|---|
 | Skip indexes after a recovery, as for table ids | Not built. Indexes are dense in every row format. |
 | Wait until each bucket has a leader | Not enough: history, or a follower with old metadata, can have the column. |
-| Wait for history, the leaders and every node of the table | Chosen. It needs no stored state, but applies for good in a cluster that has had a forced recovery. |
+| Wait for history, the leaders and every node of the table | Chosen. It applies to each table's first added column after a forced recovery. |
 
 Clients cannot be asked, so the schema id gained a hash, which adds three bytes to a lookup and to a run of writes. A leader cannot verify an id with more columns
 than its own. It answers a lookup with its id, and the client verifies that.
