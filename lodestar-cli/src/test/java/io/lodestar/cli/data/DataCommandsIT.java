@@ -150,6 +150,10 @@ class DataCommandsIT {
     assertThat(changes.getField("op")).containsExactly("update", "update", "insert", "delete");
     assertThat(changes.getLines().getFirst().get("before")).isEqualTo(parse("{`price`:189}"));
     assertThat(changes.getLines().getLast().get("after").isNull()).isTrue();
+    String position =
+        run("", "changes", "operations", "--positions").getField("position").getLast();
+    assertThat(run("", "scan", "operations", "--as-of", position).expectExitCode(0).getLines())
+        .containsExactly(parse("{`sku`:`milk`,`stock`:1,`price`:179}"));
     assertThat(run("", "scan", "operations", "--as-of", "0:1").getLines())
         .containsExactly(parse("{`sku`:`milk`,`stock`:3,`price`:189}"));
     assertThat(

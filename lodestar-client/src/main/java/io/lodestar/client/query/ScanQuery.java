@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a table, with one field per column.
  *
- * @param asOf a time, or the last offset to include of each bucket to read; null for now
+ * @param asOf a time, a stream's position, or the last offset to include of each bucket to read;
+ *     null for now
  * @param columns null for all
  * @param where a conjunction such as {@code stock < 5}; null for all rows
  */
@@ -58,9 +59,12 @@ public record ScanQuery(
     if (Positions.isTime(asOf)) {
       return scan.asOfTime(Timestamps.parseArgument(asOf)).plan();
     }
-    TablePosition lastOffsets = Positions.parseOffsets(asOf, "an ISO 8601 time");
+    TablePosition position = Positions.parseOffsets(asOf, "an ISO 8601 time");
+    // A position that a stream returned names its table, and its offsets are exclusive.
     return scan.asOfEndOffsets(
-            lastOffsets.withOffsets(Maps.transformValues(lastOffsets, offset -> offset + 1)))
+            position.getTableUuid() != null
+                ? position
+                : position.withOffsets(Maps.transformValues(position, offset -> offset + 1)))
         .plan();
   }
 

@@ -120,7 +120,7 @@ paths:
       parameters:
         - name: as_of
           in: query
-          description: A time, or BUCKET:OFFSET,... for only those buckets, just after those changes.
+          description: A time, a stream's position, or BUCKET:OFFSET,... for only those buckets, just after those changes.
           schema: {type: string}
         - name: where
           in: query
