@@ -34,8 +34,8 @@ Eviction raises a floor, so forgetting can only cause a refusal. One global vers
 
 The resolution itself can be late. `table drop` through a paused node waited in its handshake, resolved the name after the resume, and dropped the next table.
 Such a client has seen no version, so after a response slower than 20 ms it asks again with the elapsed time, and the leader gives the version before the
-proposals of that period. Wall clocks would refuse a drop right after a create if the client's is behind. So would the times at which a follower
-applied entries, which is why a new leader knows only its own proposals.
+changes that it applied in that period. Wall clocks would refuse a drop right after a create if the client's is behind. So can the times at which a follower
+applied entries, and at first a leader used only its own proposals. A drop that waited through an election then still hit the next table, which is worse than a needless refusal.
 
 ## Retention
 

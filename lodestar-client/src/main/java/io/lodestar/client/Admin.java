@@ -290,7 +290,7 @@ public final class Admin {
           if (generation.createdDuringCall()) {
             throw new LodestarException(
                 ErrorCode.FAILED_PRECONDITION,
-                "table '%s' with UUID %s was created after this call began; repeat the call if it is meant for that table"
+                "table '%s' with UUID %s may have been created after this call began; repeat the call if it is meant for that table"
                     .formatted(table, uuid));
           }
           return precondition

@@ -41,6 +41,7 @@ final class ControllerReplica implements StateMachine {
   private final ControllerState state;
   private final LeadershipListener listener;
   private final SortedMap<Long, CompletableFuture<Object>> proposals = new TreeMap<>();
+  private final RecentChanges recentChanges = new RecentChanges();
   private @Nullable Replica replica;
   private boolean leading;
   private long uncompactedBytes;
@@ -51,6 +52,10 @@ final class ControllerReplica implements StateMachine {
     this.host = host;
     this.state = state;
     this.listener = listener;
+  }
+
+  RecentChanges getRecentChanges() {
+    return recentChanges;
   }
 
   /** Opens, updates or removes the replica. */
@@ -132,8 +137,11 @@ final class ControllerReplica implements StateMachine {
   public void apply(long index, byte[] payload) {
     CompletableFuture<Object> proposal =
         Objects.requireNonNullElseGet(proposals.remove(index), CompletableFuture::new);
+    ClusterMetadata before = state.findMetadata();
     try {
-      proposal.complete(state.applyCommand(payload));
+      Object result = state.applyCommand(payload);
+      recentChanges.recordStep(node.controlLoop().getNanoTime(), before, state.findMetadata());
+      proposal.complete(result);
     } catch (RpcException rejection) {
       proposal.completeExceptionally(rejection);
     }
@@ -144,7 +152,9 @@ final class ControllerReplica implements StateMachine {
 
   @Override
   public void installSnapshot(long index, byte[] payload) {
+    ClusterMetadata before = state.findMetadata();
     state.installSnapshot(payload);
+    recentChanges.recordStep(node.controlLoop().getNanoTime(), before, state.findMetadata());
     uncompactedBytes = 0;
   }
 

@@ -37,7 +37,7 @@ final class Leadership {
   private final ControllerReplica replica;
   private final Executor planningExecutor;
   private final NodeTracker tracker;
-  private final RecentChanges recentChanges = new RecentChanges();
+
   private final DeltaCache deltas = new DeltaCache();
   private final DeltaDistributor distributor = new DeltaDistributor(deltas);
 
@@ -66,8 +66,9 @@ final class Leadership {
 
   /** Returns the state before the administration calls of the last {@code elapsedNanos}. */
   RecentChanges.Baseline getBaseline(long elapsedNanos) {
-    return recentChanges.getBaseline(
-        node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());
+    return replica
+        .getRecentChanges()
+        .getBaseline(node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());
   }
 
   NodeTracker getTracker() {
@@ -276,9 +277,7 @@ final class Leadership {
   private CompletableFuture<?> commitDelta(
       byte[] delta, ControllerState.@Nullable CompletedRequest request) {
     checkLeading();
-    if (request != null) {
-      recentChanges.recordProposal(node.controlLoop().getNanoTime(), getMetadata());
-    }
+
     var command = new ControllerState.MetadataCommand(delta, state.getEpoch(), request);
     return replica
         .propose(ControllerState.METADATA_OWNER, Json.encode(command))

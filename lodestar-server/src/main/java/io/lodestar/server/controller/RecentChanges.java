@@ -3,10 +3,12 @@ package io.lodestar.server.controller;
 import io.lodestar.core.admin.ClusterMetadata;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * When this leader proposed its latest administration calls, which tells a delayed call what has
- * changed since it began. A change that is unknown here counts as earlier than every call.
+ * When this replica applied its latest changes of the metadata, which tells a delayed call what has
+ * changed since it began. A follower applies late, so as the next leader it can refuse a call
+ * needlessly, but never admits one wrongly.
  */
 final class RecentChanges {
   private static final int MAX_CHANGE_COUNT = 4096;
@@ -18,21 +20,26 @@ final class RecentChanges {
     }
   }
 
-  private record Change(long proposalNanos, Baseline before) {}
+  private record Change(long applyNanos, Baseline before) {}
 
   private final Deque<Change> changes = new ArrayDeque<>();
 
-  void recordProposal(long nowNanos, ClusterMetadata before) {
-    changes.addLast(new Change(nowNanos, new Baseline(before)));
+  /** Records a step of the state machine, before or after which it may have had no metadata. */
+  void recordStep(
+      long nowNanos, @Nullable ClusterMetadata before, @Nullable ClusterMetadata after) {
+    Baseline baseline = before == null ? new Baseline(0, 0) : new Baseline(before);
+    if (after != null && after.version() != baseline.version()) {
+      changes.addLast(new Change(nowNanos, baseline));
+    }
     if (changes.size() > MAX_CHANGE_COUNT) {
       changes.removeFirst();
     }
   }
 
-  /** Returns the state before the changes that were proposed after {@code timeNanos}. */
+  /** Returns the state before the changes that were applied after {@code timeNanos}. */
   Baseline getBaseline(long timeNanos, ClusterMetadata current) {
     return changes.stream()
-        .filter(change -> change.proposalNanos() - timeNanos > 0)
+        .filter(change -> change.applyNanos() - timeNanos > 0)
         .map(Change::before)
         .findFirst()
         .orElseGet(() -> new Baseline(current));

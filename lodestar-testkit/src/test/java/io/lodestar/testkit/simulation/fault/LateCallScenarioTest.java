@@ -8,6 +8,7 @@ import io.lodestar.client.Admin;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.RestoreOptions;
 import io.lodestar.client.TableSpec;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
@@ -95,6 +96,24 @@ class LateCallScenarioTest {
     assertThat(calls)
         .allSatisfy(
             call -> assertThatThrownBy(() -> await(call)).hasMessageContaining("this call began"));
+  }
+
+  @Test
+  void dropThatWaitsThroughAnElectionLeavesTheNextTableAlone() {
+    await(admin.createTableAsync(SPEC));
+    var drop = pauseNode(cluster.getNode(3)).dropTableAsync(NAME);
+    await(admin.dropTableAsync(NAME));
+    TableInfo expected = await(admin.createTableAsync(SPEC.withReplicaCount(2)));
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    SimulatedNode successor = cluster.getNode(3 - leader.getId());
+    leader.findReplica(GroupIds.CONTROLLER).orElseThrow().transferLeadership(successor.getId());
+    cluster.pollUntil(
+        successor + " leads",
+        () -> cluster.findLeader(GroupIds.CONTROLLER).filter(successor::equals).isPresent());
+    cluster.getNode(3).getProcess().resume();
+
+    assertThat(listTablesAfterDelay()).containsExactly(expected);
+    assertThatThrownBy(() -> await(drop)).hasMessageContaining("this call began");
   }
 
   @Test
