@@ -45,6 +45,17 @@ final class CsvFields {
         && !schema.getPrimaryKey().contains(column.name());
   }
 
+  /** Returns whether a blank record with quotes is a row with a blank key, not an empty row. */
+  boolean canQuoteBlankKey() {
+    boolean quotesMeanText =
+        options.quotedEmpty == null
+            ? !header.isQuoted()
+            : options.quotedEmpty == QuotedEmpty.STRING;
+    return quotesMeanText
+        && schema.getPrimaryKey().stream()
+            .allMatch(name -> canBeEmpty(schema.getColumn(schema.getColumnIndex(name))));
+  }
+
   /** {@code field} is null if it is empty and has no quotes. */
   @Nullable String decodeField(Column column, @Nullable String field) throws IOException {
     if (field == null || field.isEmpty()) {

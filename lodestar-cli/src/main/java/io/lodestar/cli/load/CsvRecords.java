@@ -3,7 +3,6 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
@@ -14,22 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits CSV into records. An empty field without quotes is null. */
 final class CsvRecords implements Records {
-  private final CsvParser parser;
+  private final QuoteAwareParser parser;
   private final List<@Nullable String> fields = new ArrayList<>();
   private long line = 1;
+  private boolean hasQuotedField;
 
   CsvRecords(Reader reader, char delimiter, boolean trimsSpaces) throws IOException {
     parser =
-        new CsvFactory()
-            .configure(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL, true)
-            .configure(CsvParser.Feature.TRIM_SPACES, trimsSpaces)
-            .createParser(reader);
+        (QuoteAwareParser)
+            new QuoteAwareParser.ParserFactory()
+                .configure(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL, true)
+                .configure(CsvParser.Feature.TRIM_SPACES, trimsSpaces)
+                .createParser(reader);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
   }
 
   @Override
   public @Nullable List<@Nullable String> readRecord() throws IOException {
     fields.clear();
+    hasQuotedField = false;
     line = parser.currentLocation().getLineNr();
     if (parser.nextToken() == null) {
       return null;
@@ -40,8 +42,14 @@ final class CsvRecords implements Records {
       checkArgument(
           fields.size() < MAX_FIELD_COUNT, "the record has more than %s fields", MAX_FIELD_COUNT);
       fields.add(token == JsonToken.VALUE_NULL ? null : parser.getText());
+      hasQuotedField |= token != JsonToken.VALUE_NULL && parser.isFieldQuoted();
     }
     return fields;
+  }
+
+  @Override
+  public boolean hasQuotedField() {
+    return hasQuotedField;
   }
 
   @Override

@@ -182,7 +182,7 @@ final class CsvSource implements FieldSource {
         return false;
       }
     }
-    return true;
+    return !(records.hasQuotedField() && csvFields.canQuoteBlankKey());
   }
 
   /**

@@ -12,6 +12,11 @@ interface Records {
   /** Returns the fields of the next record in a reused list, or null after the last. */
   @Nullable List<@Nullable String> readRecord() throws IOException;
 
+  /** Returns whether a field of the current record has quotes. */
+  default boolean hasQuotedField() {
+    return false;
+  }
+
   /** Returns the line on which the current record starts, counted from where the reader stood. */
   long getLine();
 }

@@ -55,10 +55,10 @@ final class CsvPrinter extends ResultPrinter {
     if (value instanceof String && !verbatim) {
       text = SpreadsheetFormulas.escapeText(text);
     }
-    boolean isEmptyValue = text.isEmpty() && value != null && !ABSENT.equals(value);
+    boolean isBlankValue = text.isBlank() && value != null && !ABSENT.equals(value);
     // Without quotes, \N is the null of PostgreSQL's text format.
     writer.write(
-        isEmptyValue || text.equals("\\N") || NEEDS_QUOTES.matchesAnyOf(text)
+        isBlankValue || text.equals("\\N") || NEEDS_QUOTES.matchesAnyOf(text)
             ? '"' + text.replace("\"", "\"\"") + '"'
             : text);
   }

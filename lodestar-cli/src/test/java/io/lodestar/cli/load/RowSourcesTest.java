@@ -89,6 +89,14 @@ class RowSourcesTest {
   }
 
   @Test
+  void readsAQuotedBlankKeyAndSkipsEmptyRows() throws IOException {
+    assertThat(readRows("sku,stock\n\"\",\n\n,\n ,\n\" \",\n \n", StandardCharsets.UTF_8))
+        .extracting(row -> row.getValue("sku"))
+        .containsExactly("", " ");
+    assertThat(readRows("\"sku\",\"stock\"\n\"\",\"\"\n", StandardCharsets.UTF_8)).isEmpty();
+  }
+
+  @Test
   void skipsOrImportsATotalRowAsTold() throws IOException {
     String text = "sku,stock\nsum,1\nb,2\nTotal,3\n";
     options.totalRow = InputOptions.TotalRow.SKIP;
