@@ -10,6 +10,7 @@ import io.lodestar.modeltest.iceberg.JavaIcebergReader;
 import io.lodestar.modeltest.iceberg.PyIcebergReader;
 import io.lodestar.modeltest.iceberg.SparkEngine;
 import io.lodestar.modeltest.read.ChangeQueryChecks;
+import io.lodestar.modeltest.read.CopyChecks;
 import io.lodestar.modeltest.read.ExpiryChecks;
 import io.lodestar.modeltest.read.LookupChecks;
 import io.lodestar.modeltest.read.ScanChecks;
@@ -27,6 +28,7 @@ final class ReadSteps implements AutoCloseable {
           new TableStep("SQL rows", 1, SqlCommandEngine::checkRows),
           new TableStep("SQL changelog", 1, SqlCommandEngine::checkChangelog),
           new TableStep("expired history", 3, ExpiryChecks::checkRefusal),
+          new TableStep("export and import", 0.2, CopyChecks::checkExportAndImport),
           // Last, to prove that every read saw the intended state.
           new TableStep(
               "storage state",

@@ -5,18 +5,14 @@ import static io.lodestar.modeltest.harness.ResultAssertions.assertSameElements;
 import static io.lodestar.modeltest.harness.ResultAssertions.assertSameSequence;
 import static java.util.stream.Collectors.joining;
 
-import io.lodestar.client.Lodestar;
-import io.lodestar.modeltest.format.ClientObjects;
 import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.generator.TableShape;
-import io.lodestar.modeltest.harness.ClientRole;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ModelChange;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelRows;
-import io.lodestar.modeltest.model.Relation;
-import io.lodestar.modeltest.model.Selection;
 import io.lodestar.modeltest.model.TableModel;
+import io.lodestar.modeltest.read.CopyChecks;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -97,23 +93,15 @@ public record FlinkChecks(FlinkCluster flink) {
     compareRecords(table, random, join, true, matches);
   }
 
-  /** Copies the current rows into a new table, and scans that. */
-  public void checkSink(RandomTable table, Random random) throws Exception {
-    String copyName = "sink_" + random.nextLong(Long.MAX_VALUE);
-    RandomTable.createEmptyTable(table.cluster(), random, copyName, table.model().getSchema());
-    flink
-        .createSession(random, "batch")
-        .executeSql("INSERT INTO " + copyName + " SELECT * FROM `" + table.name() + "`")
-        .await();
-    Lodestar client = table.cluster().getClient(ClientRole.ADMIN);
-    List<Map<String, Object>> rows = new ArrayList<>();
-    client.openTable(copyName).newScan().forEachRow(row -> rows.add(ClientObjects.toModelRow(row)));
-    assertSameElements(
-        "a copy by Flink",
-        Relation.ofRows(table.model(), table.model().getEndOffsets())
-            .selectRows(new Selection(table.getColumns(), List.of())),
-        rows);
-    client.getAdmin().dropTable(copyName);
+  public void checkSink(RandomTable table, Random random) {
+    CopyChecks.compareCopy(
+        table,
+        random,
+        copyName ->
+            flink
+                .createSession(random, "batch")
+                .executeSql("INSERT INTO " + copyName + " SELECT * FROM `" + table.name() + "`")
+                .await());
   }
 
   /** Selects random columns of the alias {@code t} in {@code from}. */

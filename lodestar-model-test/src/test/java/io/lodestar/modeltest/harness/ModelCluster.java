@@ -64,7 +64,7 @@ public final class ModelCluster implements AutoCloseable {
       Map<String, String> settings, RegionalSettings regionalSettings) {
     return ProcessCluster.createTestSpec(3)
         .withSetting("wal.retained-size", "0")
-        // So small that writes and lookups read rows from index files.
+        // Less than the rows of the large tables need.
         .withSetting("index.memory", "8MiB")
         // All nodes stop at once, so none can take over a bucket.
         .withSetting("shutdown.timeout", "0")

@@ -52,6 +52,9 @@ final class ChangeFollower implements AutoCloseable {
           .isNotNull();
       assertThat(change.timestamp())
           .isBetween(openTime.minus(CLOCK_TOLERANCE), Instant.now().plus(CLOCK_TOLERANCE));
+      assertThat(change.offset())
+          .as("offset of %s from %s", change, writer)
+          .isLessThan(model.getEndOffsets().get(change.bucket()));
       model.setTimestamp(change.bucket(), change.offset(), change.timestamp());
       actual.add(ClientObjects.toModelChange(change));
     }
