@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -33,7 +32,8 @@ public record JavaIcebergReader(IcebergCatalog catalog) {
     for (IcebergRelation relation : catalog.awaitRelations(table)) {
       Selection selection =
           QueryGenerator.drawSelection(random, relation.expected())
-              .retainTerms(JavaIcebergReader::hasSqlSemantics);
+              .retainTerms(JavaIcebergReader::hasSqlSemantics)
+              .addNullTests();
       Expression filter =
           selection.filter().stream()
               .map(JavaIcebergReader::toExpression)
@@ -73,18 +73,16 @@ public record JavaIcebergReader(IcebergCatalog catalog) {
           case Instant time -> ModelValues.toEpochMicros(time);
           case null, default -> term.operand();
         };
-    // The library orders null below every value, so these comparisons would accept it.
-    UnaryOperator<Expression> excludeNull =
-        comparison -> Expressions.and(Expressions.notNull(name), comparison);
+
     return switch (term.operator()) {
       case IS_NULL -> Expressions.isNull(name);
       case IS_NOT_NULL -> Expressions.notNull(name);
       case EQUAL -> Expressions.equal(name, operand);
       case GREATER -> Expressions.greaterThan(name, operand);
       case GREATER_OR_EQUAL -> Expressions.greaterThanOrEqual(name, operand);
-      case NOT_EQUAL -> excludeNull.apply(Expressions.notEqual(name, operand));
-      case LESS -> excludeNull.apply(Expressions.lessThan(name, operand));
-      case LESS_OR_EQUAL -> excludeNull.apply(Expressions.lessThanOrEqual(name, operand));
+      case NOT_EQUAL -> Expressions.notEqual(name, operand);
+      case LESS -> Expressions.lessThan(name, operand);
+      case LESS_OR_EQUAL -> Expressions.lessThanOrEqual(name, operand);
     };
   }
 

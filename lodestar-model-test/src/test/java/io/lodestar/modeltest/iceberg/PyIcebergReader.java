@@ -32,7 +32,8 @@ public final class PyIcebergReader implements Closeable {
     for (IcebergRelation relation : catalog.awaitRelations(table)) {
       Selection selection =
           QueryGenerator.drawSelection(random, relation.expected())
-              .retainTerms(PyIcebergReader::hasLiteralSyntax);
+              .retainTerms(PyIcebergReader::hasLiteralSyntax)
+              .addNullTests();
       String filter =
           selection.filter().isEmpty()
               ? "true"
