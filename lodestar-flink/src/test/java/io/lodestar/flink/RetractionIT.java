@@ -234,13 +234,14 @@ class RetractionIT {
     Row shortLived = Row.of("id", ORDER_COUNT).withValue("sku", DELAYED_SKU);
     offers.upsertRow(stable);
     offers.upsertRow(shortLived);
-    orders.upsertRow(shortLived);
     delayEnd.complete(true);
     JobID job =
         startJob(
             "SELECT o.id, record_result(o.sku, f.sku) FROM (SELECT id, delay_value(sku) sku FROM orders) o"
                 + " JOIN offers f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
             Map.of("execution.checkpointing.interval", "100d"));
+    flink.completeCheckpoint(job);
+    orders.upsertRow(shortLived);
     JOINED_DELAYED_SKU.get();
     Thread.sleep(UPDATE_DELAY.toMillis());
 

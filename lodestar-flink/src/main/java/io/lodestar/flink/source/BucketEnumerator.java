@@ -1,20 +1,32 @@
 package io.lodestar.flink.source;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.connector.source.SplitsAssignment;
+import org.apache.flink.api.connector.source.SupportsHandleExecutionAttemptSourceEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one split per bucket, once, and deals them out to the subtasks in turn. */
-final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorState> {
+final class BucketEnumerator
+    implements SplitEnumerator<BucketSplit, EnumeratorState>,
+        SupportsHandleExecutionAttemptSourceEvent {
+  /** A reader's acknowledgment that its checkpoints now contain the splits assigned to it. */
+  record SplitsReceived() implements SourceEvent {}
+
   private final SplitEnumeratorContext<BucketSplit> context;
   private final Callable<List<BucketSplit>> planner;
   private final List<BucketSplit> unassignedSplits;
+  private final Set<Integer> unacknowledgedSubtasks = new TreeSet<>();
   private boolean planned;
 
   BucketEnumerator(
@@ -55,6 +67,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
     List<BucketSplit> splits = unassignedSplits.stream().filter(isOwned).toList();
     unassignedSplits.removeIf(isOwned);
     if (!splits.isEmpty()) {
+      unacknowledgedSubtasks.add(subtask);
       context.assignSplits(new SplitsAssignment<>(Map.of(subtask, splits)));
     }
     // A subtask without buckets then finishes, and does not hold back watermarks.
@@ -71,7 +84,26 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   public void handleSplitRequest(int subtask, @Nullable String hostname) {}
 
   @Override
+  public void handleSourceEvent(int subtask, SourceEvent event) {
+    unacknowledgedSubtasks.remove(subtask);
+  }
+
+  @Override
+  public void handleSourceEvent(int subtask, int attempt, SourceEvent event) {
+    handleSourceEvent(subtask, event);
+  }
+
+  /**
+   * Aborts the checkpoint, but not the job, while an assignment is in flight. An unaligned
+   * checkpoint can overtake it in the task's mailbox, and would then contain those splits nowhere.
+   */
+  @Override
   public EnumeratorState snapshotState(long checkpointId) {
+    checkState(
+        unacknowledgedSubtasks.isEmpty(),
+        "checkpoint %s is declined because subtasks %s have not acknowledged their splits",
+        checkpointId,
+        unacknowledgedSubtasks);
     return new EnumeratorState(planned, List.copyOf(unassignedSplits));
   }
 

@@ -49,6 +49,13 @@ final class BucketSourceReader
     this.emitsProgressMarkers = emitsProgressMarkers;
   }
 
+  /** This event follows the assignment. */
+  @Override
+  public void notifyNoMoreSplits() {
+    context.sendSourceEventToCoordinator(new BucketEnumerator.SplitsReceived());
+    super.notifyNoMoreSplits();
+  }
+
   /** An idle reader is polled too, because its fetcher keeps delivering empty batches. */
   @Override
   public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {

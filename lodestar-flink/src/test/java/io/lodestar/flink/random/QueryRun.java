@@ -152,7 +152,11 @@ final class QueryRun {
   }
 
   private void startJob(Map<String, String> overrides) {
-    settings.put("parallelism.default", String.valueOf(data.drawCount(1, 3)));
+    String parallelism = String.valueOf(data.drawCount(1, 3));
+    // Flink redistributes the asynchronous lookups in a savepoint without regard to their keys.
+    if (job == null || !query.hasLookupJoin()) {
+      settings.put("parallelism.default", parallelism);
+    }
     TableEnvironment environment = createEnvironment(overrides);
     String statement =
         "INSERT INTO sink "
@@ -199,7 +203,7 @@ final class QueryRun {
       flink.failOver();
       flink.waitUntilRunning(job);
     } else {
-      events.add("rescale");
+      events.add("resume from a savepoint");
       String savepoint = flink.stopWithSavepoint(job, false);
       writeSources();
       startJob(Map.of("execution.state-recovery.path", savepoint));
