@@ -104,3 +104,36 @@ Every change to an existing test since `452e85a` was read for weakening.
 | Seeds that end in 72 to 83 have new schedules. | No earlier regression seed is among them. |
 
 [The soaks](soak.md) have their own entry.
+
+## Varying more than the faults
+
+Release 0.2.0 passed this check with wrong answers in it. The check had one table of `BIGINT` and `STRING`, one projection that kept
+the whole key, no reused name, no cut longer than 8 s, and compared reads by time only with the timestamps that the cluster had chosen.
+
+| Need | Chosen | Rejected |
+|---|---|---|
+| Any schema | The model keeps five columns, and the others are functions of them. Only projected rows are recorded in full. | A general row model repeats the model-based test, and makes a wide table's recording many times larger. |
+| Projections without a key | Multisets at exact offsets. A current scan includes `owner`, so its offsets are searched per bucket. | A search over the product of six buckets' offsets |
+| Late calls | A proxy withholds the request until later calls have ended. | Pauses alone would mostly hold the name's resolution, which comes first, and not the change. |
+| The lag during a cut | The cut lasts until history has caught up: about 6 s, or five minutes and a violation. | Five minutes for each of 19 links; a lower limit, which would assert on speed |
+| A wrong clock on one machine | An agent rewrites `Instant.now()` with the JDK's class-file API. | libfaketime is one more tool to install; an offset setting is test code in the product. The agent misses libraries, such as S3 signing, so real clocks are still needed. |
+
+Each fix was then disabled alone, without a commit, for one run.
+
+| Disabled | Faults | Violations |
+|---|---|---|
+| Key columns after an unprojected one | `pause`, 20 s | 2 `SCAN` |
+| Fences before a name is free, and the confirmation of an open | `isolate_pair`, 5 nodes, 120 s | 5 `STALE_TABLE` |
+| The UUID in administration calls | `pause`, 60 s | 19 `ADMIN_EFFECT` |
+| Cluster time, unreliable times and monotonic age | `shift_clocks`, `shift_all_clocks` | 24 `TRUE_TIME`, 47 `EARLY_EXPIRY` |
+| Keys across an epoch | `lose_node` | 20 `UNEXPLAINED_CHANGE`, 18 `RETRY_RESULT` |
+| Tiering through followers | `cut_blob_links` | 55 `HISTORY_LAG`, 3 `UNEXPECTED_FAILURE` |
+
+**The first version missed the missing fences** in 14 partitions. It wrote one row per request to three buckets, gave up on an open after the 1 s for which
+a cut-off node waits for the controller, and healed within 8 s. It now writes 12 rows to six buckets, waits 2 s, and partitions for up to 15 s.
+
+**Keys that all become unknown pass.** With the surviving results discarded but unknown keys still refused, there was no violation, because an explicit unknown outcome is allowed.
+
+**A wrong guess: a loss that costs no write fails no reader.** The first run with `lose_node` reported a follower that failed at offset 1,419, in an epoch valid from
+1,406, although those changes had survived. A position is verified against the end of published history, not of the surviving log. That is an explicit error and
+no wrong answer, so it is accepted after a declared loss, and only then. It does mean that live readers should expect to fail after `--lost`; after `confirm-disk` none did.
