@@ -6,6 +6,7 @@ import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Admin;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.testkit.process.LocalNode;
@@ -67,7 +68,7 @@ final class ClusterOperator {
   void confirmDisks(List<Integer> nodeIds) {
     try (var client = connectToCluster()) {
       waitUntilLive(client.getAdmin(), nodeIds);
-      nodeIds.forEach(client.getAdmin()::confirmDisk);
+      nodeIds.forEach(nodeId -> confirmDisk(client.getAdmin(), nodeId));
     }
   }
 
@@ -112,6 +113,17 @@ final class ClusterOperator {
         .sendAsync(request, HttpResponse.BodyHandlers.discarding())
         .handle((response, failure) -> failure == null && response.statusCode() == 200)
         .join();
+  }
+
+  private void confirmDisk(Admin admin, int nodeId) {
+    try {
+      admin.confirmDisk(nodeId);
+    } catch (LodestarException e) {
+      // Only the replicas of a table that was created during the reboot may still be recovering.
+      String message = String.valueOf(e.getMessage());
+      log.addEvent(
+          new Failure("confirm-disk", log.getNanos(), message.contains("started empty"), message));
+    }
   }
 
   private static void waitUntilLive(Admin admin, List<Integer> nodeIds) {
