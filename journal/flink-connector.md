@@ -18,6 +18,7 @@ and the alert stayed forever.
 Deleting on every `UPDATE_BEFORE` is correct in the end, but lookups would see a row vanish during each
 update, and the changelog would get a delete and an insert. The sink now holds a retraction for 200 ms,
 twice Flink's default buffer timeout, or until the next checkpoint, and drops it if a new value arrives.
+That was not enough; see [the buffering of the sink](flink-sink-buffering.md).
 
 ## Strings
 
