@@ -18,6 +18,7 @@ import io.lodestar.core.security.Grant;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -279,6 +280,8 @@ public final class Admin {
       String table,
       Supplier<CompletableFuture<Empty>> precondition,
       TableRequestFactory<Q> factory) {
+    // These precede the call, which a controller that has just restarted cannot know.
+    Set<UUID> openTableUuids = context.getOpenTableUuids();
     return withGeneration(
         table,
         generation -> {
@@ -287,7 +290,7 @@ public final class Admin {
             throw new LodestarException(
                 ErrorCode.NOT_FOUND, "table '" + table + "' does not exist");
           }
-          if (generation.createdDuringCall()) {
+          if (generation.createdDuringCall() && !openTableUuids.contains(uuid)) {
             throw new LodestarException(
                 ErrorCode.FAILED_PRECONDITION,
                 "table '%s' with UUID %s may have been created after this call began; repeat the call if it is meant for that table"

@@ -21,13 +21,13 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.parquet.FileOpener;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -45,7 +45,7 @@ public final class ClientContext {
   private final RpcClient rpc;
   private final NodeSelector nodes;
   private final Supplier<Executor> blockingExecutor;
-  private final Map<UUID, TableContext> tables = new LinkedHashMap<>();
+  private final Map<UUID, TableContext> tables = new ConcurrentHashMap<>();
   private final Set<Runnable> closeListeners = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile FileOpener fileOpener = FileOpener.newDefault();
   private volatile boolean closed;
@@ -147,6 +147,11 @@ public final class ClientContext {
       table.updateInfo(info);
     }
     return info;
+  }
+
+  /** Returns the UUIDs of the tables that are open now. It may be called on any thread. */
+  public Set<UUID> getOpenTableUuids() {
+    return Set.copyOf(tables.keySet());
   }
 
   /**

@@ -117,6 +117,19 @@ class LateCallScenarioTest {
   }
 
   @Test
+  void dropOfAnOpenTableWaitsThroughARestartOfTheController() {
+    var client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    await(admin.createTableAsync(SPEC));
+    TableInfo expected = await(client.openTableAsync(NAME)).getInfo();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    var drop = client.getAdmin().dropTableAsync(NAME);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(await(drop)).isEqualTo(expected);
+  }
+
+  @Test
   void callsThatWaitForAPausedNodeDoNotUndoLaterCalls() {
     await(admin.createTableAsync(TableSpec.of("other", SPEC.toSchema()).withBucketCount(1)));
     SimulatedNode pausedNode = cluster.getNode(3);
