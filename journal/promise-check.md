@@ -137,3 +137,13 @@ a cut-off node waits for the controller, and healed within 8 s. It now writes 12
 **A wrong guess: a loss that costs no write fails no reader.** The first run with `lose_node` reported a follower that failed at offset 1,419, in an epoch valid from
 1,406, although those changes had survived. A position is verified against the end of published history, not of the surviving log. That is an explicit error and
 no wrong answer, so it is accepted after a declared loss, and only then. It does mean that live readers should expect to fail after `--lost`; after `confirm-disk` none did.
+
+### What the runs found
+
+No run showed a wrong answer, a lost write or a second application.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Seeds 27 and 28 on `80e5968`: a drop of the client's own table was refused, because the table "may have been created after this call began". | The call waited while the controller restarted, and a replay makes every table look new. | A table that the client had open before the call is accepted. `LateCallScenarioTest` fails without that, and both seeds pass. A client without a handle, such as the command line, is still refused and must repeat the call. |
+| Seed 22 ended early: `node confirm-disk` was refused for a node whose only recovering replicas had started empty. | Probably a table that was created at the moment of the reboot. The node had nothing unproven left. | The check was wrong to stop. It accepts that one refusal, and still requires its table to serve and tier. Such new replicas wait for the node that is down. |
+| Tiering stood still for up to about 40 s after a silent cut between a node and the blob store. | The S3 requests time out, whereas a cut directory fails at once. | Within the promise: it resumed during each 60 s cut. |
