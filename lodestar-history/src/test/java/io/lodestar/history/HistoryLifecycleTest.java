@@ -193,6 +193,25 @@ class HistoryLifecycleTest {
   }
 
   @Test
+  void timeBeforeTheRetentionHasNoFloorTimestamp() throws IOException {
+    var table = new TestTable(io.openStore(), 16, 7, Map.of(Retention.OPTION, "1h"));
+    for (int round = 0; round < 10; round++) {
+      table.tierChanges();
+    }
+    for (int round = 0; round < 2; round++) {
+      table.nowMicros += TimeUnit.HOURS.toMicros(2);
+      table.runMaintenance();
+    }
+    // Some buckets are missing from the first of these segments.
+    for (int round = 0; round < 3; round++) {
+      table.tierChanges();
+    }
+    for (int bucket = 0; bucket < 16; bucket++) {
+      assertThat(table.openIndex().findFloorTimestamp(bucket, TestTable.START_MICROS - 1)).isZero();
+    }
+  }
+
+  @Test
   void collectionSparesFreshAndForeignObjects() throws IOException {
     var table = new TestTable(io.openStore(), 2, 1, Map.of());
     ChangelogFile abandoned = new TestTable(io.openStore(), 2, 1, Map.of()).writeFile();

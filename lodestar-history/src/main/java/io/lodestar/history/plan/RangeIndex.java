@@ -80,7 +80,10 @@ public final class RangeIndex {
     return entries;
   }
 
-  /** Returns the first stored entry with a change at or after {@code timestamp}, or null. */
+  /**
+   * Returns the first stored entry with a change at or after {@code timestamp}, or null. No such
+   * change may have expired.
+   */
   public SegmentIndex.@Nullable Entry findEntryByTime(int bucket, long timestamp) {
     // A frontier holds timestamp 0 until the bucket's first change.
     long threshold = Math.max(timestamp, 1);
@@ -95,6 +98,10 @@ public final class RangeIndex {
    * one in the same file, or 0 if there is none.
    */
   public long findFloorTimestamp(int bucket, long maxTimestamp) {
+    Base base = findEarliestBase(bucket);
+    if (base != null && base.timestamp() > maxTimestamp) {
+      return 0;
+    }
     SegmentIndex.Entry next = findEntryByTime(bucket, maxTimestamp + 1);
     if (next != null && next.range().minTimestamp() <= maxTimestamp) {
       return next.range().minTimestamp();
@@ -106,8 +113,7 @@ public final class RangeIndex {
           .range()
           .maxTimestamp();
     }
-    Base base = findEarliestBase(bucket);
-    return base != null && base.timestamp() <= maxTimestamp ? base.timestamp() : 0;
+    return base == null ? 0 : base.timestamp();
   }
 
   /** Returns the newest base whose end offset is at most {@code offset}, or null. */
