@@ -79,6 +79,10 @@ public final class RandomRun {
             && (missesCreation
                 || hasFaultsDuringLoss
                 || (replicaCount == 3 && random.nextInt(10) == 0));
+    if (cutsLinks) {
+      // At three rows per file, tiering cannot keep up with the heaviest load even with all links.
+      settings.replace("tiering.size", "4KiB", "32KiB");
+    }
     if (repeatsKeys) {
       settings.putAll(RepeatedKeys.SETTINGS);
     }
