@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.lodestar.cli.sql.EmbeddedDatabase;
+import io.lodestar.cli.sql.ResultRows;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -164,8 +165,10 @@ final class ParquetSource implements FieldSource {
             database.getConnection().unwrap(DuckDBConnection.class).duplicate();
         PreparedStatement statement = connection.prepareStatement(query)) {
       statement.setString(1, path);
-      for (ResultSet results = statement.executeQuery(); results.next(); ) {
-        page.add(EmbeddedDatabase.readRow(results, columns.length));
+      ResultSet results = statement.executeQuery();
+      @Nullable Object[] row;
+      while ((row = ResultRows.readNextRow(results, columns.length)) != null) {
+        page.add(row);
       }
     } catch (SQLException e) {
       throw new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e);

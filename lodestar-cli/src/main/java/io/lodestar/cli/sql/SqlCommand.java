@@ -139,8 +139,9 @@ public final class SqlCommand implements Callable<Integer> {
 
   private static void printRows(ResultSet results, ResultPrinter printer) throws SQLException {
     int columnCount = results.getMetaData().getColumnCount();
-    while (results.next()) {
-      printer.print(EmbeddedDatabase.readRow(results, columnCount));
+    @Nullable Object[] row;
+    while ((row = ResultRows.readNextRow(results, columnCount)) != null) {
+      printer.print(row);
     }
   }
 }

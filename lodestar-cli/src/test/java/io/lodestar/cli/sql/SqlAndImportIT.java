@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportIT {
@@ -174,6 +175,64 @@ class SqlAndImportIT {
             "sql", "SELECT seen, [{'t': seen::TIMESTAMP}] AS nested FROM zoned ORDER BY 1");
     assertThat(run.getField("seen")).isEqualTo(times);
     assertThat(run.getLines()).map(line -> line.at("/nested/0/t").asText()).isEqualTo(times);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TIMESTAMP, 0044-03-15 (BC) 12:00:00, -0043-03-15T12:00:00Z",
+    "TIMESTAMP, 1582-10-10 01:02:03.000004, 1582-10-10T01:02:03.000004Z",
+    "TIMESTAMP_S, 1582-10-10 01:02:03, 1582-10-10T01:02:03Z",
+    "TIMESTAMP_MS, 0001-02-29 (BC) 01:02:03.004, 0000-02-29T01:02:03.004Z",
+    "TIMESTAMP_NS, 2026-03-08 02:30:00.000000001, 2026-03-08T02:30:00.000000001Z",
+    "TIMESTAMPTZ, 0044-03-15 (BC) 12:00:00, -0043-03-15T12:00:00Z",
+    "TIMESTAMPTZ, 1582-10-10 01:02:03+00, 1582-10-10T01:02:03Z",
+    "DATE, 0044-03-15 (BC), -0043-03-15",
+    "DATE, 1582-10-10, 1582-10-10"
+  })
+  void preservesNestedDatesAndTimestamps(String type, String literal, String expectedValue) {
+    String query =
+        """
+        SELECT v, [NULL, v] AS list, array_value(v) AS fixed, {'n': 1, 't': v} AS struct,
+          MAP {v: v} AS map, [{'m': MAP {'k': [v]}}] AS deep,
+          v::UNION(n BOOLEAN, t %1$s) AS tagged, [v]::VARIANT AS variant
+        FROM (VALUES (1, %1$s '2000-01-01'), (2, %1$s '%2$s')) input(id, v) ORDER BY id
+        """
+            .formatted(type, literal);
+    String expectedRow =
+        """
+        {"v":$,"list":[null,$],"fixed":[$],"struct":{"n":1,"t":$},"map":{$:$},"deep":[{"m":{"k":[$]}}],"tagged":$,"variant":[$]}
+        """
+            .replace("$", '"' + expectedValue + '"');
+    assertThat(runInPacificTime("sql", query).out()).endsWith(expectedRow);
+    // A query with several statements bypasses the temporary table.
+    assertThat(runInPacificTime("sql", "SET threads = 1; " + query).out()).endsWith(expectedRow);
+  }
+
+  @Test
+  void printsEveryFieldOfAnUnnamedStruct() {
+    assertThat(runQuery("SET threads = 1; SELECT row(1, DATE '2000-01-01') AS pair").out())
+        .isEqualTo("{\"pair\":[1,\"2000-01-01\"]}\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TIME '24:00:00'",
+        "TIMETZ '24:00:00+02'",
+        "[TIME '24:00:00']",
+        "[[TIME '24:00:00'], [TIME '01:00:00']], 'x' FROM range(3000)",
+        "MAP {1: {'t': TIME '24:00:00'}}"
+      })
+  void rejectsATimeOutsideTheSupportedRange(String expression) {
+    assertThat(runCommand("sql", "SELECT " + expression).expectExitCode(2).err())
+        .contains("TIME value 24:00:00", "cast it to VARCHAR")
+        .hasLineCount(1);
+  }
+
+  @Test
+  void rejectsATimestampOutsideTheSupportedRange() {
+    assertThat(runCommand("sql", "SELECT 'infinity'::TIMESTAMP_S").expectExitCode(2).err())
+        .contains("a timestamp in the result is outside the supported range");
   }
 
   @Test
