@@ -52,7 +52,12 @@ With nothing reverted, two of the first 800 clock seeds failed:
 - 8248 was a wrong guess, that future timestamps need to be noticed only once. The clocks went from 47 days ahead to 21 and then to 0, and the refusal
   began at a timestamp that was 19 days ahead. Every step back now repeats the search.
 
-The next 800 passed.
+The next 800 passed. A longer run found two more defects:
+
+- 12006052 and 12009354 stopped a leader with "startMicros exceeds endMicros". The search for a regression's start returned a later timestamp when the requested time had
+  expired and the oldest segment lacked the bucket. It now returns 0 for an expired time.
+- 12013252 resolved a time to offset 0 instead of 6, with correct timestamps. A rebalance closed the replica during the search's WAL read. The empty result was interpreted as
+  a compaction, so the client searched history, which had no change of that bucket yet. The replica now answers `NOT_LEADER` unless the log start has passed the read's offset.
 
 ## Real processes
 

@@ -91,7 +91,8 @@ public interface Changelog {
 
   /**
    * Gives the offset of the first applied change whose timestamp is at least {@code
-   * timestampMicros}, the end offset if there is none, or {@link #BELOW_HOT_LOG}.
+   * timestampMicros}, the end offset if there is none, or {@link #BELOW_HOT_LOG}. Gives {@link
+   * #NOT_LEADER} if the replica is closed during the search.
    */
   void findOffset(long timestampMicros, LongConsumer callback);
 

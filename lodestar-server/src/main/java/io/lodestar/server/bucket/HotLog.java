@@ -176,7 +176,9 @@ final class HotLog {
         SEARCH_READ_BYTES,
         batches -> {
           if (batches.isEmpty()) {
-            callback.accept(Changelog.BELOW_HOT_LOG);
+            // A closed replica also returns no batches, and its changes may not be tiered yet.
+            callback.accept(
+                offset < getStartOffset() ? Changelog.BELOW_HOT_LOG : Changelog.NOT_LEADER);
             return;
           }
           for (ChangeBatch batch : batches) {
