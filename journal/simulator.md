@@ -86,6 +86,9 @@ The next 100,000, and 5,000 more of `LossDuringMoves` alone, found four stalls:
 | 9027872 | A move never ended | An idle follower had reported that its index had no space, and never that this had ended. |
 | 8012881 | A disk stayed full | A restarted follower took a burst of entries before its WAL had first measured the free space. |
 
+In seed 12016978 a recovered controller omitted a running node. Its survivor, a deposed leader, had an uncommitted edit with the same metadata version as that node's
+committed join, and a tie favored the log. It now favors the cached metadata (`committedMetadataReplacesUncommittedMetadataOfTheSameVersion`).
+
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
 

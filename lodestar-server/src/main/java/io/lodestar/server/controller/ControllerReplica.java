@@ -168,8 +168,10 @@ final class ControllerReplica implements StateMachine {
     }
     // The log of a new cluster has no metadata, and that of a new epoch may lack the newest.
     ClusterMetadata cached = node.metadata().get();
+    // At equal versions, only cached is known to have been committed: stored can end with an entry
+    // that the lost majority had replaced.
     ClusterMetadata newest =
-        stored == null || cached.version() > stored.version() ? cached : stored;
+        stored == null || cached.version() >= stored.version() ? cached : stored;
     ClusterMetadata adopted =
         epoch == state.getEpoch() ? newest : MetadataEditor.skipVersions(newest);
     var command =

@@ -222,6 +222,40 @@ class LostNodeScenarioTest {
   }
 
   @Test
+  void committedMetadataReplacesUncommittedMetadataOfTheSameVersion() {
+    var scenario = new Scenario(18, 3, Map.of("balance.enabled", "false"));
+    scenario.stopLoad();
+    scenario.runMillis(8000);
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedNode survivor = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    List<SimulatedNode> victims =
+        cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    Replica replica = survivor.findReplica(GroupIds.CONTROLLER).orElseThrow();
+    long baseIndex = replica.getLastIndex();
+    long baseVersion = survivor.findMetadata().orElseThrow().version();
+    NodeContext context = survivor.getNode().findContext().orElseThrow();
+    var edit = new AdminRpcs.DrainNode(new UUID(0, 1), survivor.getId(), true, Long.MAX_VALUE);
+    context.controller().callLeader(AdminRpcs.DRAIN_NODE, edit, Duration.ofSeconds(2).toNanos());
+    cluster
+        .getSimulation()
+        .runUntil(
+            "the edit is proposed",
+            SimulatedCluster.TIMEOUT,
+            () -> replica.getLastIndex() > baseIndex);
+    cluster.partitionFromNodes(survivor);
+    SimulatedNode joined = cluster.addNode();
+    scenario.runMillis(8000);
+    assertThat(joined.findMetadata().orElseThrow().version()).isEqualTo(baseVersion + 1);
+
+    loseNodes(scenario, victims, List.of(survivor));
+
+    assertThat(scenario.await(scenario.workload.getAdminClient().getContext().call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE)).nodes())
+        .map(status -> status.node().id())
+        .containsExactly(survivor.getId(), joined.getId());
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
   void controllerFindsNodeThatKnowsOnlyLostNodes() {
     var scenario = new Scenario(21, 3, Map.of("repair.delay", "1s"));
     scenario.stopLoad();
