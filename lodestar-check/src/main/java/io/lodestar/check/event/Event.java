@@ -120,6 +120,9 @@ public sealed interface Event
   record Failure(String client, long endNanos, boolean expected, String message) implements Event {
     /** Part of the error of a read that had passed the published history when an epoch began. */
     public static final String NEW_EPOCH_MESSAGE = "was recovered after the loss of replicas";
+
+    /** The {@code client} of requests to the tables of the reused name. */
+    public static final String REUSED_NAME_CLIENT = "reused name";
   }
 
   /** The start of an injected fault, for the person who investigates a violation. */

@@ -5,6 +5,7 @@ import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Admin;
 import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.NodeStatus;
@@ -121,8 +122,9 @@ final class ClusterOperator {
     } catch (LodestarException e) {
       // Only the replicas of a table that was created during the reboot may still be recovering.
       String message = String.valueOf(e.getMessage());
+      boolean expected = e.getCode() == ErrorCode.FAILED_PRECONDITION && message.contains("started empty");
       log.addEvent(
-          new Failure("confirm-disk", log.getNanos(), message.contains("started empty"), message));
+          new Failure("confirm-disk", log.getNanos(), expected, message));
     }
   }
 

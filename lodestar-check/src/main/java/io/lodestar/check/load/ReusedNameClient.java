@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.HttpEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
+import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
@@ -190,7 +191,7 @@ final class ReusedNameClient implements AutoCloseable {
   /** The table may be dropped at any time. */
   private void tryRequest(Runnable request) {
     client.tryRequest(
-        "reused name",
+        Failure.REUSED_NAME_CLIENT,
         () -> {
           try {
             request.run();

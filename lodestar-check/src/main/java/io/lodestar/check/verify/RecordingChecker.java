@@ -66,13 +66,9 @@ public final class RecordingChecker {
         header.formatVersion(),
         EventLog.FORMAT_VERSION);
     var report = new Report();
-    long lossNanos =
-        selectEvents(events, DeclaredLoss.class)
-            .mapToLong(DeclaredLoss::startNanos)
-            .min()
-            .orElse(Long.MAX_VALUE);
+    var epochRefusals = new EpochRefusals(events);
     selectEvents(events, Failure.class)
-        .forEach(failure -> checkFailure(failure, lossNanos, report));
+        .forEach(failure -> checkFailure(failure, epochRefusals, report));
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
@@ -88,10 +84,10 @@ public final class RecordingChecker {
     return events.stream().filter(type::isInstance).map(type::cast);
   }
 
-  private static void checkFailure(Failure failure, long lossNanos, Report report) {
+  private static void checkFailure(Failure failure, EpochRefusals epochRefusals, Report report) {
     boolean expected =
         failure.message().contains(Failure.NEW_EPOCH_MESSAGE)
-            ? failure.endNanos() > lossNanos
+            ? epochRefusals.isJustified(failure)
             : failure.expected();
     if (expected) {
       report.incrementCount(

@@ -354,10 +354,32 @@ class RecordingCheckerTest {
 
   @Test
   void acceptsAFailureAtANewEpochOnlyAfterADeclaredLoss() {
-    events.add(new Failure("cli", 1, true, Failure.NEW_EPOCH_MESSAGE));
+    events.add(createEpochRefusal(1, 2, 3));
     events.add(new DeclaredLoss(2));
-    events.add(new Failure("java", 3, false, Failure.NEW_EPOCH_MESSAGE));
+    events.add(createEpochRefusal(3, 2, 3));
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
+  void rejectsAnEpochThatStartsBelowTheTieredOffset() {
+    events.addAll(
+        List.of(new TieredOffset(90, 0, 2), new DeclaredLoss(91), new TieredOffset(92, 0, 4), createEpochRefusal(93, 2, 3)));
+    assertViolated();
+
+    events.add(createEpochRefusal(94, 1, 3));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  @Test
+  void rejectsARefusalOfAPositionAtTheStartOfTheEpoch() {
+    events.addAll(List.of(new DeclaredLoss(91), createEpochRefusal(92, 2, 2)));
+    assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
+  }
+
+  private static Failure createEpochRefusal(long endNanos, long epochStartOffset, long positionOffset) {
+    return new Failure("java", endNanos, true,
+        "bucket 0 %s, and its changes from offset %d on may differ from those already read; the position is at offset %d"
+            .formatted(Failure.NEW_EPOCH_MESSAGE, epochStartOffset, positionOffset));
   }
 
   /** Adds a scan of one column as of end offset 3. */
