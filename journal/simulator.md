@@ -87,7 +87,7 @@ The next 100,000, and 5,000 more of `LossDuringMoves` alone, found four stalls:
 | 8012881 | A disk stayed full | A restarted follower took a burst of entries before its WAL had first measured the free space. |
 
 In seed 12016978 a recovered controller omitted a running node. Its survivor, a deposed leader, had an uncommitted edit with the same metadata version as that node's
-committed join, and a tie favored the log. It now favors the cached metadata (`committedMetadataReplacesUncommittedMetadataOfTheSameVersion`).
+committed join, and a tie favored the log. The cached metadata now wins, and a committed table no longer inherits the history state of an uncommitted one with its id.
 
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.

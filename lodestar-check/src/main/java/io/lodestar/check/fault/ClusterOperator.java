@@ -122,9 +122,9 @@ final class ClusterOperator {
     } catch (LodestarException e) {
       // Only the replicas of a table that was created during the reboot may still be recovering.
       String message = String.valueOf(e.getMessage());
-      boolean expected = e.getCode() == ErrorCode.FAILED_PRECONDITION && message.contains("started empty");
-      log.addEvent(
-          new Failure("confirm-disk", log.getNanos(), expected, message));
+      boolean expected =
+          e.getCode() == ErrorCode.FAILED_PRECONDITION && message.contains("started empty");
+      log.addEvent(new Failure("confirm-disk", log.getNanos(), expected, message));
     }
   }
 

@@ -363,7 +363,11 @@ class RecordingCheckerTest {
   @Test
   void rejectsAnEpochThatStartsBelowTheTieredOffset() {
     events.addAll(
-        List.of(new TieredOffset(90, 0, 2), new DeclaredLoss(91), new TieredOffset(92, 0, 4), createEpochRefusal(93, 2, 3)));
+        List.of(
+            new TieredOffset(90, 0, 2),
+            new DeclaredLoss(91),
+            new TieredOffset(92, 0, 4),
+            createEpochRefusal(93, 2, 3)));
     assertViolated();
 
     events.add(createEpochRefusal(94, 1, 3));
@@ -376,8 +380,12 @@ class RecordingCheckerTest {
     assertViolated(Violation.Rule.UNEXPECTED_FAILURE);
   }
 
-  private static Failure createEpochRefusal(long endNanos, long epochStartOffset, long positionOffset) {
-    return new Failure("java", endNanos, true,
+  private static Failure createEpochRefusal(
+      long endNanos, long epochStartOffset, long positionOffset) {
+    return new Failure(
+        "java",
+        endNanos,
+        true,
         "bucket 0 %s, and its changes from offset %d on may differ from those already read; the position is at offset %d"
             .formatted(Failure.NEW_EPOCH_MESSAGE, epochStartOffset, positionOffset));
   }

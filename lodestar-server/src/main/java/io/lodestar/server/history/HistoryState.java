@@ -84,20 +84,22 @@ final class HistoryState {
   }
 
   void updateTables(ClusterMetadata previous, ClusterMetadata current) {
+    previous
+        .tables()
+        .forEach(
+            (id, table) -> {
+              // A forced recovery can replace an uncommitted table with another of the same id.
+              TableMetadata currentTable = current.tables().get(id);
+              if (currentTable == null || !currentTable.info().uuid().equals(table.info().uuid())) {
+                tables.remove(id);
+                recordRemoval(table, current.version() > previous.version() + 1);
+              }
+            });
     current
         .tables()
         .forEach(
             (id, table) ->
                 tables.computeIfAbsent(id, _ -> new TableHistory(table.info().bucketCount())));
-    previous
-        .tables()
-        .forEach(
-            (id, table) -> {
-              if (!current.tables().containsKey(id)) {
-                tables.remove(id);
-                recordRemoval(table, current.version() > previous.version() + 1);
-              }
-            });
   }
 
   /**

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.replication.Replica;
@@ -230,28 +232,53 @@ class LostNodeScenarioTest {
     SimulatedNode survivor = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
     List<SimulatedNode> victims =
         cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
-    Replica replica = survivor.findReplica(GroupIds.CONTROLLER).orElseThrow();
-    long baseIndex = replica.getLastIndex();
     long baseVersion = survivor.findMetadata().orElseThrow().version();
     NodeContext context = survivor.getNode().findContext().orElseThrow();
     var edit = new AdminRpcs.DrainNode(new UUID(0, 1), survivor.getId(), true, Long.MAX_VALUE);
     context.controller().callLeader(AdminRpcs.DRAIN_NODE, edit, Duration.ofSeconds(2).toNanos());
-    cluster
-        .getSimulation()
-        .runUntil(
-            "the edit is proposed",
-            SimulatedCluster.TIMEOUT,
-            () -> replica.getLastIndex() > baseIndex);
-    cluster.partitionFromNodes(survivor);
+    partitionAfterNextProposal(cluster, survivor);
     SimulatedNode joined = cluster.addNode();
     scenario.runMillis(8000);
     assertThat(joined.findMetadata().orElseThrow().version()).isEqualTo(baseVersion + 1);
 
     loseNodes(scenario, victims, List.of(survivor));
 
-    assertThat(scenario.await(scenario.workload.getAdminClient().getContext().call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE)).nodes())
+    assertThat(
+            scenario
+                .await(
+                    scenario
+                        .workload
+                        .getAdminClient()
+                        .getContext()
+                        .call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE))
+                .nodes())
         .map(status -> status.node().id())
         .containsExactly(survivor.getId(), joined.getId());
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void committedTableReplacesUncommittedTableOfTheSameId() {
+    var simulation = new Simulation(18);
+    var cluster = new SimulatedCluster(simulation, 3, Map.of("balance.enabled", "false"));
+    cluster.awaitHealthy();
+    simulation.runFor(Duration.ofSeconds(8));
+    SimulatedNode survivor = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    List<SimulatedNode> victims =
+        cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    var client = cluster.startClient(SimulatedCluster.TIMEOUT, survivor);
+    var spec = TableSpec.of("uncommitted", Schema.parse("id INT", "id")).withBucketCount(1);
+    client.client().getAdmin().createTableAsync(spec);
+    partitionAfterNextProposal(cluster, survivor);
+    client.process().kill();
+    cluster.addNode();
+    simulation.runFor(Duration.ofSeconds(8));
+    survivor.kill();
+    var scenario = new Scenario(cluster, new Workload(cluster, 4, 3));
+    scenario.stopLoad();
+
+    loseNodes(scenario, victims, List.of(survivor));
+
     replaceNodesAndVerify(scenario);
   }
 
@@ -381,6 +408,19 @@ class LostNodeScenarioTest {
     loseNodes(scenario, List.of(leader, follower), List.of(absent));
 
     replaceNodesAndVerify(scenario);
+  }
+
+  /** Leaves an uncommitted entry in the controller log of {@code leader}. */
+  private static void partitionAfterNextProposal(SimulatedCluster cluster, SimulatedNode leader) {
+    Replica replica = leader.findReplica(GroupIds.CONTROLLER).orElseThrow();
+    long baseIndex = replica.getLastIndex();
+    cluster
+        .getSimulation()
+        .runUntil(
+            "the edit is proposed",
+            SimulatedCluster.TIMEOUT,
+            () -> replica.getLastIndex() > baseIndex);
+    cluster.partitionFromNodes(leader);
   }
 
   private static void loseOtherNodes(Scenario scenario, SimulatedNode survivor) {
