@@ -1,23 +1,33 @@
 package io.lodestar.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLSession;
 
-/** Lets one virtual thread read and write a channel's HTTP messages with blocking calls. */
+/**
+ * Lets one virtual thread read and write a channel's HTTP messages with blocking calls.
+ *
+ * <p>It avoids {@link Object#wait}, which Netty's futures also use: the JVM resumes a virtual
+ * thread from a monitor through its unblocker thread, which adds a context switch to each wait.
+ */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoCloseable {
   /** The head and the body of a small request do not pause reading. */
   private static final int MAX_QUEUED_COUNT = 2;
@@ -25,6 +35,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private final Channel channel;
   private final ConnectionLimiter limiter;
   private final Duration timeout;
+
+  /** Guards {@link #messages} and {@link #inputEnded}. */
+  private final ReentrantLock inputLock = new ReentrantLock();
+
+  private final Condition inputChanged = inputLock.newCondition();
   private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
   private boolean inputEnded;
 
@@ -57,9 +72,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** Returns once the socket has taken {@code message}. A failure closes the connection. */
   void writeMessage(HttpObject message) throws IOException {
     limiter.startWait(channel, System.nanoTime());
-    ChannelFuture write = channel.writeAndFlush(message);
+    var completion = new CountDownLatch(1);
+    // The listener must also run if the channel's event loop has terminated.
+    ChannelPromise write =
+        new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE)
+            .addListener(_ -> completion.countDown());
+    var unused = channel.writeAndFlush(message, write);
     try {
-      if (!write.await(timeout.toMillis())) {
+      if (!completion.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new SocketTimeoutException("the client did not read the response for " + timeout);
       }
       if (!write.isSuccess()) {
@@ -79,24 +99,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   public void close() {
     limiter.removeChannel(channel);
     var unused = channel.close();
-    synchronized (this) {
+    inputLock.lock();
+    try {
       endInput();
       messages.forEach(ReferenceCountUtil::release);
       messages.clear();
+    } finally {
+      inputLock.unlock();
     }
   }
 
   @Override
-  public synchronized void channelRead(ChannelHandlerContext context, Object message) {
-    if (inputEnded) {
-      ReferenceCountUtil.release(message);
-      return;
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    inputLock.lock();
+    try {
+      if (inputEnded) {
+        ReferenceCountUtil.release(message);
+        return;
+      }
+      messages.add((HttpObject) message);
+      if (messages.size() > MAX_QUEUED_COUNT) {
+        channel.config().setAutoRead(false);
+      }
+      inputChanged.signalAll();
+    } finally {
+      inputLock.unlock();
     }
-    messages.add((HttpObject) message);
-    if (messages.size() > MAX_QUEUED_COUNT) {
-      channel.config().setAutoRead(false);
-    }
-    notifyAll();
   }
 
   @Override
@@ -117,24 +145,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     var unused = channel.close();
   }
 
-  private synchronized HttpObject takeMessage(long deadlineNanos)
-      throws IOException, InterruptedException {
-    while (messages.isEmpty()) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (inputEnded) {
-        throw new EOFException("the connection is closed");
-      } else if (remainingNanos <= 0) {
-        throw new SocketTimeoutException("the client did not send its request within " + timeout);
+  private HttpObject takeMessage(long deadlineNanos) throws IOException, InterruptedException {
+    inputLock.lock();
+    try {
+      while (messages.isEmpty()) {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (inputEnded) {
+          throw new EOFException("the connection is closed");
+        } else if (remainingNanos <= 0) {
+          throw new SocketTimeoutException("the client did not send its request within " + timeout);
+        }
+        channel.config().setAutoRead(true);
+        inputChanged.awaitNanos(remainingNanos);
       }
-      channel.config().setAutoRead(true);
-      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      return messages.remove();
+    } finally {
+      inputLock.unlock();
     }
-    return messages.remove();
   }
 
-  private synchronized void endInput() {
-    inputEnded = true;
-    notifyAll();
+  private void endInput() {
+    inputLock.lock();
+    try {
+      inputEnded = true;
+      inputChanged.signalAll();
+    } finally {
+      inputLock.unlock();
+    }
   }
 
   private static IOException restoreInterrupt() {
