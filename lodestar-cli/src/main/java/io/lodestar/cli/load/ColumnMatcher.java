@@ -80,6 +80,9 @@ final class ColumnMatcher {
    * Refuses a {@code subject}, the file or a row, whose missing columns are required or ambiguous.
    */
   void checkMissingColumns(BitSet presentColumns, String subject) {
+    if (presentColumns.cardinality() == schema.getColumnCount()) {
+      return;
+    }
     List<String> missingNames = new ArrayList<>();
     for (int index = presentColumns.nextClearBit(0);
         index < schema.getColumnCount();

@@ -38,7 +38,14 @@ final class CsvSource implements FieldSource {
   /** The line of that predecessor while it is the current row, else 0. */
   private long heldLine;
 
-  CsvSource(Path file, TextInput input, Schema schema, InputOptions options, Consumer<String> notes)
+  /** If {@code knownDialect} is null, a pass over the file detects the dialect. */
+  CsvSource(
+      Path file,
+      TextInput input,
+      Schema schema,
+      InputOptions options,
+      InputOptions.@Nullable Dialect knownDialect,
+      Consumer<String> notes)
       throws IOException {
     this.input = input;
     this.schema = schema;
@@ -58,8 +65,8 @@ final class CsvSource implements FieldSource {
                 .orElseThrow()
             + 1;
     InputOptions.Dialect dialect =
-        options.dialect != null
-            ? options.dialect
+        knownDialect != null
+            ? knownDialect
             : new DialectDetector(header, schema, columns).detectDialect(file, options);
     isPostgres = dialect == InputOptions.Dialect.POSTGRES;
     if (isPostgres && options.dialect == null) {
@@ -75,6 +82,10 @@ final class CsvSource implements FieldSource {
         isPostgres
             ? new PostgresRecords(input.getReader(), header.delimiter())
             : new CsvRecords(input.getReader(), header.delimiter(), header.isPadded());
+  }
+
+  InputOptions.Dialect getDialect() {
+    return isPostgres ? InputOptions.Dialect.POSTGRES : InputOptions.Dialect.CSV;
   }
 
   @Override

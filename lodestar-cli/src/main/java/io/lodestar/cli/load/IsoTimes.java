@@ -57,7 +57,12 @@ final class IsoTimes {
     }
   }
 
+  /** The characters from {@code start} to {@code end} must be ASCII digits. */
   private static int parseDigits(String text, int start, int end) {
-    return Integer.parseInt(text, start, end, 10);
+    int value = 0;
+    for (int index = start; index < end; index++) {
+      value = 10 * value + text.charAt(index) - '0';
+    }
+    return value;
   }
 }

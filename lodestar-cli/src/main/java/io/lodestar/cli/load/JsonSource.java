@@ -11,6 +11,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of JSON Lines, or of one JSON array of objects. */
 final class JsonSource implements FieldSource {
@@ -21,10 +22,17 @@ final class JsonSource implements FieldSource {
   private final JsonParser parser;
   private long line = 1;
 
+  // The last resolved name and column by field index, because rows usually repeat their field
+  // order.
+  private final @Nullable String[] cachedNames;
+  private final int[] cachedColumns;
+
   JsonSource(TextInput input, Schema schema, InputOptions options) throws IOException {
     this.input = input;
     this.schema = schema;
     matcher = new ColumnMatcher(schema, options);
+    cachedNames = new String[schema.getColumnCount()];
+    cachedColumns = new int[schema.getColumnCount()];
     parser =
         new JsonFactoryBuilder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
@@ -48,8 +56,9 @@ final class JsonSource implements FieldSource {
     }
     checkArgument(token == JsonToken.START_OBJECT, "expected a JSON object with the row's columns");
     presentColumns.clear();
+    int fieldIndex = 0;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      int index = matcher.resolveColumn(name);
+      int index = resolveColumn(fieldIndex++, name);
       boolean isText = parser.nextToken() == JsonToken.VALUE_STRING;
       if (index == ColumnMatcher.NO_COLUMN) {
         parser.skipChildren();
@@ -83,5 +92,16 @@ final class JsonSource implements FieldSource {
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private int resolveColumn(int fieldIndex, String name) {
+    if (fieldIndex >= cachedNames.length) {
+      return matcher.resolveColumn(name);
+    }
+    if (!name.equals(cachedNames[fieldIndex])) {
+      cachedColumns[fieldIndex] = matcher.resolveColumn(name);
+      cachedNames[fieldIndex] = name;
+    }
+    return cachedColumns[fieldIndex];
   }
 }

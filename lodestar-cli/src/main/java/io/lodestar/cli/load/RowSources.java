@@ -23,6 +23,11 @@ final class RowSources {
   private static final int SAMPLE_LENGTH = 4096;
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\[\\s*)?(\\{\\s*[\"}]|]\\s*$)");
 
+  /** Opens the file for an additional pass. */
+  private interface FieldOpener {
+    FieldSource openFields() throws IOException;
+  }
+
   private RowSources() {}
 
   /** {@code notes} receives remarks for the user on how the file is read. */
@@ -30,20 +35,21 @@ final class RowSources {
       throws IOException {
     InputFile input = InputFile.open(file);
     try {
-      FieldSource fields = openFields(input.path(), schema, options, notes);
+      FieldSource fields = openFields(input.path(), schema, options, options.dialect, notes);
+      InputOptions.Dialect dialect = fields instanceof CsvSource csv ? csv.getDialect() : null;
+      FieldOpener opener = () -> openFields(input.path(), schema, options, dialect, _ -> {});
       // Most files have no ambiguous value, and so need no second pass.
       Supplier<Spellings> spellings =
-          Suppliers.memoize(() -> collectSpellings(input.path(), schema, options, _ -> false));
+          Suppliers.memoize(() -> collectSpellings(opener, schema, _ -> false));
       // If nothing can contradict it, the first number with a decimal point decides.
       Supplier<Spellings> numberSpellings =
           Suppliers.memoize(
               () ->
-                  mayHaveDecimalComma(input.path(), schema, options)
+                  mayHaveDecimalComma(opener)
                       ? spellings.get()
                       : collectSpellings(
-                          input.path(),
+                          opener,
                           schema,
-                          options,
                           found -> found.hasEvidence(Spellings.Evidence.DECIMAL_POINT)));
       return new RowSource(
           input,
@@ -57,7 +63,12 @@ final class RowSources {
   }
 
   private static FieldSource openFields(
-      Path file, Schema schema, InputOptions options, Consumer<String> notes) throws IOException {
+      Path file,
+      Schema schema,
+      InputOptions options,
+      InputOptions.@Nullable Dialect knownDialect,
+      Consumer<String> notes)
+      throws IOException {
     String start;
     try (InputStream input = Files.newInputStream(file)) {
       start = new String(input.readNBytes(4), StandardCharsets.ISO_8859_1);
@@ -72,15 +83,15 @@ final class RowSources {
     try {
       return JSON_START.matcher(input.peekText(SAMPLE_LENGTH)).lookingAt()
           ? new JsonSource(input, schema, options)
-          : new CsvSource(file, input, schema, options, notes);
+          : new CsvSource(file, input, schema, options, knownDialect, notes);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
     }
   }
 
-  private static boolean mayHaveDecimalComma(Path file, Schema schema, InputOptions options) {
-    try (FieldSource fields = openFields(file, schema, options, _ -> {})) {
+  private static boolean mayHaveDecimalComma(FieldOpener opener) {
+    try (FieldSource fields = opener.openFields()) {
       return fields.mayHaveDecimalComma();
     } catch (IOException e) {
       // The full pass reports the failure with its position.
@@ -89,7 +100,7 @@ final class RowSources {
   }
 
   private static Spellings collectSpellings(
-      Path file, Schema schema, InputOptions options, Predicate<Spellings> isSufficient) {
+      FieldOpener opener, Schema schema, Predicate<Spellings> isSufficient) {
     var spellings = new Spellings();
     FieldSource.Sink sink =
         (column, value) -> {
@@ -97,7 +108,7 @@ final class RowSources {
             TextConverter.collectEvidence(schema.getColumn(column), text, spellings);
           }
         };
-    try (FieldSource fields = openFields(file, schema, options, _ -> {})) {
+    try (FieldSource fields = opener.openFields()) {
       try {
         while (!isSufficient.test(spellings) && fields.readRow(sink)) {
           // The sink collects the evidence.

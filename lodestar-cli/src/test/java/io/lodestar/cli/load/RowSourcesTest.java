@@ -244,6 +244,19 @@ class RowSourcesTest {
   }
 
   @Test
+  void readsJsonRowsWithDifferentFieldOrders() throws IOException {
+    String text =
+        """
+        {"sku": "milk", "stock": 12, "unit_price": 1.89, "note": "crème, 1 l"}
+        {"extra": 1, "unit_price": 1234.5, "Stock": 1200, "note": null, "sku": "eggs"}
+        """;
+    assertThatThrownBy(() -> readRows(text, StandardCharsets.UTF_8))
+        .hasMessageStartingWith("line 2: unknown column 'extra'");
+    options.ignoresUnknownColumns = true;
+    assertThat(readRows(text, StandardCharsets.UTF_8)).isEqualTo(EXPECTED);
+  }
+
+  @Test
   void readsParquetPagesInOrderAndRefusesATruncatedFile() throws IOException, SQLException {
     Path file = directory.resolve("many.parquet");
     try (EmbeddedDatabase database = new EmbeddedDatabase()) {

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
+import java.time.temporal.ChronoField;
 import java.util.Base64;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final int MAX_NUMBER_LENGTH = 400;
+  private static final int NANOS_PER_MICRO = 1000;
   private static final Pattern UUID_SYNTAX =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -101,7 +102,8 @@ public final class Values {
    * Throws {@link IllegalArgumentException} for an instant that {@link #convert} would truncate.
    */
   public static void checkTimestampPrecision(Column column, Object value) {
-    if (value instanceof Instant time && !time.truncatedTo(ChronoUnit.MICROS).equals(time)) {
+    if (value instanceof Instant time
+        && time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO != 0) {
       throw new IllegalArgumentException(
           "column '"
               + column.name()
