@@ -175,8 +175,10 @@ final class CsvSource implements FieldSource {
   private static boolean hasTotalLabel(List<@Nullable String> fields) {
     for (String field : fields) {
       if (field != null && !field.isBlank()) {
-        // Testing the first letter spares most rows the regular expression.
-        return "GSTgst".indexOf(field.stripLeading().charAt(0)) >= 0
+        // Testing the first and last character avoids the regular expression for most rows.
+        String label = field.strip();
+        return "GSTgst".indexOf(label.charAt(0)) >= 0
+            && "LMSlms:".indexOf(label.charAt(label.length() - 1)) >= 0
             && TOTAL_LABEL.matcher(field).matches();
       }
     }

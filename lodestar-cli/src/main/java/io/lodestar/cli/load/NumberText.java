@@ -6,6 +6,7 @@ import io.lodestar.cli.load.InputOptions.DecimalSeparator;
 import io.lodestar.cli.load.Spellings.Evidence;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -31,6 +32,12 @@ final class NumberText {
   private final boolean suspectsDecimalComma;
 
   private final Supplier<Spellings> spellings;
+
+  // The results of inferSeparator, keyed by identity because hashing a Column per value is slow.
+  private final IdentityHashMap<Column, DecimalSeparator> separatorsWithPoint =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<Column, DecimalSeparator> separatorsWithComma =
+      new IdentityHashMap<>();
 
   NumberText(InputOptions options, boolean suspectsDecimalComma, Supplier<Spellings> spellings) {
     declared = options.decimalSeparator;
@@ -67,7 +74,7 @@ final class NumberText {
     }
     DecimalSeparator separator = declared;
     if (separator == null && isAmbiguous(signed)) {
-      separator = inferSeparator(column, hasPoint);
+      separator = resolveSeparator(column, hasPoint);
       checkArgument(
           separator != null,
           "column '%s' has the ambiguous number '%s'; pass --decimal-separator point or --decimal-separator comma",
@@ -103,6 +110,18 @@ final class NumberText {
     return NON_DIGIT.matcher(number.group("integer")).replaceAll("")
         + (fraction == null ? "" : "." + fraction)
         + exponent;
+  }
+
+  private @Nullable DecimalSeparator resolveSeparator(Column column, boolean hasPoint) {
+    var cache = hasPoint ? separatorsWithPoint : separatorsWithComma;
+    DecimalSeparator separator = cache.get(column);
+    if (separator == null) {
+      separator = inferSeparator(column, hasPoint);
+      if (separator != null) {
+        cache.put(column, separator);
+      }
+    }
+    return separator;
   }
 
   /** Decides a number such as 1.234 or 1,234 by the whole file, or returns null. */
