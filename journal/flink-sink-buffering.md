@@ -58,13 +58,13 @@ The machine's load average was above 100, so these are rough. Delete latency is 
 | No buffering until the checkpoint | 2 of 40, both regular joins |
 
 Seeds 100 to 449 then ran with the fixes. Two drew queries that Flink cannot plan or that read nothing; those are
-drawn again now. Two gave wrong tables:
+drawn again now. The former must also fail on Flink's `datagen` connector, and the latter must be empty in a batch run. Two gave wrong tables:
 
 - **Seed 261** lacked the changes of one subtask's buckets. An unaligned checkpoint is an urgent mail, and overtakes the
   assignment of splits. With the reader's first poll delayed, checkpoint 1 had the splits in neither the enumerator nor a reader,
   in 2 of 2 runs. The enumerator now declines checkpoints until the reader acknowledges.
 - **Seed 423** rescaled with lookups in flight. Flink splits that queue among the subtasks and so reorders a key's changes.
-  With lookups delayed by 300 ms, 7 of 7 runs that rescale fail, and 0 of 5 that keep their parallelism. The queue is Flink's, so this is not
-  fixed: the manual names the limit, and the test keeps the parallelism of lookup joins.
+  With lookups delayed by 300 ms, 7 of 7 runs that rescale fail, and 0 of 5 that keep their parallelism.
+  Lookups are therefore [synchronous by default](flink-synchronous-lookups.md).
 
 After both changes, seeds 410 to 469 pass.

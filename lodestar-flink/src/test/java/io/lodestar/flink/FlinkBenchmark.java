@@ -44,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class FlinkBenchmark {
   private static final int ROW_COUNT = 2_000_000;
+  private static final int SYNC_LOOKUP_COUNT = 50_000;
   private static final int REPETITION_COUNT = 3;
   private static final int LOOKUP_WINDOW = 2000;
   private static final int WRITE_WINDOW = 50_000;
@@ -92,7 +93,10 @@ class FlinkBenchmark {
             runRequests(
                 LOOKUP_WINDOW,
                 id -> table.lookupRowAsync(Row.of("id", id)).thenApply(row -> row.orElseThrow())),
-        () -> countJoinedRows(name));
+        () -> countJoinedRows(name, true, ROW_COUNT));
+    System.out.printf(
+        "  synchronous lookups/s: Flink %,.0f%n",
+        measureRate(SYNC_LOOKUP_COUNT, () -> countJoinedRows(name, false, SYNC_LOOKUP_COUNT)));
     compareRates(
         "changes",
         2 * ROW_COUNT,
@@ -106,7 +110,7 @@ class FlinkBenchmark {
         ROW_COUNT,
         () -> {
           var count = new AtomicLong();
-          table.newScan().forEachRow(_ -> count.incrementAndGet());
+          table.newScan().forEachRow(row -> count.incrementAndGet());
           return count.intValue();
         },
         () -> readSource(LodestarSource.forRows(address.bindTable(name), null), ROW_COUNT));
@@ -166,7 +170,7 @@ class FlinkBenchmark {
       request
           .apply(id)
           .whenComplete(
-              (_, failure) -> {
+              (result, failure) -> {
                 successCount.addAndGet(failure == null ? 1 : 0);
                 permits.release();
               });
@@ -176,15 +180,17 @@ class FlinkBenchmark {
   }
 
   /** Only the rows that the join got wrong, or did not find, leave the job. */
-  private int countJoinedRows(String name) throws Exception {
+  private int countJoinedRows(String name, boolean isAsync, int rowCount) throws Exception {
     try (var wrongRows =
         sql.executeSql(
-                "SELECT t.* FROM ids LEFT JOIN "
-                    + name
-                    + " FOR SYSTEM_TIME AS OF ids.proc_time t ON t.id = ids.id"
-                    + " WHERE t.stock IS DISTINCT FROM ids.id + 1")
+                """
+                SELECT t.* FROM ids /*+ OPTIONS('fields.id.end' = '%d') */
+                LEFT JOIN %s /*+ OPTIONS('lookup.async' = '%b') */
+                FOR SYSTEM_TIME AS OF ids.proc_time t ON t.id = ids.id
+                WHERE t.stock IS DISTINCT FROM ids.id + 1"""
+                    .formatted(rowCount, name, isAsync))
             .collect()) {
-      return ROW_COUNT - Iterators.size(wrongRows);
+      return rowCount - Iterators.size(wrongRows);
     }
   }
 

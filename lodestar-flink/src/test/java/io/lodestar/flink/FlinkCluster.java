@@ -122,7 +122,7 @@ public final class FlinkCluster implements AutoCloseable {
                 job, savepointDirectory, drain, SavepointFormatType.CANONICAL));
   }
 
-  /** Unlike {@link #stopWithSavepoint}, it does not wait for asynchronous calls in flight. */
+  /** The savepoint contains the asynchronous calls in flight. */
   String cancelWithSavepoint(JobID job) {
     return takeSnapshot(
         job,

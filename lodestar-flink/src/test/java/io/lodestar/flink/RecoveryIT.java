@@ -135,7 +135,7 @@ class RecoveryIT {
     flink.startTaskManager();
 
     assertThat(flink.waitForFailure(job)).contains("was recovered after the loss of replicas");
-    assertThat(flink.waitForFailure(resumeFixture("filter", "")))
+    assertThat(flink.waitForFailure(resumeFixture("filter", "", "")))
         .contains("was recovered after the loss of replicas");
 
     JobID newJob = startJob(COPY, Map.of());
@@ -151,21 +151,25 @@ class RecoveryIT {
     Row added = createRow(20, 1);
     stock.upsertRow(added);
 
-    checkFixtureWrites("filter", "", added);
-    checkFixtureWrites("aggregate", "", createRow(0, 91));
-    checkFixtureWrites("lookup", "/*+ OPTIONS('sink.buffering' = 'none') */", added);
+    checkFixtureWrites("filter", "", "", added);
+    checkFixtureWrites("aggregate", "", "", createRow(0, 91));
+    for (String lookupHint : List.of("", "/*+ OPTIONS('lookup.async' = 'true') */")) {
+      checkFixtureWrites("lookup", "/*+ OPTIONS('sink.buffering' = 'none') */", lookupHint, added);
+    }
   }
 
-  private void checkFixtureWrites(String fixture, String sinkHint, Row expected)
+  private void checkFixtureWrites(String fixture, String sinkHint, String lookupHint, Row expected)
       throws IOException {
     cluster.createTable(fixture + "_result", COLUMNS, "id");
-    JobID job = resumeFixture(fixture, sinkHint);
+    JobID job = resumeFixture(fixture, sinkHint, lookupHint);
     cluster.waitForRows(fixture + "_result", Set.of(expected));
     flink.stopWithSavepoint(job, false);
+    cluster.client.getAdmin().dropTable(fixture + "_result");
   }
 
   /** No new table can have the UUID in a fixture, so a copy of the fixture gets the table's. */
-  private JobID resumeFixture(String fixture, String sinkHint) throws IOException {
+  private JobID resumeFixture(String fixture, String sinkHint, String lookupHint)
+      throws IOException {
     byte[] metadata = Files.readAllBytes(FIXTURES.resolve(fixture).resolve("_metadata"));
     byte[] oldUuid =
         encodeUuid(UUID.fromString(Files.readString(FIXTURES.resolve("table-uuid.txt")).strip()));
@@ -173,14 +177,15 @@ class RecoveryIT {
     for (int offset; (offset = Bytes.indexOf(metadata, oldUuid)) >= 0; ) {
       System.arraycopy(newUuid, 0, metadata, offset, newUuid.length);
     }
-    Path savepoint = Files.createDirectory(directory.resolve(fixture));
+    Path savepoint = Files.createTempDirectory(directory, fixture);
     Files.write(savepoint.resolve("_metadata"), metadata);
     return resumeJob(
         "INSERT INTO %s_result %s %s"
             .formatted(
                 fixture,
                 sinkHint,
-                Files.readString(FIXTURES.resolve(fixture).resolve("query.sql"))),
+                Files.readString(FIXTURES.resolve(fixture).resolve("query.sql"))
+                    .replace(" FOR SYSTEM_TIME", lookupHint + " FOR SYSTEM_TIME")),
         savepoint.toUri().toString());
   }
 

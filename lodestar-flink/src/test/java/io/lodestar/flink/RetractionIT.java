@@ -4,6 +4,7 @@ import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.submitJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.stream.StreamEnd;
@@ -54,11 +55,10 @@ class RetractionIT {
   /** Exceeds every fixed delay in the sink, and several checkpoint intervals. */
   private static final Duration UPDATE_DELAY = Duration.ofMillis(1500);
 
-  private static final CompletableFuture<Boolean> JOINED_DELAYED_SKU = new CompletableFuture<>();
-
   private static TestCluster cluster;
   private static int testIndex;
   private static volatile CompletableFuture<Boolean> delayEnd;
+  private static volatile CompletableFuture<Boolean> joinedDelayedSku;
 
   private FlinkCluster flink;
   private Table orders;
@@ -79,9 +79,21 @@ class RetractionIT {
   public static final class RecordResult extends ScalarFunction {
     public Integer eval(Integer leftSku, Integer rightSku) {
       if (leftSku == DELAYED_SKU) {
-        JOINED_DELAYED_SKU.complete(true);
+        joinedDelayedSku.complete(true);
       }
       return rightSku;
+    }
+  }
+
+  /** A join condition that is always true, and delays each lookup of {@link #DELAYED_SKU}. */
+  public static final class DelayLookup extends ScalarFunction {
+    public Boolean eval(Integer leftSku, String rightName) {
+      if (leftSku == DELAYED_SKU) {
+        joinedDelayedSku.complete(true);
+        delayEnd.join();
+        Uninterruptibles.sleepUninterruptibly(UPDATE_DELAY);
+      }
+      return true;
     }
   }
 
@@ -102,6 +114,7 @@ class RetractionIT {
   void createTables(@TempDir Path directory) throws Exception {
     flink = new FlinkCluster(directory);
     delayEnd = new CompletableFuture<>();
+    joinedDelayedSku = new CompletableFuture<>();
     sink = "sink" + ++testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id");
     orders = cluster.createTable("orders" + testIndex, "id INT, sku INT", "id");
@@ -147,6 +160,33 @@ class RetractionIT {
     createOrders(UNKNOWN_SKU).forEach(orders::upsertRow);
 
     cluster.waitForRows(sink, Set.of());
+  }
+
+  @Test
+  void rescalingDuringDelayedLookupKeepsOrderOfChanges() throws Exception {
+    Set<Row> expected = updateFirstOrderRepeatedly();
+    String query = formatDelayedLookupJoin("");
+    delayEnd.complete(true);
+    String savepoint = takeSavepointDuringLookup(query);
+
+    JobID job =
+        startJob(
+            query, Map.of("parallelism.default", "3", "execution.state-recovery.path", savepoint));
+
+    checkFinalRows(job, expected);
+  }
+
+  @Test
+  void savepointWithLookupsInFlightResumesOnlyAsynchronously() throws Exception {
+    Set<Row> expected = updateFirstOrderRepeatedly();
+    String asyncQuery = formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */");
+    String savepoint = takeSavepointDuringLookup(asyncQuery);
+    delayEnd.complete(true);
+    var settings = Map.of("parallelism.default", "1", "execution.state-recovery.path", savepoint);
+
+    assertThat(flink.waitForFailure(startJob(formatDelayedLookupJoin(""), settings)))
+        .contains("resume with 'lookup.async' = 'true'");
+    checkFinalRows(startJob(asyncQuery, settings), expected);
   }
 
   @Test
@@ -227,9 +267,10 @@ class RetractionIT {
   }
 
   /** The first attempt joins two rows that, in the replay, never exist at the same time. */
-  @Test
-  void failoverLeavesNoTransientJoinResult() throws Exception {
-    Table offers = cluster.createTable("offers", "id INT, sku INT", "id");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverLeavesNoTransientJoinResult(boolean hasCheckpoint) throws Exception {
+    Table offers = cluster.createTable("offers" + testIndex, "id INT, sku INT", "id");
     Row stable = Row.of("id", 0).withValue("sku", 1);
     Row shortLived = Row.of("id", ORDER_COUNT).withValue("sku", DELAYED_SKU);
     offers.upsertRow(stable);
@@ -238,11 +279,20 @@ class RetractionIT {
     JobID job =
         startJob(
             "SELECT o.id, record_result(o.sku, f.sku) FROM (SELECT id, delay_value(sku) sku FROM orders) o"
-                + " JOIN offers f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
-            Map.of("execution.checkpointing.interval", "100d"));
-    flink.completeCheckpoint(job);
+                + " JOIN "
+                + offers.getInfo().name()
+                + " f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
+            // Without min-pause, Flink takes a checkpoint at the start whatever the interval.
+            Map.of(
+                "execution.checkpointing.interval",
+                "100d",
+                "execution.checkpointing.min-pause",
+                "100d"));
+    if (hasCheckpoint) {
+      flink.completeCheckpoint(job);
+    }
     orders.upsertRow(shortLived);
-    JOINED_DELAYED_SKU.get();
+    joinedDelayedSku.get();
     Thread.sleep(UPDATE_DELAY.toMillis());
 
     flink.stopTaskManager();
@@ -258,12 +308,44 @@ class RetractionIT {
           flink.completeCheckpoint(job);
           return cluster.scanRows(sink).equals(Set.of(stable));
         });
+    checkFinalRows(job, Set.of(stable));
+  }
+
+  /** Returns the final orders. Only the first update is to {@link #DELAYED_SKU}. */
+  private Set<Row> updateFirstOrderRepeatedly() {
+    for (int sku = DELAYED_SKU; sku < 20; sku++) {
+      orders.upsertRow(Row.of("id", 0).withValue("sku", sku));
+    }
+    return cluster.scanRows(orders.getInfo().name());
+  }
+
+  private String formatDelayedLookupJoin(String productsHint) {
+    return """
+        SELECT id, COALESCE(p.sku, o.sku)
+        FROM (SELECT *, PROCTIME() now FROM %s /*+ OPTIONS('scan.startup.mode' = 'earliest') */) o
+        LEFT JOIN products %s FOR SYSTEM_TIME AS OF o.now p
+        ON p.sku = o.sku AND delay_lookup(o.sku, p.name)"""
+        .formatted(orders.getInfo().name(), productsHint);
+  }
+
+  private String takeSavepointDuringLookup(String query) throws Exception {
+    JobID job = startJob(query, Map.of("parallelism.default", "1"));
+    joinedDelayedSku.get();
+    return flink.cancelWithSavepoint(job);
+  }
+
+  /** Draining writes any change that a later one has overtaken. */
+  private void checkFinalRows(JobID job, Set<Row> expected) {
+    cluster.waitForRows(sink, expected);
+    flink.stopWithSavepoint(job, true);
+    assertThat(cluster.scanRows(sink)).isEqualTo(expected);
   }
 
   private JobID startJob(String query, Map<String, String> settings) {
     TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
     environment.createTemporarySystemFunction("delay_value", DelayValue.class);
     environment.createTemporarySystemFunction("record_result", RecordResult.class);
+    environment.createTemporarySystemFunction("delay_lookup", DelayLookup.class);
     environment.getConfig().set("table.exec.async-scalar.max-concurrent-operations", "100000");
     environment.executeSql(
         "CREATE TEMPORARY VIEW orders AS SELECT *, PROCTIME() now FROM " + orders.getInfo().name());

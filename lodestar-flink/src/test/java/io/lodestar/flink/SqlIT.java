@@ -284,6 +284,13 @@ class SqlIT {
   }
 
   @Test
+  void lookupsAreAsynchronousByDefaultOnlyInBatchJobs() {
+    String query = formatLookup("events", "TRUE");
+    assertThat(batch.explainSql(query)).contains("async=");
+    assertThat(streaming.explainSql(query)).contains("LookupJoin").doesNotContain("async=");
+  }
+
+  @Test
   void rejectedWriteFailsJob() {
     cluster.createTable("strict", "id INT, stock BIGINT NOT NULL, note STRING", "id");
     batch.executeSql(

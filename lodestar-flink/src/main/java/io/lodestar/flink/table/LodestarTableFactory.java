@@ -43,6 +43,7 @@ public final class LodestarTableFactory
         ConnectorOptions.STARTUP_TIMESTAMP,
         ConnectorOptions.BOUNDED,
         ConnectorOptions.AS_OF,
+        ConnectorOptions.LOOKUP_ASYNC,
         ConnectorOptions.DELETE_MODE,
         ConnectorOptions.BUFFERING);
   }
@@ -50,18 +51,17 @@ public final class LodestarTableFactory
   @Override
   public DynamicTableSource createDynamicTableSource(Context context) {
     ReadableConfig options = validateOptions(context);
-    ScanOptions scan =
-        ScanOptions.parse(
-            options,
-            context.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)
-                == RuntimeExecutionMode.BATCH);
+    boolean isBatch =
+        context.getConfiguration().get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH;
+    ScanOptions scan = ScanOptions.parse(options, isBatch);
     TableBinding binding = bindTable(context, options);
     TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
     checkArgument(
         context.getCatalogTable().getResolvedSchema().getImmutableColumns().isEmpty(),
         "table '%s' is declared with immutable columns, but any value column can change",
         binding.tableName());
-    return new LodestarTableSource(binding, scan);
+    return new LodestarTableSource(
+        binding, scan, options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch));
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.apache.flink.table.connector.source.LookupTableSource;
 import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.SourceProvider;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
+import org.apache.flink.table.connector.source.lookup.LookupFunctionProvider;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 
@@ -17,11 +18,13 @@ import org.apache.flink.table.types.logical.RowType;
 final class LodestarTableSource
     implements ScanTableSource, LookupTableSource, SupportsProjectionPushDown {
   private final ScanOptions options;
+  private final boolean isLookupAsync;
   private TableBinding binding;
 
-  LodestarTableSource(TableBinding binding, ScanOptions options) {
+  LodestarTableSource(TableBinding binding, ScanOptions options, boolean isLookupAsync) {
     this.binding = binding;
     this.options = options;
+    this.isLookupAsync = isLookupAsync;
   }
 
   @Override
@@ -49,7 +52,10 @@ final class LodestarTableSource
         binding.tableName(),
         binding.table().bucketKey(),
         keyType.getFieldNames());
-    return new RowLookupProvider(new RowLookupFunction(binding, keyType));
+    var function = new RowLookupFunction(binding, keyType);
+    return isLookupAsync
+        ? new RowLookupProvider(function)
+        : LookupFunctionProvider.of(new BlockingLookupFunction(function));
   }
 
   @Override
@@ -64,7 +70,7 @@ final class LodestarTableSource
 
   @Override
   public DynamicTableSource copy() {
-    return new LodestarTableSource(binding, options);
+    return new LodestarTableSource(binding, options, isLookupAsync);
   }
 
   @Override

@@ -39,6 +39,10 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     this.keyType = keyType;
   }
 
+  String getTableName() {
+    return binding.tableName();
+  }
+
   @Override
   public void open(FunctionContext context) {
     connection = binding.connect();

@@ -1,11 +1,8 @@
 package io.lodestar.flink.table;
 
-import java.util.Collection;
 import org.apache.flink.table.connector.source.lookup.AsyncLookupFunctionProvider;
 import org.apache.flink.table.connector.source.lookup.LookupFunctionProvider;
-import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.functions.AsyncLookupFunction;
-import org.apache.flink.table.functions.FunctionContext;
 import org.apache.flink.table.functions.LookupFunction;
 
 /**
@@ -22,31 +19,5 @@ public record RowLookupProvider(RowLookupFunction function)
   @Override
   public LookupFunction createLookupFunction() {
     return new BlockingLookupFunction(function);
-  }
-
-  /** Public because Flink's generated code calls it. */
-  public static final class BlockingLookupFunction extends LookupFunction {
-    private static final long serialVersionUID = 1L;
-
-    private final RowLookupFunction function;
-
-    private BlockingLookupFunction(RowLookupFunction function) {
-      this.function = function;
-    }
-
-    @Override
-    public void open(FunctionContext context) {
-      function.open(context);
-    }
-
-    @Override
-    public Collection<RowData> lookup(RowData keyRow) {
-      return function.asyncLookup(keyRow).join();
-    }
-
-    @Override
-    public void close() {
-      function.close();
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.lodestar.flink.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
@@ -26,6 +27,7 @@ import org.apache.flink.table.api.ValidationException;
 /** One seed: two tables, a query, and a schedule of writes and faults. Timing is not seeded. */
 final class QueryRun {
   private static final int FAULT_COUNT = 2;
+  private static final int MAX_QUERY_ATTEMPTS = 20;
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
 
   private final TestCluster cluster;
@@ -39,6 +41,7 @@ final class QueryRun {
   private final List<String> declarations = new ArrayList<>();
   private final List<String> addedSinkColumns = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
+  private final List<Query> queriesWithoutScan = new ArrayList<>();
   private final boolean isCheckpointed;
   private String conflictClause = "";
   private JobID job;
@@ -94,7 +97,7 @@ final class QueryRun {
   }
 
   private Query drawQuery() {
-    while (true) {
+    for (int attempt = 0; attempt < MAX_QUERY_ATTEMPTS; attempt++) {
       Query candidate =
           new QueryGenerator(data, left.getSchema(), right.getSchema()).generateQuery();
       try {
@@ -104,13 +107,24 @@ final class QueryRun {
             .contains("TableSourceScan")) {
           return candidate;
         }
+        queriesWithoutScan.add(candidate);
       } catch (RuntimeException e) {
-        // Flink 2.3 cannot estimate the selectivity of some ranges of timestamps.
-        assertThat(e)
-            .hasStackTraceContaining(
-                "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported");
+        checkFailsWithoutConnector(candidate, e);
       }
+      events.add("skip " + candidate.streamingSql());
     }
+    throw new AssertionError("no runnable query in " + MAX_QUERY_ATTEMPTS + " attempts: " + events);
+  }
+
+  /** Flink 2.3 cannot estimate the selectivity of some ranges of timestamps, with any connector. */
+  private void checkFailsWithoutConnector(Query candidate, RuntimeException failure) {
+    String message = "Literal type TIMESTAMP_WITH_LOCAL_TIME_ZONE is not supported";
+    assertThat(failure).hasStackTraceContaining(message);
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+    declarations.forEach(
+        sql -> environment.executeSql(sql.replaceAll("'lodestar'.*", "'datagen')")));
+    assertThatThrownBy(() -> environment.explainSql(candidate.batchSql()))
+        .hasStackTraceContaining(message);
   }
 
   private void createSink() {
@@ -152,11 +166,7 @@ final class QueryRun {
   }
 
   private void startJob(Map<String, String> overrides) {
-    String parallelism = String.valueOf(data.drawCount(1, 3));
-    // Flink redistributes the asynchronous lookups in a savepoint without regard to their keys.
-    if (job == null || !query.hasLookupJoin()) {
-      settings.put("parallelism.default", parallelism);
-    }
+    settings.put("parallelism.default", String.valueOf(data.drawCount(1, 3)));
     TableEnvironment environment = createEnvironment(overrides);
     String statement =
         "INSERT INTO sink "
@@ -203,7 +213,7 @@ final class QueryRun {
       flink.failOver();
       flink.waitUntilRunning(job);
     } else {
-      events.add("resume from a savepoint");
+      events.add("rescale");
       String savepoint = flink.stopWithSavepoint(job, false);
       writeSources();
       startJob(Map.of("execution.state-recovery.path", savepoint));
@@ -214,6 +224,9 @@ final class QueryRun {
     var oracle = new BatchOracle(flink.getSettings(Map.of("restart-strategy.type", "none")));
     oracle.createView("a", left);
     oracle.createView("b", right);
+    for (Query skipped : queriesWithoutScan) {
+      assertThat(oracle.runQuery(skipped.batchSql())).as(skipped.batchSql()).isEmpty();
+    }
     List<Row> rows = oracle.runQuery(query.batchSql());
     addedSinkColumns.forEach(column -> rows.replaceAll(row -> row.withValue(column, null)));
     return rows;
