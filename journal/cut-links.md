@@ -51,4 +51,5 @@ Of the 40 seeds below 500 that cut links, none fails on commit `76b51a0`. With o
 | The controller's handover | 17 |
 
 Three of 2,560 later seeds (12000670, 12010365 and 12029267 on `55e3ce0`) exceeded the lag limit. All had `tiering.size=4KiB`, rows of up to 3 kB and the highest
-write rate, so each file held about three rows and cost two calls to the controller. In 12010365 the cut link was not even in use. These seeds now use files of at least 32 KiB; the limit is unchanged.
+write rate, so each file held about three rows and cost two calls to the controller. That is about the throughput limit of tiering, and a cut node link can lower it.
+The limit on the lag was 14.2 s. The three seeds reached 22.1, 15.8 and 15.9 s with their cuts, and 4.9, 0.4 and 17.2 s without. These seeds now use files of at least 32 KiB; the limit is unchanged.

@@ -80,7 +80,7 @@ public final class RandomRun {
                 || hasFaultsDuringLoss
                 || (replicaCount == 3 && random.nextInt(10) == 0));
     if (cutsLinks) {
-      // At three rows per file, tiering cannot keep up with the heaviest load even with all links.
+      // At three rows per file, the heaviest load can exceed the throughput of tiering.
       settings.replace("tiering.size", "4KiB", "32KiB");
     }
     if (repeatsKeys) {
