@@ -104,12 +104,13 @@ final class HistoryState {
 
   /**
    * A table leaves without a mark in the log of release 0.2.0, where every drop purged, and when a
-   * forced recovery has {@code skippedVersions}, which hides whether it did.
+   * forced recovery has {@code skippedVersions}, which hides whether it did. An unfenced drop is
+   * treated like a missing one, because its {@code purge} flag may never have been committed.
    */
   private void recordRemoval(TableMetadata table, boolean skippedVersions) {
     TableInfo info = table.info();
     TableDrop drop = table.drop();
-    if (drop == null ? skippedVersions : !drop.purge()) {
+    if ((drop == null || !drop.fenced()) ? skippedVersions : !drop.purge()) {
       retainedTables.put(
           info.uuid(), new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null));
     } else {

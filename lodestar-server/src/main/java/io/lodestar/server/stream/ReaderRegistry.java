@@ -58,7 +58,12 @@ public final class ReaderRegistry implements ControllerModule {
 
   @Override
   public void onMetadataChanged(ClusterMetadata previous, ClusterMetadata current) {
-    readers.removeTablesIf(tableId -> current.findTable(tableId) == null);
+    // A forced recovery can apply an uncommitted drop and then revert it. A fenced drop is committed.
+    readers.removeTablesIf(
+        tableId -> {
+          TableMetadata table = current.tables().get(tableId);
+          return table == null || !table.holdsName();
+        });
   }
 
   @Override
@@ -145,7 +150,7 @@ public final class ReaderRegistry implements ControllerModule {
   private ReaderRpcs.LagList computeLags(ReaderRpcs.EndOffsets request) {
     return new ReaderRpcs.LagList(
         readers.computeLags(
-            request, id -> requireNonNull(getContext().getMetadata().findTable(id)).info().name()));
+            request, getContext().getMetadata()));
   }
 
   @CanIgnoreReturnValue

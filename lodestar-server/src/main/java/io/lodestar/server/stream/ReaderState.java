@@ -3,6 +3,8 @@ package io.lodestar.server.stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.rpc.RpcError;
@@ -14,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,11 +76,16 @@ final class ReaderState {
         .toList();
   }
 
-  List<ReaderRpcs.Lag> computeLags(ReaderRpcs.EndOffsets request, IntFunction<String> tableNames) {
+  List<ReaderRpcs.Lag> computeLags(ReaderRpcs.EndOffsets request, ClusterMetadata metadata) {
     List<ReaderRpcs.Lag> lags = new ArrayList<>();
     readersByTable.forEach(
         (tableId, readers) -> {
-          String tableName = tableNames.apply(tableId);
+          TableMetadata table = metadata.findTable(tableId);
+          if (table == null) {
+            // The readers of a dropped table remain until the drop is fenced.
+            return;
+          }
+          String tableName = table.info().name();
           Map<Integer, Long> endOffsets = request.tables().getOrDefault(tableId, Map.of());
           readers.forEach(
               (name, reader) ->

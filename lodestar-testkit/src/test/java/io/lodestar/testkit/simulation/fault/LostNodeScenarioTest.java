@@ -8,7 +8,9 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
@@ -283,6 +285,39 @@ class LostNodeScenarioTest {
   }
 
   @Test
+  void uncommittedDropKeepsNamedReadersAndHistory() {
+    var scenario = new Scenario(18, 3, Map.of("balance.enabled", "false"));
+    Map<Integer, Long> offsets = Map.of(GroupIds.getBucket(scenario.groupId), 1L);
+    scenario.await(scenario.client.getTable().getReaders().commitOffsetsAsync("job", offsets));
+    SimulatedNode survivor = partitionLeaderWithUncommittedPurge(scenario);
+
+    recoverControllerFromJoinedNode(scenario, survivor);
+
+    Table table = scenario.workload.addClient(SimulatedCluster.TIMEOUT).getTable();
+    assertThat(Map.copyOf(scenario.await(table.getReaders().findOffsetsAsync("job"))))
+        .isEqualTo(offsets);
+    replaceNodesAndVerify(scenario);
+  }
+
+  @Test
+  void uncommittedPurgeKeepsTheHistoryOfACommittedDrop() {
+    var scenario = new Scenario(18, 3, Map.of("balance.enabled", "false"));
+    String tableName = scenario.workload.getTable().name();
+    scenario.stopLoad();
+    scenario.workload.discardClients();
+    SimulatedNode survivor = partitionLeaderWithUncommittedPurge(scenario);
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    Lodestar client = scenario.cluster.startClient(SimulatedCluster.TIMEOUT, leader).client();
+    scenario.await(client.getAdmin().dropTableAsync(tableName));
+
+    recoverControllerFromJoinedNode(scenario, survivor);
+
+    assertThat(scenario.await(scenario.workload.getAdminClient().getAdmin().listDroppedTablesAsync()))
+        .map(DroppedTable::state)
+        .containsExactly(DroppedTable.State.RESTORABLE);
+  }
+
+  @Test
   void controllerFindsNodeThatKnowsOnlyLostNodes() {
     var scenario = new Scenario(21, 3, Map.of("repair.delay", "1s"));
     scenario.stopLoad();
@@ -421,6 +456,29 @@ class LostNodeScenarioTest {
             SimulatedCluster.TIMEOUT,
             () -> replica.getLastIndex() > baseIndex);
     cluster.partitionFromNodes(leader);
+  }
+
+  /** Returns the deposed controller leader, whose log ends with a purging drop of the table. */
+  private static SimulatedNode partitionLeaderWithUncommittedPurge(Scenario scenario) {
+    scenario.stopLoad();
+    scenario.runMillis(8000);
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    TableInfo table = scenario.workload.getTable();
+    var drop = new AdminRpcs.DropTable(new UUID(0, 1), table.name(), table.uuid(), /* purge= */ true);
+    NodeContext context = leader.getNode().findContext().orElseThrow();
+    context.controller().callLeader(AdminRpcs.DROP_TABLE, drop, Duration.ofSeconds(2).toNanos());
+    partitionAfterNextProposal(scenario.cluster, leader);
+    scenario.runMillis(8000);
+    return leader;
+  }
+
+  /** Adds a node that caches the committed metadata, then destroys the peers of {@code survivor}. */
+  private static void recoverControllerFromJoinedNode(Scenario scenario, SimulatedNode survivor) {
+    List<SimulatedNode> victims =
+        scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    scenario.cluster.addNode();
+    scenario.runMillis(8000);
+    loseNodes(scenario, victims, List.of(survivor));
   }
 
   private static void loseOtherNodes(Scenario scenario, SimulatedNode survivor) {
