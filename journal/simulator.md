@@ -89,6 +89,12 @@ The next 100,000, and 5,000 more of `LossDuringMoves` alone, found four stalls:
 In seed 12016978 a recovered controller omitted a running node. Its survivor, a deposed leader, had an uncommitted edit with the same metadata version as that node's
 committed join, and a tie favored the log. The cached metadata now wins, and a committed table no longer inherits the history state of an uncommitted one with its id.
 
+In seed 13038062 a bucket lost one node while another rebooted, and 4 s later the status had no warning, so the operator confirmed no disk. The leader took 1.5 s to step down
+and 1 s to report it, and the controller listed it for a grace period of another 1.5 s. A group without a quorum of live, proven disks now has no grace period.
+
+A survivor also applies its uncommitted drop before the recovery reverts it. That deleted the table's named readers, and an uncommitted `--purge` erased the history of a later
+restorable drop. Both now require the fenced drop, which is proposed only after the drop has committed. If the survivor missed the fence of a committed purge, the table stays restorable.
+
 Seeds 11471 and 12637 were faults of the simulator: a connection to a paused process that then lost
 power was never reset, and the administration client knew only nodes that had been destroyed.
 

@@ -127,10 +127,20 @@ public final class NodeTracker {
         : NodeInfo.NO_NODE;
   }
 
-  /** A former leader counts for a moment longer, since its successor reports separately. */
+  /** A former leader has a grace period if it can have a successor, which reports separately. */
   private boolean hasExpired(ReportedLeader leader) {
     return leader.endNanos().isPresent()
-        && loop.getNanoTime() - leader.endNanos().getAsLong() > livenessTimeoutNanos / 2;
+        && (loop.getNanoTime() - leader.endNanos().getAsLong() > livenessTimeoutNanos / 2
+            || !hasQuorum(leader.report()));
+  }
+
+  /** Returns whether a majority of the voters in {@code report} is live and has a proven disk. */
+  private boolean hasQuorum(LeaderReport report) {
+    long availableCount =
+        report.voters().stream()
+            .filter(nodeId -> isLive(nodeId) && !requireNonNull(findReport(nodeId)).diskUnproven())
+            .count();
+    return availableCount > report.voters().size() / 2;
   }
 
   @Nullable LeaderReport findLeaderReport(long groupId) {

@@ -58,7 +58,8 @@ public final class ReaderRegistry implements ControllerModule {
 
   @Override
   public void onMetadataChanged(ClusterMetadata previous, ClusterMetadata current) {
-    // A forced recovery can apply an uncommitted drop and then revert it. A fenced drop is committed.
+    // A forced recovery can apply an uncommitted drop and then revert it. A fenced drop is
+    // committed.
     readers.removeTablesIf(
         tableId -> {
           TableMetadata table = current.tables().get(tableId);
@@ -148,9 +149,7 @@ public final class ReaderRegistry implements ControllerModule {
   }
 
   private ReaderRpcs.LagList computeLags(ReaderRpcs.EndOffsets request) {
-    return new ReaderRpcs.LagList(
-        readers.computeLags(
-            request, getContext().getMetadata()));
+    return new ReaderRpcs.LagList(readers.computeLags(request, getContext().getMetadata()));
   }
 
   @CanIgnoreReturnValue

@@ -52,6 +52,29 @@ class NodeTrackerTest {
     assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(2);
   }
 
+  @Test
+  void formerLeaderHasGracePeriodOnlyWithQuorumOfLiveProvenDisks() {
+    var leader =
+        new LeaderReport(
+            GROUP_ID, 5, List.of(1, 2, 3), 1, ControllerRpcs.DropPhase.NONE, BucketLoad.UNKNOWN);
+    reportNode(1, /* diskUnproven= */ false, List.of(leader));
+    reportNode(1, /* diskUnproven= */ false, List.of());
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(NodeInfo.NO_NODE);
+
+    reportNode(2, /* diskUnproven= */ true, List.of());
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(NodeInfo.NO_NODE);
+
+    reportNode(2, /* diskUnproven= */ false, List.of());
+    assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(1);
+  }
+
+  private void reportNode(int nodeId, boolean diskUnproven, List<LeaderReport> leaders) {
+    NodeInfo node = metadata.getMember(nodeId).info();
+    var report =
+        new NodeReport(node, metadata.version(), 0, 0, 0, 0, diskUnproven, List.of(), List.of());
+    tracker.recordReport(new FullReport(report, leaders));
+  }
+
   private void reportLeadership(int nodeId, long term, List<Integer> lostNodeIds) {
     NodeInfo node = metadata.getMember(nodeId).info();
     tracker.recordReport(

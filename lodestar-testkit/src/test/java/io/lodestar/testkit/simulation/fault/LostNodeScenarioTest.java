@@ -312,7 +312,8 @@ class LostNodeScenarioTest {
 
     recoverControllerFromJoinedNode(scenario, survivor);
 
-    assertThat(scenario.await(scenario.workload.getAdminClient().getAdmin().listDroppedTablesAsync()))
+    assertThat(
+            scenario.await(scenario.workload.getAdminClient().getAdmin().listDroppedTablesAsync()))
         .map(DroppedTable::state)
         .containsExactly(DroppedTable.State.RESTORABLE);
   }
@@ -464,7 +465,8 @@ class LostNodeScenarioTest {
     scenario.runMillis(8000);
     SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
     TableInfo table = scenario.workload.getTable();
-    var drop = new AdminRpcs.DropTable(new UUID(0, 1), table.name(), table.uuid(), /* purge= */ true);
+    var drop =
+        new AdminRpcs.DropTable(new UUID(0, 1), table.name(), table.uuid(), /* purge= */ true);
     NodeContext context = leader.getNode().findContext().orElseThrow();
     context.controller().callLeader(AdminRpcs.DROP_TABLE, drop, Duration.ofSeconds(2).toNanos());
     partitionAfterNextProposal(scenario.cluster, leader);
@@ -472,7 +474,9 @@ class LostNodeScenarioTest {
     return leader;
   }
 
-  /** Adds a node that caches the committed metadata, then destroys the peers of {@code survivor}. */
+  /**
+   * Adds a node that caches the committed metadata, then destroys the peers of {@code survivor}.
+   */
   private static void recoverControllerFromJoinedNode(Scenario scenario, SimulatedNode survivor) {
     List<SimulatedNode> victims =
         scenario.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
