@@ -57,6 +57,9 @@ Seeds that end in 40 to 47, from 40 upwards. With nothing reverted, 0 of 600 fai
 The runs also found two restores that reported a refusal and yet created the table. A poll that timed out counted as having no effect (6 of the first 448 seeds).
 After an election, the new leader's copy lost the race against the old leader's, and reported that the table exists (one seed).
 
+Seeds 13032446 and 13047646: the new leader refused a restore, and the deposed leader's attempt then forwarded its creation to it. An attempt now creates the table only
+in its own term, a refusal requires confirmed leadership, and after any unanswered poll, which could restart the restore, the client reports an unknown outcome.
+
 Seed 10341 restored a table that was being purged, and got an empty one. The restore had waited for the deletion, in the belief that it would then find
 nothing, but a node had cached the table's first commit. It now checks the controller's list of purged tables, and that a marker still exists.
 

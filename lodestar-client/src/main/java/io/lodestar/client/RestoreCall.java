@@ -11,6 +11,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +22,18 @@ import java.util.stream.IntStream;
 final class RestoreCall {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** The codes with which the controller's leader ends a restore. */
+  private static final Set<ErrorCode> REFUSAL_CODES =
+      Set.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND, ErrorCode.ALREADY_EXISTS, ErrorCode.FAILED_PRECONDITION);
+
   private final ClientContext context;
   private final long baseVersion;
 
   /** Whether the controller has begun the work, which goes on without this client. */
   private boolean started;
+
+  /** Whether a poll may still be in flight. It would restart the restore on a later leader. */
+  private boolean hasUnansweredPoll;
 
   RestoreCall(ClientContext context, long baseVersion) {
     this.baseVersion = baseVersion;
@@ -50,11 +58,16 @@ final class RestoreCall {
         .exceptionally(
             failure -> {
               LodestarException cause = ClientContext.convertFailure(failure);
-              throw started && cause.getCode() == ErrorCode.UNAVAILABLE
+              throw cause.getCode() != ErrorCode.OUTCOME_UNKNOWN && mayStillComplete(cause)
                   ? new OutcomeUnknownException(
                       cause.getMessage() + "; the restore may still complete", cause)
                   : cause;
             });
+  }
+
+  private boolean mayStillComplete(LodestarException failure) {
+    return hasUnansweredPoll
+        || (started && (context.isClosed() || !REFUSAL_CODES.contains(failure.getCode())));
   }
 
   private CompletableFuture<TableInfo> pollRestore(Function<UUID, RestoreTable> newRequest) {
@@ -65,7 +78,8 @@ final class RestoreCall {
             id -> {
               request.complete(newRequest.apply(id));
               return request.join();
-            })
+            },
+            () -> hasUnansweredPoll = true)
         .thenComposeAsync(
             status -> {
               if (status.table() != null) {

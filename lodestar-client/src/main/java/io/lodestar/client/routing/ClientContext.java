@@ -117,7 +117,7 @@ public final class ClientContext {
 
   /** Calls a read-only method on the control endpoint of any node, until the request timeout. */
   public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
-    return startCall(method, () -> request, false);
+    return startCall(method, () -> request, false, () -> {});
   }
 
   /**
@@ -125,7 +125,16 @@ public final class ClientContext {
    */
   public <Q, R> CompletableFuture<R> callMutation(
       RpcMethod<Q, R> method, Function<UUID, Q> newRequest) {
-    return startCall(method, () -> newRequest.apply(newRandomUuid()), true);
+    return callMutation(method, newRequest, () -> {});
+  }
+
+  /**
+   * For one call of a multi-call mutation. Runs {@code onUnansweredAttempt} before a successful
+   * completion if another attempt got no response, and so may still reach a server.
+   */
+  public <Q, R> CompletableFuture<R> callMutation(
+      RpcMethod<Q, R> method, Function<UUID, Q> newRequest, Runnable onUnansweredAttempt) {
+    return startCall(method, () -> newRequest.apply(newRandomUuid()), true, onUnansweredAttempt);
   }
 
   /** Fetches a table's current routing. Opening a table again returns the same context. */
@@ -210,7 +219,7 @@ public final class ClientContext {
   }
 
   private <Q, R> CompletableFuture<R> startCall(
-      RpcMethod<Q, R> method, Supplier<Q> request, boolean mutation) {
+      RpcMethod<Q, R> method, Supplier<Q> request, boolean mutation, Runnable onUnansweredAttempt) {
     var result = new CompletableFuture<R>();
     Runnable abort =
         () ->
@@ -224,7 +233,7 @@ public final class ClientContext {
       result.completeExceptionally(newClosedException());
     } else {
       loop.execute(
-          () -> new ControlCall<>(this, method, request.get(), mutation, result).startAttempt());
+          () -> new ControlCall<>(this, method, request.get(), mutation, onUnansweredAttempt, result).startAttempt());
     }
     return result;
   }

@@ -9,7 +9,6 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +26,13 @@ final class ControlCall<Q, R> {
   /** A client whose connections have all been refused probably has wrong addresses. */
   private static final long FIRST_CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final Set<RpcError> STATE_DEPENDENT_ERRORS =
-      Set.of(RpcError.NOT_FOUND, RpcError.ALREADY_EXISTS, RpcError.FAILED_PRECONDITION);
-
   private final ClientContext client;
   private final EventLoop loop;
   private final NodeSelector nodes;
   private final RpcMethod<Q, R> method;
   private final Q request;
   private final boolean mutation;
+  private final Runnable onUnansweredAttempt;
   private final CompletableFuture<R> result;
   private final long startNanos;
   private final int firstIndex;
@@ -52,11 +49,13 @@ final class ControlCall<Q, R> {
       RpcMethod<Q, R> method,
       Q request,
       boolean mutation,
+      Runnable onUnansweredAttempt,
       CompletableFuture<R> result) {
     this.client = client;
     this.method = method;
     this.request = request;
     this.mutation = mutation;
+    this.onUnansweredAttempt = onUnansweredAttempt;
     this.result = result;
     loop = client.getLoop();
     nodes = client.getNodes();
@@ -89,6 +88,9 @@ final class ControlCall<Q, R> {
               }
               if (failure == null) {
                 nodes.recordAnswer(index);
+                if (hasUnansweredAttempt()) {
+                  onUnansweredAttempt.run();
+                }
                 result.complete(response);
               } else {
                 handleFailure(RpcException.from(failure));
@@ -102,7 +104,7 @@ final class ControlCall<Q, R> {
       return;
     }
     mayHaveEffect |= failure.getError().isOutcomeUnknown();
-    if (mutation && STATE_DEPENDENT_ERRORS.contains(failure.getError())) {
+    if (mutation && !failure.getError().isRetriable()) {
       refusal = failure;
     }
     if (refusal != null) {
@@ -152,9 +154,13 @@ final class ControlCall<Q, R> {
         || failure.getCause() instanceof UnknownHostException;
   }
 
+  private boolean hasUnansweredAttempt() {
+    return activeAttemptCount > 0 || mayHaveEffect;
+  }
+
   private void failAsRefused(RpcException cause) {
     result.completeExceptionally(
-        activeAttemptCount > 0 || mayHaveEffect
+        hasUnansweredAttempt()
             ? new OutcomeUnknownException(
                 "%s; another attempt of %s got no answer, and may still take effect"
                     .formatted(cause.getMessage(), method.name()),

@@ -229,6 +229,13 @@ public final class Controller {
     }
 
     @Override
+    public CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request) {
+      return leader == null
+          ? failedFuture(replica.createNotLeaderException())
+          : leader.tables().createTable(request);
+    }
+
+    @Override
     public CompletableFuture<Empty> purgeReplicas(String name, UUID uuid) {
       return leader == null
           ? failedFuture(replica.createNotLeaderException())

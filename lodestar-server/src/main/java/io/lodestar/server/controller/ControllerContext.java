@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -41,6 +42,9 @@ public interface ControllerContext {
    * that no new column takes the id of one that history already holds.
    */
   CompletableFuture<TableInfo> restoreColumns(TableInfo published);
+
+  /** Creates a table in this node's current term. The request is never forwarded to a leader. */
+  CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request);
 
   /** Deletes any replicas that a dropped table still has, without tiering their changes. */
   CompletableFuture<Empty> purgeReplicas(String name, UUID uuid);

@@ -69,6 +69,13 @@ final class LeaderContext {
     return BlockingCalls.run(service.getCommitExecutor(), getLoop(), work);
   }
 
+  /** Throws {@link RpcError#NOT_LEADER} if the term has ended. */
+  void checkLeading() {
+    if (closed) {
+      throw new RpcException(RpcError.NOT_LEADER, "this node no longer leads the controller");
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
@@ -34,13 +35,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRestorer {
   private static final int MAX_RESTORE_COUNT = 64;
-  private static final long CREATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long CREATE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final TieringAwaiter tiering;
   private final DropRetention drops;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
+
+  /** Up to this metadata version, attempts absent from {@link #restores} may have created tables. */
+  private long maxUntrackedVersion;
 
   TableRestorer(
       LeaderContext context,
@@ -51,18 +55,54 @@ final class TableRestorer {
     this.tiering = tiering;
     this.context = context;
     this.dispatcher = dispatcher;
+    maxUntrackedVersion = context.getController().getMetadata().version();
   }
 
+  /** A deposed leader reports no failure, because its successor may be running the same request. */
   CompletableFuture<RestoreStatus> pollRestore(RestoreTable request) {
+    Column.checkName("table", request.table());
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(this::pollAttempt)
+        .exceptionallyCompose(
+            failure ->
+                context.getController().confirmLeadership()
+                    .thenApply(_ -> resolveFailure(request, RpcException.from(failure))));
+  }
+
+  /** Throws {@code failure}, unless an earlier attempt has or may have created the table. */
+  private RestoreStatus resolveFailure(RestoreTable request, RpcException failure) {
+    context.checkLeading();
+    TableInfo restored = findRestoredTable(request);
+    if (restored != null) {
+      return new RestoreStatus(restored, null);
+    }
+    if (request.baseVersion() < maxUntrackedVersion) {
+      try {
+        context.getController().checkNameUnchanged(request.table(), request.baseVersion());
+      } catch (RpcException _) {
+        throw new RpcException(
+            RpcError.OUTCOME_UNKNOWN,
+            "%s; an earlier attempt may have restored a table '%s' that was then dropped"
+                .formatted(failure.getMessage(), request.table()));
+      }
+    }
+    throw failure;
+  }
+
+  private CompletableFuture<RestoreStatus> pollAttempt(RestoreTable request) {
     CompletableFuture<TableInfo> restore = restores.get(request.requestId());
     if (restore == null) {
-      if (restores.size() >= MAX_RESTORE_COUNT
-          && !restores.values().removeIf(CompletableFuture::isDone)) {
+      if (restores.size() >= MAX_RESTORE_COUNT) {
+        if (!restores.values().removeIf(CompletableFuture::isDone)) {
         throw new RpcException(
             RpcError.UNAVAILABLE, "the limit of " + MAX_RESTORE_COUNT + " restores is reached");
+        }
+        maxUntrackedVersion = context.getController().getMetadata().version();
       }
-      Column.checkName("table", request.table());
       TableInfo restored = findRestoredTable(request);
+      if (restored == null && context.getController().getMetadata().findTable(request.table()) != null) {
+        throw new RpcException(RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
+      }
       if (restored == null && FindRestorePointTask.parseUuid(request.source()) == null) {
         context.getController().checkNameUnchanged(request.source(), request.baseVersion());
       }
@@ -74,11 +114,6 @@ final class TableRestorer {
       }
       restore = startRestore(request, liveSource);
       restores.put(request.requestId(), restore);
-    }
-    // An earlier leader's attempt may have created the table during this one.
-    TableInfo restored = restore.isCompletedExceptionally() ? findRestoredTable(request) : null;
-    if (restored != null) {
-      return CompletableFuture.completedFuture(new RestoreStatus(restored, null));
     }
     return restore.isDone()
         ? restore.thenApply(table -> new RestoreStatus(table, null))
@@ -92,15 +127,8 @@ final class TableRestorer {
   /** Returns the table that an earlier leader created for {@code request}, or null. */
   private @Nullable TableInfo findRestoredTable(RestoreTable request) {
     TableMetadata existing = context.getController().getMetadata().findTable(request.table());
-    if (existing == null) {
-      return null;
-    }
-    if (existing.info().uuid().getMostSignificantBits()
-        != request.requestId().getMostSignificantBits()) {
-      throw new RpcException(
-          RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
-    }
-    return existing.info();
+    return existing != null && existing.info().uuid().getMostSignificantBits()
+        == request.requestId().getMostSignificantBits() ? existing.info() : null;
   }
 
   private @Nullable TableInfo findLiveTable(String source) {
@@ -217,11 +245,7 @@ final class TableRestorer {
             request.replicaCount() == 0 ? source.replicaCount() : request.replicaCount(),
             options,
             request.baseVersion());
-    return context
-        .getService()
-        .getNode()
-        .controller()
-        .callLeader(AdminRpcs.CREATE_TABLE, creation, CREATE_TIMEOUT_NANOS)
+    return createTableInTerm(creation)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -229,6 +253,22 @@ final class TableRestorer {
               } else if (isRefusal(RpcException.from(failure).getError())) {
                 attempt.discardCopy();
               }
+            });
+  }
+
+  /** Fails once the term has ended, because a later leader may have refused the same restore. */
+  private CompletableFuture<TableInfo> createTableInTerm(AdminRpcs.CreateTable creation) {
+    context.checkLeading();
+    return CompletableFuture.completedFuture(creation)
+        .thenCompose(context.getController()::createTable)
+        .exceptionallyCompose(
+            failure -> {
+              // A full edit queue or an aborted leadership transfer does not end the term.
+              RpcError error = RpcException.from(failure).getError();
+              return error == RpcError.UNAVAILABLE || error == RpcError.NOT_LEADER
+                  ? Futures.sleep(context.getLoop(), CREATE_RETRY_DELAY_NANOS)
+                      .thenCompose(_ -> createTableInTerm(creation))
+                  : CompletableFuture.failedFuture(failure);
             });
   }
 

@@ -49,9 +49,7 @@ final class TieringAwaiter {
   }
 
   private CompletableFuture<Empty> pollCommits(int tableId, long[] endOffsets, long startNanos) {
-    if (context.isClosed()) {
-      throw new RpcException(RpcError.NOT_LEADER, "this node no longer leads the controller");
-    }
+    context.checkLeading();
     TablePublisher publisher = publishers.apply(tableId);
     // The publisher learns of an added column only with its next tick.
     publisher.setTable(
