@@ -45,7 +45,7 @@ public final class Admin {
 
   @CanIgnoreReturnValue
   public TableInfo createTable(TableSpec spec) {
-    return context.await(() -> createTableAsync(spec));
+    return context.awaitMutation(() -> createTableAsync(spec));
   }
 
   public CompletableFuture<TableInfo> createTableAsync(TableSpec spec) {
@@ -72,7 +72,7 @@ public final class Admin {
    */
   @CanIgnoreReturnValue
   public TableInfo dropTable(String table) {
-    return context.await(() -> dropTableAsync(table));
+    return context.awaitMutation(() -> dropTableAsync(table));
   }
 
   public CompletableFuture<TableInfo> dropTableAsync(String table) {
@@ -85,7 +85,7 @@ public final class Admin {
   /** Like {@link #dropTable}, but deletes the rows and the history for good. */
   @CanIgnoreReturnValue
   public TableInfo dropAndPurgeTable(String table) {
-    return context.await(() -> dropAndPurgeTableAsync(table));
+    return context.awaitMutation(() -> dropAndPurgeTableAsync(table));
   }
 
   public CompletableFuture<TableInfo> dropAndPurgeTableAsync(String table) {
@@ -124,7 +124,7 @@ public final class Admin {
   @CanIgnoreReturnValue
   public TableInfo restoreTable(
       String table, String source, @Nullable Instant asOf, int replicaCount) {
-    return context.await(() -> restoreTableAsync(table, source, asOf, replicaCount));
+    return context.awaitMutation(() -> restoreTableAsync(table, source, asOf, replicaCount));
   }
 
   public CompletableFuture<TableInfo> restoreTableAsync(
@@ -134,7 +134,7 @@ public final class Admin {
 
   @CanIgnoreReturnValue
   public TableInfo restoreTable(String table, String source, RestoreOptions options) {
-    return context.await(() -> restoreTableAsync(table, source, options));
+    return context.awaitMutation(() -> restoreTableAsync(table, source, options));
   }
 
   public CompletableFuture<TableInfo> restoreTableAsync(
@@ -147,7 +147,7 @@ public final class Admin {
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */
   @CanIgnoreReturnValue
   public TableInfo addColumn(String table, Column column) {
-    return context.await(() -> addColumnAsync(table, column));
+    return context.awaitMutation(() -> addColumnAsync(table, column));
   }
 
   public CompletableFuture<TableInfo> addColumnAsync(String table, Column column) {
@@ -164,7 +164,7 @@ public final class Admin {
    */
   @CanIgnoreReturnValue
   public TableInfo setTableOptions(String table, Map<String, String> options) {
-    return context.await(() -> setTableOptionsAsync(table, options));
+    return context.awaitMutation(() -> setTableOptionsAsync(table, options));
   }
 
   public CompletableFuture<TableInfo> setTableOptionsAsync(
@@ -175,7 +175,7 @@ public final class Admin {
   /** Like {@link #setTableOptions}, but a shorter retention may delete existing history. */
   @CanIgnoreReturnValue
   public TableInfo setTableOptionsAndExpireHistory(String table, Map<String, String> options) {
-    return context.await(() -> setTableOptionsAndExpireHistoryAsync(table, options));
+    return context.awaitMutation(() -> setTableOptionsAndExpireHistoryAsync(table, options));
   }
 
   public CompletableFuture<TableInfo> setTableOptionsAndExpireHistoryAsync(
@@ -221,7 +221,7 @@ public final class Admin {
    */
   @CanIgnoreReturnValue
   public boolean confirmDisk(int nodeId) {
-    return context.await(() -> confirmDiskAsync(nodeId));
+    return context.awaitMutation(() -> confirmDiskAsync(nodeId));
   }
 
   public CompletableFuture<Boolean> confirmDiskAsync(int nodeId) {
@@ -311,6 +311,6 @@ public final class Admin {
   }
 
   private <Q> void applyChange(RpcMethod<Q, Empty> method, Function<UUID, Q> newRequest) {
-    context.await(() -> context.callMutation(method, newRequest));
+    context.awaitMutation(() -> context.callMutation(method, newRequest));
   }
 }

@@ -70,7 +70,7 @@ public final class Lodestar implements AutoCloseable {
   /** Creates and opens a table. Fails with {@link ErrorCode#ALREADY_EXISTS}. */
   @CanIgnoreReturnValue
   public Table createTable(TableSpec spec) {
-    return context.await(() -> createTableAsync(spec));
+    return context.awaitMutation(() -> createTableAsync(spec));
   }
 
   public CompletableFuture<Table> createTableAsync(TableSpec spec) {

@@ -24,7 +24,11 @@ final class RestoreCall {
 
   /** The codes with which the controller's leader ends a restore. */
   private static final Set<ErrorCode> REFUSAL_CODES =
-      Set.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND, ErrorCode.ALREADY_EXISTS, ErrorCode.FAILED_PRECONDITION);
+      Set.of(
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.NOT_FOUND,
+          ErrorCode.ALREADY_EXISTS,
+          ErrorCode.FAILED_PRECONDITION);
 
   private final ClientContext context;
   private final long baseVersion;

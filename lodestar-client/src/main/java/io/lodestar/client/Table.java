@@ -254,14 +254,7 @@ public final class Table {
   }
 
   private WriteResult awaitWrite(Supplier<CompletableFuture<WriteResult>> call) {
-    try {
-      return await(call);
-    } catch (LodestarException e) {
-      if (e.getCause() instanceof InterruptedException) {
-        throw new OutcomeUnknownException("interrupted while waiting for a write", e.getCause());
-      }
-      throw e;
-    }
+    return context.getClient().awaitMutation(call);
   }
 
   private static RowBuilder bindKey(Schema schema, Row key) {

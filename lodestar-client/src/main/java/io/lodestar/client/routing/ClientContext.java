@@ -183,6 +183,20 @@ public final class ClientContext {
     }
   }
 
+  /** Like {@link #await}, but an interrupt leaves the outcome of {@code call} unknown. */
+  @CanIgnoreReturnValue
+  public <T> T awaitMutation(Supplier<CompletableFuture<T>> call) {
+    try {
+      return await(call);
+    } catch (LodestarException e) {
+      if (e.getCause() instanceof InterruptedException) {
+        throw new OutcomeUnknownException(
+            "interrupted while waiting; the call may still take effect", e.getCause());
+      }
+      throw e;
+    }
+  }
+
   /** Runs {@code listener} on the event loop when the client closes. */
   public void addCloseListener(Runnable listener) {
     closeListeners.add(listener);
@@ -233,7 +247,9 @@ public final class ClientContext {
       result.completeExceptionally(newClosedException());
     } else {
       loop.execute(
-          () -> new ControlCall<>(this, method, request.get(), mutation, onUnansweredAttempt, result).startAttempt());
+          () ->
+              new ControlCall<>(this, method, request.get(), mutation, onUnansweredAttempt, result)
+                  .startAttempt());
     }
     return result;
   }

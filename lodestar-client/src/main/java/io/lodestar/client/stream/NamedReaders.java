@@ -72,7 +72,7 @@ public final class NamedReaders {
 
   /** Stores the next offsets, such as {@link ChangeStream#getPositions}. They may move backward. */
   public void commitOffsets(String name, Map<Integer, Long> offsets) {
-    client.await(() -> commitOffsetsAsync(name, offsets));
+    client.awaitMutation(() -> commitOffsetsAsync(name, offsets));
   }
 
   /** Concurrent commits of one bucket apply in any order. */
@@ -130,7 +130,7 @@ public final class NamedReaders {
 
   /** Gives an existing reader to the caller named {@code owner}. Needs the admin permission. */
   public void setOwner(String name, String owner) {
-    client.await(
+    client.awaitMutation(
         () ->
             editReader(
                 ReaderRpcs.SET_OWNER,
@@ -140,7 +140,7 @@ public final class NamedReaders {
 
   /** Forgets a reader. Needs the admin permission. Does nothing if the name is unknown. */
   public void deleteReader(String name) {
-    client.await(
+    client.awaitMutation(
         () ->
             editReader(
                 ReaderRpcs.DELETE,

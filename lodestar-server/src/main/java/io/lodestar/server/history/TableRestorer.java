@@ -2,7 +2,6 @@ package io.lodestar.server.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.server.concurrent.Futures;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
@@ -20,6 +19,7 @@ import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.restore.HistoryCopier;
+import io.lodestar.server.concurrent.Futures;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,7 +43,9 @@ final class TableRestorer {
   private final DropRetention drops;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
 
-  /** Up to this metadata version, attempts absent from {@link #restores} may have created tables. */
+  /**
+   * Up to this metadata version, attempts absent from {@link #restores} may have created tables.
+   */
   private long maxUntrackedVersion;
 
   TableRestorer(
@@ -65,7 +67,9 @@ final class TableRestorer {
         .thenCompose(this::pollAttempt)
         .exceptionallyCompose(
             failure ->
-                context.getController().confirmLeadership()
+                context
+                    .getController()
+                    .confirmLeadership()
                     .thenApply(_ -> resolveFailure(request, RpcException.from(failure))));
   }
 
@@ -94,14 +98,16 @@ final class TableRestorer {
     if (restore == null) {
       if (restores.size() >= MAX_RESTORE_COUNT) {
         if (!restores.values().removeIf(CompletableFuture::isDone)) {
-        throw new RpcException(
-            RpcError.UNAVAILABLE, "the limit of " + MAX_RESTORE_COUNT + " restores is reached");
+          throw new RpcException(
+              RpcError.UNAVAILABLE, "the limit of " + MAX_RESTORE_COUNT + " restores is reached");
         }
         maxUntrackedVersion = context.getController().getMetadata().version();
       }
       TableInfo restored = findRestoredTable(request);
-      if (restored == null && context.getController().getMetadata().findTable(request.table()) != null) {
-        throw new RpcException(RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
+      if (restored == null
+          && context.getController().getMetadata().findTable(request.table()) != null) {
+        throw new RpcException(
+            RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
       }
       if (restored == null && FindRestorePointTask.parseUuid(request.source()) == null) {
         context.getController().checkNameUnchanged(request.source(), request.baseVersion());
@@ -127,8 +133,11 @@ final class TableRestorer {
   /** Returns the table that an earlier leader created for {@code request}, or null. */
   private @Nullable TableInfo findRestoredTable(RestoreTable request) {
     TableMetadata existing = context.getController().getMetadata().findTable(request.table());
-    return existing != null && existing.info().uuid().getMostSignificantBits()
-        == request.requestId().getMostSignificantBits() ? existing.info() : null;
+    return existing != null
+            && existing.info().uuid().getMostSignificantBits()
+                == request.requestId().getMostSignificantBits()
+        ? existing.info()
+        : null;
   }
 
   private @Nullable TableInfo findLiveTable(String source) {

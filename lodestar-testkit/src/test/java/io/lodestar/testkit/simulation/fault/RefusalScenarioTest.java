@@ -68,7 +68,8 @@ class RefusalScenarioTest {
     await(admin.createTableAsync(SPEC));
     Admin delayedAdmin = startClientWithDelayedAttempt().client().getAdmin();
 
-    assertErrorCode(delayedAdmin.addColumnAsync("source", Column.parse("id INT")), ErrorCode.OUTCOME_UNKNOWN);
+    assertErrorCode(
+        delayedAdmin.addColumnAsync("source", Column.parse("id INT")), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test
@@ -104,17 +105,20 @@ class RefusalScenarioTest {
   }
 
   private SimulatedClient startFollowerClient() {
-    return cluster.startClient(Duration.ofSeconds(30), cluster.getNode(getLeader().getId() % 3 + 1));
+    return cluster.startClient(
+        Duration.ofSeconds(30), cluster.getNode(getLeader().getId() % 3 + 1));
   }
 
   private SimulatedClient startClientWithDelayedAttempt() {
     SimulatedClient client = startFollowerClient();
     var isFirstAttempt = new AtomicBoolean(true);
-    TableOperator.delayChanges(cluster, client, () -> Duration.ofSeconds(isFirstAttempt.getAndSet(false) ? 20 : 0));
+    TableOperator.delayChanges(
+        cluster, client, () -> Duration.ofSeconds(isFirstAttempt.getAndSet(false) ? 20 : 0));
     return client;
   }
 
-  private static CompletableFuture<TableInfo> startRestore(SimulatedClient client, int replicaCount) {
+  private static CompletableFuture<TableInfo> startRestore(
+      SimulatedClient client, int replicaCount) {
     return client.client().getAdmin().restoreTableAsync("copy", "source", null, replicaCount);
   }
 
@@ -130,7 +134,8 @@ class RefusalScenarioTest {
         .cause()
         .isInstanceOfSatisfying(
             LodestarException.class,
-            failure -> assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(expectedCode));
+            failure ->
+                assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(expectedCode));
   }
 
   @CanIgnoreReturnValue
