@@ -25,3 +25,9 @@ A stream of all columns refreshes the schema when it opens, as a scan already di
 The checkers model five columns. Generalizing them would have made each slower and harder to trust. A seed instead adds columns whose values are
 functions of a modelled column, and changes types and order. Every row that is read then proves its other columns. The first version also derived columns from
 `stock`, which increments change without them, and 131 of 200 seeds failed on that mistake.
+
+## A node that missed the column
+
+The promise check (seed 41 on `25e1b70`) got `unknown column` and exit code 2 from a scan, for a column whose addition had been acknowledged. A scenario gives the same
+error through a node that was cut off, whose schema would also make a scan of all columns omit that column. If its node cannot reach the controller, a client now also asks up to seven of the table's
+hosts, and reports a column that none knows as unavailable.

@@ -69,7 +69,7 @@ public final class Table {
         context.getClient().getLoop().execute(context::requestSchemaRefresh);
         throw e;
       }
-      return function.apply(refreshInfo().schema());
+      return applyToRefreshedSchema(refreshInfo().schema(), function);
     }
   }
 
@@ -223,6 +223,14 @@ public final class Table {
     return columns != null && columns.stream().allMatch(getSchema()::hasColumn)
         ? ChangeStream.open(context, options)
         : context.refreshInfo().thenCompose(unused -> ChangeStream.open(context, options));
+  }
+
+  private <T> T applyToRefreshedSchema(Schema schema, Function<Schema, T> function) {
+    try {
+      return function.apply(schema);
+    } catch (UnknownColumnException e) {
+      throw context.toUnknownColumnFailure(e);
+    }
   }
 
   private CompletableFuture<WriteResult> submitWrite(Write write, @Nullable String idempotencyKey) {

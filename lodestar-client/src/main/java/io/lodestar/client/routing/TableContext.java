@@ -13,6 +13,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.schema.UnknownColumnException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,9 +30,16 @@ import org.jspecify.annotations.Nullable;
 public final class TableContext {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final int MAX_QUERIED_HOST_COUNT = 7;
+  private static final long HOST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ClientContext client;
   private final int[] leaderIds;
   private volatile TableInfo info;
+
+  /** Whether the last fresh routing came from a node that could not reach the controller. */
+  private volatile boolean unconfirmed;
+
   private TableRouting routing;
   private volatile @Nullable LodestarException failure;
   private boolean refreshing;
@@ -114,7 +122,20 @@ public final class TableContext {
       return CompletableFuture.failedFuture(ClientContext.newClosedException());
     }
     return CompletableFuture.supplyAsync(() -> fetchRouting(true), client.getLoop())
-        .thenCompose(Function.identity());
+        .thenCompose(Function.identity())
+        .thenCompose(
+            fetched ->
+                unconfirmed ? fetchColumnsFromHosts() : CompletableFuture.completedFuture(fetched));
+  }
+
+  /** Returns the exception for a column that is still unknown after {@link #refreshInfo}. */
+  public RuntimeException toUnknownColumnFailure(UnknownColumnException cause) {
+    return unconfirmed
+        ? new LodestarException(
+            ErrorCode.UNAVAILABLE,
+            cause.getMessage() + ", but the node cannot reach the controller to confirm that",
+            cause)
+        : cause;
   }
 
   /**
@@ -207,6 +228,9 @@ public final class TableContext {
               }
               if (delta.table().uuid().equals(info.uuid())) {
                 updateRouting(delta);
+                if (fresh) {
+                  unconfirmed = delta.unconfirmed();
+                }
               } else if (delta.version() > routing.version()) {
                 return markDropped();
               }
@@ -215,6 +239,29 @@ public final class TableContext {
                   : CompletableFuture.<TableInfo>failedFuture(failure);
             })
         .thenCompose(Function.identity());
+  }
+
+  /** A node without a controller may have missed a column that the table's other hosts know. */
+  private CompletableFuture<TableInfo> fetchColumnsFromHosts() {
+    var request = new AdminRpcs.GetRouting(info.name(), routing.version(), /* fresh= */ false);
+    return CompletableFuture.allOf(
+            routing.nodes().values().stream()
+                .limit(MAX_QUERIED_HOST_COUNT)
+                .map(
+                    node ->
+                        client
+                            .getRpc()
+                            .call(
+                                node.address(), AdminRpcs.GET_ROUTING, request, HOST_TIMEOUT_NANOS)
+                            .thenAccept(
+                                delta -> {
+                                  if (delta.table().uuid().equals(info.uuid())
+                                      && delta.version() > routing.version()) {
+                                    updateInfo(delta.table());
+                                  }
+                                }))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((unused, cause) -> info);
   }
 
   private CompletableFuture<TableInfo> handleFetchFailure(Throwable cause, boolean fresh) {

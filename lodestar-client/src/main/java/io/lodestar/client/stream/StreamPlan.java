@@ -10,6 +10,7 @@ import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.UnknownColumnException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -59,6 +60,10 @@ record StreamPlan(
     } catch (LodestarException e) {
       return CompletableFuture.failedFuture(e);
     } catch (IllegalArgumentException e) {
+      if (e instanceof UnknownColumnException unknown
+          && table.toUnknownColumnFailure(unknown) instanceof LodestarException failure) {
+        return CompletableFuture.failedFuture(failure);
+      }
       return CompletableFuture.failedFuture(
           new LodestarException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e));
     }
