@@ -89,6 +89,9 @@ The next 100,000, and 5,000 more of `LossDuringMoves` alone, found four stalls:
 In seed 12016978 a recovered controller omitted a running node. Its survivor, a deposed leader, had an uncommitted edit with the same metadata version as that node's
 committed join, and a tie favored the log. The cached metadata now wins, and a committed table no longer inherits the history state of an uncommitted one with its id.
 
+In seeds 14014673 and 14025275 a forced recovery of the controller waited indefinitely for a learner without a replica: the lost leader had committed that placement but sent it to no node's cache.
+A node now copies its controller replica's applied metadata to its cache when a heartbeat fails and before it marks a node lost, and its peers fetch it from there.
+
 In seed 13038062 a bucket lost one node while another rebooted, and 4 s later the status had no warning, so the operator confirmed no disk. The leader took 1.5 s to step down
 and 1 s to report it, and the controller listed it for a grace period of another 1.5 s. A group without a quorum of live, proven disks now has no grace period.
 

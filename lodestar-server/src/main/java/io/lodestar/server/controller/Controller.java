@@ -105,6 +105,11 @@ public final class Controller {
     return Optional.ofNullable(replica.findReplica());
   }
 
+  /** Returns the metadata that this node's replica has applied, if any. */
+  public Optional<ClusterMetadata> findAppliedMetadata() {
+    return Optional.ofNullable(state.findMetadata());
+  }
+
   /** Returns the cluster's status, if this node leads the controller. */
   public Optional<ClusterStatus> findStatus() {
     return Optional.ofNullable(leader).map(current -> buildStatus(current.leadership()));

@@ -43,6 +43,7 @@ final class HeartbeatSender {
 
   private final NodeContext node;
   private final MetadataCache cache;
+  private final LocalMetadataSync localSync;
   private final NodeReporter reporter;
   private final DeltaRelay relay;
   private final Runnable onReady;
@@ -55,9 +56,15 @@ final class HeartbeatSender {
   private boolean stopped;
 
   /** {@code onReady} runs after each accepted heartbeat in which every replica knew a leader. */
-  HeartbeatSender(NodeContext node, MetadataCache cache, NodeReporter reporter, Runnable onReady) {
+  HeartbeatSender(
+      NodeContext node,
+      MetadataCache cache,
+      LocalMetadataSync localSync,
+      NodeReporter reporter,
+      Runnable onReady) {
     this.node = node;
     this.cache = cache;
+    this.localSync = localSync;
     this.reporter = reporter;
     this.onReady = onReady;
     relay = new DeltaRelay(node);
@@ -205,6 +212,9 @@ final class HeartbeatSender {
           failure.getMessage());
     }
     controllerReachable = false;
+    if (!stopped) {
+      localSync.updateCache();
+    }
     pullFromPeer();
     node.controlLoop().schedule(RETRY_DELAY_NANOS, retry);
   }

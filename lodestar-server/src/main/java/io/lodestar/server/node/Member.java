@@ -50,9 +50,10 @@ final class Member {
     var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
     diskConfirmer.registerRpcs();
     var reporter = new NodeReporter(node, cache, diskConfirmer, agents);
-    heartbeats = new HeartbeatSender(node, cache, reporter, onReady);
+    var localSync = new LocalMetadataSync(controller, cache);
+    heartbeats = new HeartbeatSender(node, cache, localSync, reporter, onReady);
     new AdminService(node, cache, heartbeats).registerRpcs(reporter);
-    new NodeRemover(node, cache).registerRpcs();
+    new NodeRemover(node, cache, localSync).registerRpcs();
   }
 
   /** Opens the storage and creates the services. No replica opens before {@link #start}. */

@@ -29,10 +29,12 @@ final class NodeRemover {
 
   private final NodeContext node;
   private final MetadataCache cache;
+  private final LocalMetadataSync localSync;
 
-  NodeRemover(NodeContext node, MetadataCache cache) {
+  NodeRemover(NodeContext node, MetadataCache cache, LocalMetadataSync localSync) {
     this.node = node;
     this.cache = cache;
+    this.localSync = localSync;
   }
 
   void registerRpcs() {
@@ -53,6 +55,7 @@ final class NodeRemover {
             (request, _) ->
                 cache
                     .applyDelta(request.delta())
+                    .thenCompose(_ -> localSync.updateCache())
                     .thenCompose(_ -> cache.addLostNodes(List.of(request.nodeId()))));
   }
 
