@@ -179,9 +179,7 @@ public final class TableContext {
         "the routing of table id %s has the UUID of table id %s",
         delta.table().id(),
         info.id());
-    if (MetadataVersions.countRecoveries(delta.version())
-            > MetadataVersions.countRecoveries(routing.version())
-        && !delta.table().schema().hasPrefix(info.schema().getId())) {
+    if (lacksColumnAfterRecovery(delta)) {
       markSchemaLost();
     }
     routing = routing.applyDelta(delta);
@@ -217,7 +215,14 @@ public final class TableContext {
             });
   }
 
+  private boolean lacksColumnAfterRecovery(TableRouting delta) {
+    return MetadataVersions.countRecoveries(delta.version())
+            > MetadataVersions.countRecoveries(routing.version())
+        && !delta.table().schema().hasPrefix(info.schema().getId());
+  }
+
   private CompletableFuture<TableInfo> fetchRouting(boolean fresh) {
+    int knownColumnCount = info.schema().getColumnCount();
     var request = new AdminRpcs.GetRouting(info.name(), routing.version(), fresh);
     return client
         .call(AdminRpcs.GET_ROUTING, request)
@@ -227,7 +232,14 @@ public final class TableContext {
                 return handleFetchFailure(cause, fresh);
               }
               if (delta.table().uuid().equals(info.uuid())) {
-                updateRouting(delta);
+                // A routing that may be older than a column does not prove that it was lost.
+                boolean lacksColumn = lacksColumnAfterRecovery(delta);
+                if (lacksColumn && (!fresh || info.schema().getColumnCount() > knownColumnCount)) {
+                  return fetchRouting(true);
+                }
+                if (!lacksColumn || !delta.unconfirmed()) {
+                  updateRouting(delta);
+                }
                 if (fresh) {
                   unconfirmed = delta.unconfirmed();
                 }
