@@ -147,3 +147,16 @@ No run showed a wrong answer, a lost write or a second application.
 | Seeds 27 and 28 on `80e5968`: a drop of the client's own table was refused, because the table "may have been created after this call began". | The call waited while the controller restarted, and a replay makes every table look new. | A table that the client had open before the call is accepted. `LateCallScenarioTest` fails without that, and both seeds pass. A client without a handle, such as the command line, is still refused and must repeat the call. |
 | Seed 22 ended early: `node confirm-disk` was refused for a node whose only recovering replicas had started empty. | Probably a table that was created at the moment of the reboot. The node had nothing unproven left. | The check was wrong to stop. It accepts that one refusal, and still requires its table to serve and tier. Such new replicas wait for the node that is down. |
 | Tiering stood still for up to about 40 s after a silent cut between a node and the blob store. | The S3 requests time out, whereas a cut directory fails at once. | Within the promise: it resumed during each 60 s cut. |
+
+## Repeated after the last fixes
+
+`local --rate 1000`, with all faults. Two runs on five nodes were ended from outside before they reported, and their recordings were not kept.
+
+| Commit | Seed, nodes, replicas | Load | Result |
+|---|---|---|---|
+| `25e1b70` | 40, 3, 3; 43, 5, 5 | 300 s | No violation |
+| `25e1b70` | 41, 3, 3 | 300 s | One unexpected error, [fixed](projection.md#a-node-that-missed-the-column) |
+| `25e1b70` | 42, 5, 3 | 300 s | Unfinished after 560 s on 8 cores; no violation on 32 |
+| `ab234a5` | 41, 3, 3; 43, 5, 5 | 300 s | No violation |
+| `2a81079` | 45, 3, 3 | 170 s | No violation |
+| `2a81079` | 46, 5, 3 | 170 s | Unfinished after 320 s on 8 cores |

@@ -118,6 +118,11 @@ added with the fixes.
 | `382f23d` | 8,000,000 to 8,099,999 | 2, fixed |
 | `382f23d` | 5,000 from 9,000,000 that end in 72 to 79 | 2, fixed |
 | `a262fc1` | 10,000,000 to 10,099,999 | 0 |
+| `4782b43` | 11,000,000 to 11,003,999, the first with random schemas, names, clocks, keys and links | 1, fixed |
+| `55e3ce0` | 12,000,000 to 12,031,999 | 7: 4 fixed, and 3 [with 4 KiB files](cut-links.md#the-test) |
+| `0aeaa4a` | 13,000,000 to 13,047,999 | 3, fixed |
+| `25e1b70` | 14,000,000 to 14,029,999 | 2, fixed |
+| `2a81079` | 15,000,000 to 15,029,999 | 2, fixed: a client took an outdated routing as proof that a new column was lost |
 
 The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
 514 simulated hours. It took 4 minutes on 80 cores. The one on `f3d1b5b` applied 76 million writes through 2.0 million faults in 607
