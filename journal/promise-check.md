@@ -159,4 +159,4 @@ No run showed a wrong answer, a lost write or a second application.
 | `25e1b70` | 42, 5, 3 | 300 s | Unfinished after 560 s on 8 cores; no violation on 32 |
 | `ab234a5` | 41, 3, 3; 43, 5, 5 | 300 s | No violation |
 | `2a81079` | 45, 3, 3 | 170 s | No violation |
-| `2a81079` | 46, 5, 3 | 170 s | Unfinished after 320 s on 8 cores |
+| `2a81079` | 46, 5, 3 | 170 s | Unfinished after 320 s on 8 cores; no violation on 32 |
