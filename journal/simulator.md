@@ -123,6 +123,7 @@ added with the fixes.
 | `0aeaa4a` | 13,000,000 to 13,047,999 | 3, fixed |
 | `25e1b70` | 14,000,000 to 14,029,999 | 2, fixed |
 | `2a81079` | 15,000,000 to 15,029,999 | 2, fixed: a client took an outdated routing as proof that a new column was lost |
+| `505e433` | 16,000,000 to 16,003,999 | 0 |
 
 The first batch applied 75 million writes and answered 83 million lookups through 2.0 million faults, in
 514 simulated hours. It took 4 minutes on 80 cores. The one on `f3d1b5b` applied 76 million writes through 2.0 million faults in 607
