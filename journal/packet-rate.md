@@ -117,7 +117,8 @@ An almost idle network has 1.7 and 6.2 ms.
   trip is the signal that the first attempt rejected. The cap answers its objection, and since packets lengthen the round trip here, the loop settles by itself.
   Below a round trip of 1 ms, results never wait.
 - A node gets a shard per four cores, but two from 4 cores. That lowers the peak rate of a small cluster of large machines, which can set `shards`.
-- The flush limits stay, off, for one-core nodes, whose CPU they save.
+- The flush limits stayed, off, for one-core nodes, whose CPU they save. They were removed later (`70f79dc` still has them): they delay lookups like any
+  other frame, which contradicts the [network's priorities](network-priorities.md), and no run with them met the latency limits.
 
 On [60 machines](fleet-runs.md#60-servers-of-8-cores-with-default-settings), two shards were still too many for this network. One is not the default, because a node of 4 cores on an ordinary network needs two.
 One connection per node instead of per shard would remove the trade-off, at the price of a hand-off between threads for each request. It was not built.

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param maxRowsPerRequest the limit on the writes or lookups in one frame
  * @param writeCoalescingInterval the shortest time between two frames of writes to one shard while
  *     earlier writes await their results; an idle connection never waits
- * @param maxFlushRate the limit on socket writes per second over all connections, which then take
- *     turns. The default of 0 sets none, since a limit adds latency; set one where packets cost
- *     much CPU (journal/packet-rate.md).
  */
 public record ClientConfig(
     List<Address> servers,
@@ -32,13 +29,11 @@ public record ClientConfig(
     Duration requestTimeout,
     int bufferBytes,
     int maxRowsPerRequest,
-    Duration writeCoalescingInterval,
-    int maxFlushRate) {
+    Duration writeCoalescingInterval) {
   private static final int MIN_BUFFER_BYTES = 2 * Limits.MAX_OPERATION_BYTES;
 
   public ClientConfig {
     servers = List.copyOf(servers);
-    TransportConfig.checkFlushRate(maxFlushRate);
     checkArgument(!servers.isEmpty(), "the server list is empty");
     checkArgument(
         requestTimeout.toMillis() >= 1 && requestTimeout.toDays() < 365,
@@ -69,7 +64,7 @@ public record ClientConfig(
 
   public static ClientConfig of(List<Address> servers) {
     return new ClientConfig(
-        servers, null, Duration.ofSeconds(30), 64 << 20, 4096, Duration.ofNanos(250_000), 0);
+        servers, null, Duration.ofSeconds(30), 64 << 20, 4096, Duration.ofNanos(250_000));
   }
 
   public ClientConfig withCredentialsDirectory(@Nullable Path directory) {
@@ -79,8 +74,7 @@ public record ClientConfig(
         requestTimeout,
         bufferBytes,
         maxRowsPerRequest,
-        writeCoalescingInterval,
-        maxFlushRate);
+        writeCoalescingInterval);
   }
 
   public ClientConfig withRequestTimeout(Duration timeout) {
@@ -90,8 +84,7 @@ public record ClientConfig(
         timeout,
         bufferBytes,
         maxRowsPerRequest,
-        writeCoalescingInterval,
-        maxFlushRate);
+        writeCoalescingInterval);
   }
 
   public ClientConfig withBufferBytes(int byteCount) {
@@ -101,8 +94,7 @@ public record ClientConfig(
         requestTimeout,
         byteCount,
         maxRowsPerRequest,
-        writeCoalescingInterval,
-        maxFlushRate);
+        writeCoalescingInterval);
   }
 
   public ClientConfig withMaxRowsPerRequest(int rowCount) {
@@ -112,37 +104,17 @@ public record ClientConfig(
         requestTimeout,
         bufferBytes,
         rowCount,
-        writeCoalescingInterval,
-        maxFlushRate);
+        writeCoalescingInterval);
   }
 
   public ClientConfig withWriteCoalescingInterval(Duration interval) {
     return new ClientConfig(
-        servers,
-        credentialsDirectory,
-        requestTimeout,
-        bufferBytes,
-        maxRowsPerRequest,
-        interval,
-        maxFlushRate);
-  }
-
-  public ClientConfig withMaxFlushRate(int flushesPerSecond) {
-    return new ClientConfig(
-        servers,
-        credentialsDirectory,
-        requestTimeout,
-        bufferBytes,
-        maxRowsPerRequest,
-        writeCoalescingInterval,
-        flushesPerSecond);
+        servers, credentialsDirectory, requestTimeout, bufferBytes, maxRowsPerRequest, interval);
   }
 
   /** Loads the credentials, for an environment that several clients share. */
   public TransportConfig toTransportConfig() {
-    return TransportConfig.DEFAULT
-        .withMaxFlushRates(0, maxFlushRate)
-        .withCredentials(
-            credentialsDirectory == null ? null : Credentials.load(credentialsDirectory));
+    return TransportConfig.DEFAULT.withCredentials(
+        credentialsDirectory == null ? null : Credentials.load(credentialsDirectory));
   }
 }

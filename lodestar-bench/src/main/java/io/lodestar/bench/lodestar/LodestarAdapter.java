@@ -64,7 +64,6 @@ public final class LodestarAdapter implements StoreAdapter {
       config =
           switch (option.getKey()) {
             case "credentials" -> config.withCredentialsDirectory(Path.of(value));
-            case "max_flush_rate" -> config.withMaxFlushRate(Integer.parseInt(value));
             case "request_timeout" -> config.withRequestTimeout(Units.parseDuration(value));
             case "write_coalescing_interval" ->
                 config.withWriteCoalescingInterval(Units.parseDuration(value));
@@ -72,7 +71,7 @@ public final class LodestarAdapter implements StoreAdapter {
                 throw new IllegalArgumentException(
                     "unknown client option '"
                         + option.getKey()
-                        + "'; expected credentials, max_flush_rate, request_timeout or write_coalescing_interval");
+                        + "'; expected credentials, request_timeout or write_coalescing_interval");
           };
     }
     return config;

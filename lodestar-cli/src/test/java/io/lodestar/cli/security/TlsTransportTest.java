@@ -163,9 +163,7 @@ class TlsTransportTest {
             new TransportConfig(
                 credentials == null ? null : Credentials.load(credentials),
                 Set.of("revoked"),
-                100,
-                0,
-                0));
+                100));
     servers.add(environment);
     EventLoop loop = environment.newEventLoop("server");
     var rpc = new RpcServer(loop);

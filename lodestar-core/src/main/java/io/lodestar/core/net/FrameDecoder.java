@@ -55,11 +55,12 @@ final class FrameDecoder {
    */
   static void writeFrame(ByteBuf output, byte[] body, int offset, int signedLength) {
     int length = Math.abs(signedLength);
-    output
-        .writeIntLE(signedLength)
-        .writeIntLE(~signedLength)
-        .writeIntLE(Checksums.computeCrc32c(body, offset, length))
-        .writeBytes(body, offset, length);
+    writeHeader(output, signedLength, Checksums.computeCrc32c(body, offset, length));
+    output.writeBytes(body, offset, length);
+  }
+
+  static void writeHeader(ByteBuf output, int signedLength, int checksum) {
+    output.writeIntLE(signedLength).writeIntLE(~signedLength).writeIntLE(checksum);
   }
 
   /** Returns the next frame, or null once {@code input} is consumed or memory was refused. */

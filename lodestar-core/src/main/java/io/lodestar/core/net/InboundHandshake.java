@@ -79,7 +79,7 @@ final class InboundHandshake extends HandshakeHandler {
       @Nullable ClientMemory memory,
       int endpoint) {
     channel.writeAndFlush(network.createHello(endpoint, "").encode());
-    var connection = new NettyConnection(loop, endpoint, caller, memory);
+    var connection = new NettyConnection(loop, caller, memory);
     connection.setListener(acceptor.accept(endpoint, connection));
     connection.attach(channel);
   }

@@ -8,18 +8,23 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.runtime.SharedFrame;
 import io.lodestar.core.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +47,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
    */
   private static final int TCP_CA_RECOVERY = 3;
 
+  private static final IntegerUnixChannelOption SO_MAX_PACING_RATE =
+      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", /* level= */ 1, /* optname= */ 47);
+
   private final NettyEventLoop loop;
   private final Caller caller;
 
@@ -50,7 +58,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final FrameDecoder decoder;
   private final SendQueue output;
-  private final FlushQueue flushQueue;
   private final ArrayDeque<ByteBuf> inputChunks = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private final Runnable writtenTask = this::handleWritten;
@@ -58,6 +65,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable Channel channel;
   private EventLoop.@Nullable Timer reservationTimer;
   private EventLoop.Timer expiryTimer = () -> {};
+  private long receivedByteCount;
   private int reservedBytes;
   private boolean writable = true;
   private boolean reading = true;
@@ -66,8 +74,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean flushRequested;
   private boolean closed;
 
-  NettyConnection(NettyEventLoop loop, int endpoint, Caller caller, @Nullable ClientMemory memory) {
-    flushQueue = loop.getFlushQueue(endpoint, /* toClient= */ memory != null);
+  NettyConnection(NettyEventLoop loop, Caller caller, @Nullable ClientMemory memory) {
     this.loop = loop;
     this.caller = caller;
     this.memory = memory;
@@ -115,20 +122,39 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void send(byte[] frame, int offset, int length) {
+    if (admitFrame(length)) {
+      output.add(frame, offset, length);
+      handleQueuedFrame();
+    }
+  }
+
+  @Override
+  public SharedFrame newSharedFrame(List<byte[]> parts) {
+    return new DirectFrame(parts);
+  }
+
+  @Override
+  public void send(SharedFrame frame) {
+    if (admitFrame(frame.getLength())) {
+      output.add(((DirectFrame) frame).retainBuffer());
+      handleQueuedFrame();
+    }
+  }
+
+  private boolean admitFrame(int length) {
     checkArgument(
         length > 0 && length <= Network.MAX_FRAME_BYTES,
         "frame length %s is outside 1..%s",
         length,
         Network.MAX_FRAME_BYTES);
-    if (closed) {
-      return;
-    }
     // The frame itself does not count, so that a connection that keeps up is never closed.
-    if (output.isOverflowing()) {
+    if (!closed && output.isOverflowing()) {
       abort(new IOException("the other side has left " + output.getByteCount() + " bytes unread"));
-      return;
     }
-    output.add(frame, offset, length);
+    return !closed;
+  }
+
+  private void handleQueuedFrame() {
     requestFlush();
     if (output.isAboveHighWaterMark()) {
       writable = false;
@@ -149,6 +175,36 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return channel instanceof EpollSocketChannel socket
         && socket.isActive()
         && socket.tcpInfo().caState() >= TCP_CA_RECOVERY;
+  }
+
+  @Override
+  public @Nullable PathStatistics readPathStatistics() {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return null;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return new PathStatistics(
+        TimeUnit.MICROSECONDS.toNanos(info.rtt()), info.totalRetrans(), (int) info.sndMss());
+  }
+
+  @Override
+  public void setPacingRate(long bytesPerSecond) {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      try {
+        // The option is unsigned, and -1 removes the limit.
+        socket
+            .config()
+            .setOption(
+                SO_MAX_PACING_RATE, bytesPerSecond > Integer.MAX_VALUE ? -1 : (int) bytesPerSecond);
+      } catch (ChannelException e) {
+        LOG.debug("The kernel refused to pace {}", channel, e);
+      }
+    }
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return receivedByteCount;
   }
 
   @Override
@@ -192,6 +248,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       input.release();
       return;
     }
+    receivedByteCount += input.readableBytes();
     inputChunks.add(input);
     deliverFrames();
   }
@@ -315,7 +372,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
-      flushQueue.add(flushTask);
+      loop.requestFlush(flushTask, /* toClient= */ memory != null);
     }
   }
 

@@ -25,7 +25,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
-  private final TransportConfig config;
   private final BiConsumer<String, Throwable> haltHandler;
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ThreadPoolExecutor> executors = new CopyOnWriteArrayList<>();
@@ -38,7 +37,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
    * that escapes a task or a listener.
    */
   public NettyEnvironment(TransportConfig config, BiConsumer<String, Throwable> haltHandler) {
-    this.config = config;
     this.haltHandler = haltHandler;
     network =
         new NettyNetwork(config, () -> startLoop("acceptor"), newBlockingExecutor("resolver", 4));
@@ -143,7 +141,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         new NettyEventLoop(
             name,
             NettyNetwork.newIoHandlerFactory(),
-            config,
             seeds.nextLong(),
             failure -> reportFailure(name, failure));
     loops.add(loop);

@@ -1,13 +1,13 @@
 package io.lodestar.core.net;
 
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.Network;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -29,25 +29,17 @@ final class NettyEventLoop implements EventLoop {
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
-  private final FlushQueue controlFlushes;
-  private final FlushQueue responseFlushes;
-  private final FlushQueue otherFlushes;
+  private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
+  private final Queue<Runnable> responseFlushes = new ArrayDeque<>();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final RandomGenerator random;
   private final Consumer<Throwable> failureHandler;
   private final IoLoop ioLoop;
 
   NettyEventLoop(
-      String name,
-      IoHandlerFactory handlerFactory,
-      TransportConfig config,
-      long seed,
-      Consumer<Throwable> failureHandler) {
+      String name, IoHandlerFactory handlerFactory, long seed, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     random = new SplittableRandom(seed);
-    controlFlushes = new FlushQueue(this, 0);
-    responseFlushes = new FlushQueue(this, config.maxResponseFlushRate());
-    otherFlushes = new FlushQueue(this, config.maxFlushRate());
     ioLoop = new IoLoop(name, handlerFactory);
     // Netty starts the thread on the first task.
     ioLoop.execute(() -> IS_LOOP_THREAD.set(true));
@@ -102,16 +94,16 @@ final class NettyEventLoop implements EventLoop {
     connections.remove(connection);
   }
 
-  /**
-   * Clients have a queue of their own, so that replication never waits for its turn among them. The
-   * control endpoint has no limit: the controller's replicas would wait among all nodes'
-   * heartbeats.
-   */
-  FlushQueue getFlushQueue(int endpoint, boolean toClient) {
-    if (endpoint == Network.CONTROL_ENDPOINT) {
-      return controlFlushes;
+  /** Queues {@code flush}. Replication and requests go before the many responses to clients. */
+  void requestFlush(Runnable flush, boolean toClient) {
+    (toClient ? responseFlushes : urgentFlushes).add(flush);
+  }
+
+  /** Runs the flushes that were queued before the call. */
+  private static void runFlushes(Queue<Runnable> flushes) {
+    for (int remaining = flushes.size(); remaining > 0; remaining--) {
+      flushes.remove().run();
     }
-    return toClient ? responseFlushes : otherFlushes;
   }
 
   void runTask(Runnable task) {
@@ -150,24 +142,22 @@ final class NettyEventLoop implements EventLoop {
     protected boolean hasTasks() {
       return super.hasTasks()
           || !tasks.isEmpty()
-          || controlFlushes.hasDueFlushes()
-          || otherFlushes.hasDueFlushes()
-          || responseFlushes.hasDueFlushes();
+          || !urgentFlushes.isEmpty()
+          || !responseFlushes.isEmpty();
     }
 
     @Override
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
       // What was answered while reading, such as a heartbeat, must not wait for the tasks.
-      otherFlushes.runDueFlushes();
+      runFlushes(urgentFlushes);
       for (int remaining = tasks.size(); remaining > 0; remaining--) {
         // Unqualified, this would be Netty's static runTask, through which a failure ends the
         // thread.
         NettyEventLoop.this.runTask(tasks.remove());
       }
-      controlFlushes.runDueFlushes();
-      otherFlushes.runDueFlushes();
-      responseFlushes.runDueFlushes();
+      runFlushes(urgentFlushes);
+      runFlushes(responseFlushes);
     }
   }
 }

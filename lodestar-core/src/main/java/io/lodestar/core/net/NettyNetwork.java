@@ -78,7 +78,7 @@ final class NettyNetwork implements Network {
   public Connection connect(
       EventLoop eventLoop, Address address, int endpoint, ConnectionListener listener) {
     NettyEventLoop loop = (NettyEventLoop) eventLoop;
-    var connection = new NettyConnection(loop, endpoint, Caller.UNRESTRICTED, null);
+    var connection = new NettyConnection(loop, Caller.UNRESTRICTED, null);
     connection.setListener(listener);
     boolean literal =
         NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());

@@ -39,6 +39,12 @@ final class SendQueue {
     count(framedLength);
   }
 
+  /** Takes over a reference to an encoded frame, which is full and so never written to. */
+  void add(ByteBuf encodedFrame) {
+    unflushedChunks.add(encodedFrame);
+    count(encodedFrame.readableBytes());
+  }
+
   /**
    * Hands the frames to {@code channel}, and runs {@code onWritten} once they have left or failed.
    */

@@ -1,10 +1,21 @@
 package io.lodestar.core.runtime;
 
+import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.security.Caller;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One side of a connection, used only on its event loop. Frames arrive in order or not at all. */
 public interface Connection {
+  /**
+   * What TCP knows about the path to the other side. Unlike the latency of a reply, it shows
+   * congestion of the network, and not a busy process.
+   *
+   * @param retransmissionCount the segments that were sent again since the connection opened
+   */
+  record PathStatistics(long roundTripNanos, long retransmissionCount, int segmentBytes) {}
+
   /**
    * Copies a frame to the send queue, which is flushed before the loop sleeps. The caller may reuse
    * {@code frame} at once. Does nothing on a closed connection.
@@ -13,6 +24,17 @@ public interface Connection {
 
   default void send(ByteWriter frame) {
     send(frame.getArray(), 0, frame.getLength());
+  }
+
+  /** Queues {@code frame} without copying it. Does nothing on a closed connection. */
+  default void send(SharedFrame frame) {
+    byte[] body = ((HeapFrame) frame).getBody();
+    send(body, 0, body.length);
+  }
+
+  /** Concatenates {@code parts} into a frame for any connections of this event loop. */
+  default SharedFrame newSharedFrame(List<byte[]> parts) {
+    return new HeapFrame(Bytes.concat(parts.toArray(byte[][]::new)), () -> {});
   }
 
   /** Returns false while the send queue is above its high-water mark, or once closed. */
@@ -24,6 +46,19 @@ public interface Connection {
    */
   default boolean isRecoveringFromLoss() {
     return false;
+  }
+
+  /** Returns null if the transport cannot tell. It may cost a system call. */
+  default @Nullable PathStatistics readPathStatistics() {
+    return null;
+  }
+
+  /** Spaces out the packets, if the transport can. {@link Long#MAX_VALUE} removes the limit. */
+  default void setPacingRate(long bytesPerSecond) {}
+
+  /** Returns a count that grows whenever bytes arrive, even those of an incomplete frame. */
+  default long getReceivedByteCount() {
+    return 0;
   }
 
   /** Stops or resumes the delivery of frames, which pushes back on the sender. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -42,8 +43,7 @@ class NettyEnvironmentTest {
   private final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
   private final NettyEnvironment server =
       new NettyEnvironment(
-          new TransportConfig(null, Set.of(), 2, 0, 0),
-          (reason, cause) -> uncaughtExceptions.add(cause));
+          new TransportConfig(null, Set.of(), 2), (reason, cause) -> uncaughtExceptions.add(cause));
   private final NettyEnvironment client =
       new NettyEnvironment(
           TransportConfig.DEFAULT, (reason, cause) -> uncaughtExceptions.add(cause));
@@ -74,6 +74,52 @@ class NettyEnvironmentTest {
     for (byte[] expected : frames) {
       assertThat(Arrays.equals(peer.frames.take(), expected)).isTrue();
     }
+  }
+
+  @Test
+  void sharedFrameReachesEveryConnectionAndIsThenFreed() throws Exception {
+    List<Connection> accepted = new ArrayList<>();
+    var sentFrame = new CompletableFuture<DirectFrame>();
+    byte[] body = new byte[6 << 20];
+    new Random(1).nextBytes(body);
+    listen(
+        (connection, unused) -> {
+          accepted.add(connection);
+          if (accepted.size() < 2) {
+            return;
+          }
+          Connection unconnected =
+              server.getNetwork().connect(shards.get(0), address, 0, new Peer());
+          try (var frame =
+              connection.newSharedFrame(
+                  List.of(Arrays.copyOf(body, 9), Arrays.copyOfRange(body, 9, body.length)))) {
+            for (Connection target : List.of(accepted.get(0), connection, unconnected)) {
+              target.send(new byte[] {1}, 0, 1);
+              target.send(frame);
+              target.send(new byte[] {2}, 0, 1);
+            }
+            // One discards its queue, and then ignores the frame.
+            unconnected.close();
+            unconnected.send(frame);
+            sentFrame.complete((DirectFrame) frame);
+          }
+        });
+    List<Peer> peers = List.of(connect(0), connect(0));
+    peers.forEach(peer -> peer.send(new byte[] {0}));
+    for (Peer peer : peers) {
+      assertThat(peer.frames.take()).containsExactly(1);
+      assertThat(Arrays.equals(peer.frames.take(), body)).isTrue();
+      assertThat(peer.frames.take()).containsExactly(2);
+      assertThat(
+              CompletableFuture.supplyAsync(peer.connection::getReceivedByteCount, clientLoop)
+                  .get())
+          .isGreaterThan(body.length);
+    }
+    DirectFrame frame = sentFrame.get();
+    assertThat(CompletableFuture.supplyAsync(frame::getReferenceCount, shards.get(0)).get())
+        .isZero();
+    assertThatThrownBy(frame::retainBuffer).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(frame::close).isInstanceOf(IllegalStateException.class);
   }
 
   @Test

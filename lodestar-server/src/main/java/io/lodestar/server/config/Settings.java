@@ -169,22 +169,6 @@ public final class Settings {
           String.valueOf(TransportConfig.DEFAULT.maxConnections()),
           "The limit on client connections. Those of other nodes do not count.");
 
-  // These two are off because they add latency above their rate. Turn them on where a packet costs
-  // 50 µs of CPU or more, as in a user-space overlay network; see journal/packet-rate.md.
-  public static final Setting<Integer> CLIENT_FLUSH_RATE =
-      define(
-          "network.client-flush-rate",
-          ofInteger(0, TransportConfig.MAX_FLUSH_RATE),
-          "0",
-          "The limit on one event loop's socket writes per second to clients; 0 sets none. Above it, connections take turns, and packets grow.");
-
-  public static final Setting<Integer> PEER_FLUSH_RATE =
-      define(
-          "network.peer-flush-rate",
-          ofInteger(0, TransportConfig.MAX_FLUSH_RATE),
-          "0",
-          "The same for its connections to other nodes.");
-
   // Controller
 
   public static final Setting<Duration> REPAIR_DELAY =

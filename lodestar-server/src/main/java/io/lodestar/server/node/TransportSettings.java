@@ -38,11 +38,7 @@ final class TransportSettings {
           address);
     }
     return new TransportConfig(
-        credentials,
-        config.get(Settings.REVOKED_CALLERS),
-        config.get(Settings.MAX_CONNECTIONS),
-        config.get(Settings.CLIENT_FLUSH_RATE),
-        config.get(Settings.PEER_FLUSH_RATE));
+        credentials, config.get(Settings.REVOKED_CALLERS), config.get(Settings.MAX_CONNECTIONS));
   }
 
   /** Every peer would refuse such a certificate, with an error that is harder to trace. */
