@@ -19,6 +19,7 @@ public record BucketContext(
     HistoryFence historyFence,
     RequestBudget writeBudget,
     RequestBudget lookupBudget,
+    EvaluationMemory evaluationMemory,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

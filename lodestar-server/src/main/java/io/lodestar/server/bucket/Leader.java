@@ -117,6 +117,7 @@ final class Leader {
   private Evaluator evaluator;
   private int loggedColumnCount;
   private long queuedBytes;
+  private long unappliedBytes;
   private long lastExpiryNanos;
   private EventLoop.@Nullable Timer lostSessionTimer;
 
@@ -134,7 +135,8 @@ final class Leader {
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay);
     sessions = new SessionOverlay(state.getSessions());
-    loader = new RowLoader(rows, overlay, table, bucket, this::drainQueue);
+    loader =
+        new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::drainQueue);
     evaluator = new Evaluator(table.schema(), overlay, loader, entry);
     loggedColumnCount = state.getColumns().size();
     if (state.getSessions().mayLackSessions()) {
@@ -188,6 +190,7 @@ final class Leader {
   /** Called after the state and the index have applied one of this leader's entries. */
   void onApplied() {
     proposer.onApplied(state.getPosition());
+    reportUnappliedBytes();
     if (!queue.isEmpty()) {
       drainQueue();
     }
@@ -203,6 +206,8 @@ final class Leader {
   void stop() {
     proposer.abandon();
     abandonQueue();
+    context.evaluationMemory().addChangeBytes(-unappliedBytes);
+    unappliedBytes = 0;
   }
 
   private void abandonQueue() {
@@ -227,11 +232,11 @@ final class Leader {
             restartPrefetch();
           }
           prefetchRows();
+          releaseInput();
           return;
         }
         proposer.awaitEntry(head);
       }
-      loader.discardExcessRows();
       queue.removeFirst();
       queuedBytes -= head.run.operationsLength();
       if (!prefetchQueue.isEmpty() && prefetchQueue.getFirst().equals(head)) {
@@ -239,8 +244,19 @@ final class Leader {
       }
     }
     loader.discardLoadedRows();
+    releaseInput();
+  }
+
+  private void releaseInput() {
     input.clear();
     evaluator.releaseInput();
+    loader.releaseInput();
+  }
+
+  private void reportUnappliedBytes() {
+    long byteCount = replica.getBacklogBytes() + entry.getLength();
+    context.evaluationMemory().addChangeBytes(byteCount - unappliedBytes);
+    unappliedBytes = byteCount;
   }
 
   private boolean admitRun(PendingRun pending) {
@@ -282,7 +298,8 @@ final class Leader {
       int length = input.readVarInt();
       int offset = input.skip(length);
       if (pending.sequence == session.nextSequence) {
-        if (!evaluator.evaluate(run.frame(), offset, length)) {
+        if (!context.evaluationMemory().checkSpace(this)
+            || !evaluator.evaluate(run.frame(), offset, length)) {
           entry.discardEmptySession();
           if (entry.getLength() > 0) {
             proposer.requestSeal();
@@ -290,6 +307,8 @@ final class Leader {
           return false;
         }
         session.nextSequence++;
+        reportUnappliedBytes();
+        loader.discardExcessRows();
       }
       pending.sequence++;
       pending.position = input.getPosition();
@@ -315,7 +334,9 @@ final class Leader {
           return;
         }
         int length = input.readVarInt();
+        loader.setPrefetching(true);
         evaluator.prefetch(run.frame(), input.skip(length), length);
+        loader.setPrefetching(false);
         pending.prefetchPosition = input.getPosition();
       }
       prefetchQueue.removeFirst();

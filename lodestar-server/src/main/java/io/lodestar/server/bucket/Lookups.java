@@ -108,7 +108,10 @@ final class Lookups {
     @Override
     void readIndex() {
       switch (index.probe(key, 0, key.length, hash, row)) {
-        case FOUND -> respond(row);
+        case FOUND -> {
+          respond(row);
+          row.clear();
+        }
         case ABSENT -> respond(null);
         case NEEDS_IO -> index.read(key, 0, key.length, hash, BucketIndex.ReadPurpose.LOOKUP, this);
       }
@@ -173,6 +176,7 @@ final class Lookups {
                       new Responses.VersionedRow(
                           Keys.copyKey(row), Keys.copyValue(row), row.getVersion()));
                 }
+                row.clear();
                 Responses.writePage(finish(), tag, page, !isLast);
               }
             }

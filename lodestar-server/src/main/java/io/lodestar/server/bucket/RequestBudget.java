@@ -1,27 +1,23 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.memory.MemoryAccount;
+
 /** Bounds the memory of the requests that a shard has accepted and not yet answered. */
 public final class RequestBudget {
   /** Stands for the objects of a request, so that tiny requests are bounded too. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private final long limitBytes;
-  private long usedBytes;
+  private final MemoryAccount memory;
 
-  public RequestBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
+  public RequestBudget(MemoryAccount memory) {
+    this.memory = memory;
   }
 
-  /** Takes {@code byteCount} if the budget is not yet used up, so that any single request fits. */
   boolean tryAcquire(int byteCount) {
-    if (usedBytes >= limitBytes) {
-      return false;
-    }
-    usedBytes += byteCount + OVERHEAD_BYTES;
-    return true;
+    return memory.tryAcquire(byteCount + OVERHEAD_BYTES);
   }
 
   void release(int byteCount) {
-    usedBytes -= byteCount + OVERHEAD_BYTES;
+    memory.release(byteCount + OVERHEAD_BYTES);
   }
 }

@@ -19,6 +19,9 @@ final class RowLoader implements RowSource {
   /** Limits the reads that run ahead of evaluation. */
   private static final int MAX_PREFETCH_COUNT = 256;
 
+  private static final int MAX_PREFETCH_BYTES = 1 << 20;
+
+  private final EvaluationMemory memory;
   private final BucketRows rows;
   private final Overlay overlay;
   private final TableInfo table;
@@ -28,9 +31,18 @@ final class RowLoader implements RowSource {
   private final Set<ByteBuffer> pendingKeys = new HashSet<>();
   private final Map<ByteBuffer, RowImage> loadedRows = new HashMap<>();
   private long startedReadCount;
+  private int lastValueLength;
+  private boolean isPrefetching;
   private boolean closed;
 
-  RowLoader(BucketRows rows, Overlay overlay, TableInfo table, int bucket, Runnable onLoaded) {
+  RowLoader(
+      EvaluationMemory memory,
+      BucketRows rows,
+      Overlay overlay,
+      TableInfo table,
+      int bucket,
+      Runnable onLoaded) {
+    this.memory = memory;
     this.rows = rows;
     this.overlay = overlay;
     this.table = table;
@@ -73,8 +85,18 @@ final class RowLoader implements RowSource {
   @Override
   public void invalidate(byte[] key, int keyOffset, int keyLength) {
     if (!loadedRows.isEmpty()) {
-      loadedRows.remove(ByteBuffer.wrap(key, keyOffset, keyLength));
+      releaseRow(loadedRows.remove(ByteBuffer.wrap(key, keyOffset, keyLength)));
     }
+  }
+
+  /** Marks the reads that start from now on as ones that evaluation does not wait for yet. */
+  void setPrefetching(boolean newIsPrefetching) {
+    isPrefetching = newIsPrefetching;
+  }
+
+  /** Drops the reference to the last row that was found. */
+  void releaseInput() {
+    indexRow.clear();
   }
 
   long getStartedReadCount() {
@@ -83,14 +105,19 @@ final class RowLoader implements RowSource {
 
   /** Returns whether enough reads are ahead of evaluation. */
   boolean isFull() {
-    return pendingKeys.size() >= MAX_PREFETCH_COUNT || loadedRows.size() >= 2 * MAX_PREFETCH_COUNT;
+    return pendingKeys.size() >= MAX_PREFETCH_COUNT
+        || loadedRows.size() >= 2 * MAX_PREFETCH_COUNT
+        || (long) (pendingKeys.size() + loadedRows.size()) * lastValueLength > MAX_PREFETCH_BYTES
+        || memory.getLoadedRows().isFull();
   }
 
   /** Frees the loaded rows. The index's own cache still has the recent ones. */
   void discardLoadedRows() {
     if (!loadedRows.isEmpty()) {
+      loadedRows.values().forEach(this::releaseRow);
       loadedRows.clear();
     }
+    memory.releaseOverflow(this);
   }
 
   /**
@@ -98,17 +125,26 @@ final class RowLoader implements RowSource {
    * empty.
    */
   void discardExcessRows() {
-    if (loadedRows.size() > 4 * MAX_PREFETCH_COUNT) {
-      loadedRows.clear();
+    if (loadedRows.size() > 4 * MAX_PREFETCH_COUNT || memory.getLoadedRows().isFull()) {
+      discardLoadedRows();
     }
+    memory.releaseOverflow(this);
   }
 
   void close() {
     closed = true;
+    discardLoadedRows();
+  }
+
+  private void releaseRow(@Nullable RowImage row) {
+    if (row != null) {
+      memory.getLoadedRows().release(row.valueLength);
+    }
   }
 
   private void startRead(
       ByteBuffer keyBuffer, byte[] key, int keyOffset, int keyLength, long hash) {
+    boolean isPrefetch = isPrefetching;
     rows.getIndex()
         .read(
             key,
@@ -121,7 +157,8 @@ final class RowLoader implements RowSource {
               public void onRow(@Nullable IndexRow row) {
                 RowImage image = new RowImage();
                 // An unapplied change makes the row outdated as soon as it is applied.
-                if (rows.isReady()
+                if (!closed
+                    && rows.isReady()
                     && !overlay.find(
                         Schema.hashKey(key, keyOffset, keyLength),
                         key,
@@ -131,9 +168,16 @@ final class RowLoader implements RowSource {
                   if (row != null) {
                     image.set(row.getVersion(), Keys.copyValue(row), 0, row.getValueLength());
                   }
-                  loadedRows.put(keyBuffer, image);
+                  lastValueLength = image.valueLength;
+                  memory.getLoadedRows().acquire(image.valueLength);
+                  releaseRow(loadedRows.put(keyBuffer, image));
                 }
                 finishRead(keyBuffer);
+                if (memory.getLoadedRows().isFull()
+                    && loadedRows.containsKey(keyBuffer)
+                    && (isPrefetch || !memory.tryAcquireOverflow(RowLoader.this))) {
+                  releaseRow(loadedRows.remove(keyBuffer));
+                }
               }
 
               @Override

@@ -111,6 +111,19 @@ public final class Settings {
           },
           "The number of event loops that own replicas. Up to half the cores raise a small cluster's peak rate; fewer save packets in a large one. Fixed when the node joins.");
 
+  public static final Setting<Long> MEMORY_BUDGET =
+      defineComputed(
+          "memory.budget",
+          ofSize("0"),
+          "75% of the heap less 128MiB, at least half of the heap",
+          config -> {
+            // The collector runs constantly without a fifth of the heap, and the rest is for what
+            // does not grow.
+            long heapBytes = config.getMachine().heapBytes();
+            return Math.max(heapBytes / 2, heapBytes / 4 * 3 - (128 << 20));
+          },
+          "The heap for the index, requests, caches and scans, which [share it by priority](deployment.md#memory).");
+
   public static final Setting<Boolean> SHARDS_PINNED =
       define(
           "shards.pinned",

@@ -145,6 +145,7 @@ public final class Monitor {
     NodeContext node = current.node();
     var metrics = new NodeMetrics(awaitResult(sampleShards()));
     metrics.addShardMetrics(node.metadata().get());
+    metrics.addMemoryMetrics(node.memory());
     metrics.addClockMetrics(node.clock());
     metrics.addGauge(
         "metadata_version",

@@ -5,6 +5,8 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableStatus;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
@@ -97,6 +99,26 @@ final class NodeMetrics {
         "Bytes written by index flushes and merges.",
         shard -> shard.index().flushedBytes() + shard.index().mergedBytes());
     addHistoryLag(metadata);
+  }
+
+  void addMemoryMetrics(MemoryBudget memory) {
+    addGauge("memory_budget_bytes", "The setting memory.budget.", (double) memory.getTotalBytes());
+    addPoolGauge("memory_used_bytes", "Memory in use, by class and pool.", memory::getUsedBytes);
+    addPoolGauge("memory_limit_bytes", "The current limit of each pool.", memory::getLimitBytes);
+  }
+
+  private void addPoolGauge(String name, String help, ToLongFunction<MemoryPool> value) {
+    var gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (MemoryPool pool : MemoryPool.values()) {
+      gauge.dataPoint(
+          createPoint(
+              (double) value.applyAsLong(pool),
+              "class",
+              pool.getMemoryClass().name().toLowerCase(Locale.ROOT),
+              "pool",
+              pool.name().toLowerCase(Locale.ROOT)));
+    }
+    metrics.metricSnapshot(gauge.build());
   }
 
   void addClockMetrics(ClusterClock clock) {

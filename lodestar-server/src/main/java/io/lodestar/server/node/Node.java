@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
@@ -257,6 +258,7 @@ public final class Node {
             self,
             config,
             resources.environment(),
+            new MemoryBudget(config.get(Settings.MEMORY_BUDGET)),
             loop,
             new ClusterClock(loop),
             newCache::getMetadata,

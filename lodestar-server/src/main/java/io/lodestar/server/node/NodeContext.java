@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcServer;
@@ -22,6 +23,7 @@ public record NodeContext(
     NodeInfo self,
     ServerConfig config,
     Environment environment,
+    MemoryBudget memory,
     EventLoop controlLoop,
     ClusterClock clock,
     Supplier<ClusterMetadata> metadata,

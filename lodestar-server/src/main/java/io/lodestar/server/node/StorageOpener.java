@@ -26,8 +26,6 @@ final class StorageOpener {
   private static final int CONTROLLER_SEGMENT_BYTES = 1 << 20;
   private static final long CONTROLLER_WAL_MAX_BYTES = 1L << 40;
   private static final long CONTROLLER_CACHE_BYTES = 8 << 20;
-  private static final long MIN_REQUEST_BYTES = 4 << 20;
-  private static final long MAX_REQUEST_BYTES = 48 << 20;
   private static final long MAX_WAL_CACHE_BYTES = 64 << 20;
   private static final long MIN_SHARD_WAL_BYTES = 64 << 10;
   private static final long MAX_SEGMENT_BYTES = 1 << 30;
@@ -80,12 +78,7 @@ final class StorageOpener {
         new ShardOptions(
             config.get(Settings.WAL_RETAINED_SIZE) / shardCount,
             Math.max(MIN_SHARD_WAL_BYTES, config.get(Settings.WAL_MAX_SIZE) / shardCount),
-            // An accepted write is in memory several times: as a request, an entry and a WAL
-            // record.
-            Math.clamp(
-                config.getMachine().heapBytes() / 32 / shardCount,
-                MIN_REQUEST_BYTES,
-                MAX_REQUEST_BYTES),
+            node.memory(),
             config.get(Settings.SESSION_TIMEOUT));
     var walConfig =
         new WalConfig(

@@ -7,6 +7,9 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -21,6 +24,7 @@ import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.bucket.BucketContext;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.RequestBudget;
@@ -91,6 +95,8 @@ public final class Shard {
     this.host = host;
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
+    MemoryBudget memory = options.memory();
+    MemoryAccount writeMemory = memory.openAccount(MemoryPool.WRITES, self.shardCount());
     context =
         new BucketContext(
             loop,
@@ -99,14 +105,15 @@ public final class Shard {
             listeners,
             indexRecovery,
             historyFence,
-            new RequestBudget(options.requestBytes()),
-            new RequestBudget(options.requestBytes() / 2),
+            new RequestBudget(writeMemory),
+            new RequestBudget(memory.openAccount(MemoryPool.LOOKUPS, self.shardCount())),
+            new EvaluationMemory(loop, memory, self.shardCount()),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            new WriteBacklog(loop, options.requestBytes() / 8),
+            new WriteBacklog(loop, writeMemory.getLimitBytes() / 8),
             this::findUndroppedBucket,
             wal,
             host);

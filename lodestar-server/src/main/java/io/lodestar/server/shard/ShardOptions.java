@@ -1,5 +1,6 @@
 package io.lodestar.server.shard;
 
+import io.lodestar.core.memory.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -7,7 +8,7 @@ import java.time.Duration;
  *
  * @param retainedBytes how much of the WAL is kept although it is tiered
  * @param maxWalBytes the size of the WAL at which writes are refused
- * @param requestBytes the limit on accepted writes that are not answered yet; lookups get half
+ * @param memory the budget of the node
  */
 public record ShardOptions(
-    long retainedBytes, long maxWalBytes, long requestBytes, Duration sessionTimeout) {}
+    long retainedBytes, long maxWalBytes, MemoryBudget memory, Duration sessionTimeout) {}

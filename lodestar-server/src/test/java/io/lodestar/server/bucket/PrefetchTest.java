@@ -6,6 +6,8 @@ import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteRun;
@@ -54,6 +56,7 @@ class PrefetchTest {
 
   private Leader createLeader() {
     var loop = new ManualEventLoop(new SplittableRandom(1));
+    var memory = new MemoryBudget(1 << 30);
     var context =
         new BucketContext(
             loop,
@@ -62,8 +65,9 @@ class PrefetchTest {
             createStub(ChangelogListener.class),
             createStub(IndexRecovery.class),
             createStub(HistoryFence.class),
-            new RequestBudget(1 << 20),
-            new RequestBudget(1 << 20),
+            new RequestBudget(memory.openAccount(MemoryPool.WRITES, 1)),
+            new RequestBudget(memory.openAccount(MemoryPool.LOOKUPS, 1)),
+            new EvaluationMemory(loop, memory, 1),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             Long.MAX_VALUE);

@@ -14,6 +14,11 @@ public final class IndexRow {
     offset = rowOffset;
   }
 
+  /** Drops the reference to the array, which may be a large row or an evicted chunk. */
+  public void clear() {
+    array = EMPTY;
+  }
+
   boolean isTombstone() {
     return RowLayout.isTombstone(array, offset);
   }

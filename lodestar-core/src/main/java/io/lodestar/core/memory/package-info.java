@@ -1,0 +1,2 @@
+/** The memory budget of a node. */
+package io.lodestar.core.memory;
