@@ -23,6 +23,10 @@
       <artifactId>lodestar-parquet</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-core</artifactId>
       <version>${iceberg.version}</version>

@@ -53,7 +53,7 @@ class ModuleBoundaryTest {
         .whereLayer("storage")
         .mayOnlyAccessLayers("core")
         .whereLayer("history")
-        .mayOnlyAccessLayers("core", "parquet")
+        .mayOnlyAccessLayers("core", "parquet", "storage")
         .whereLayer("server")
         .mayOnlyAccessLayers("core", "parquet", "client", "raft", "storage", "history")
         .whereLayer("testkit")

@@ -5,6 +5,7 @@ import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.IndexEngine;
@@ -49,8 +50,7 @@ final class BulkLoader extends RowIterator {
         var engine =
             new RunEngine(
                 environment,
-                environment.newEventLoop("loader"),
-                new LocalDisk(),
+                new DiskScheduler(environment, new LocalDisk()),
                 directory,
                 filterBudgetBytes,
                 /* usesDirectIo= */ true)) {

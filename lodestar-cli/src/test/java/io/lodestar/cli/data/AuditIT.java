@@ -27,6 +27,7 @@ import io.lodestar.parquet.ChangelogWriter;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.PlanSlices;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexFactory;
@@ -232,7 +233,9 @@ final class AuditIT {
     try (NettyEnvironment environment = NettyEnvironment.forClient(TransportConfig.DEFAULT)) {
       EventLoop loop = environment.newEventLoop("editor");
       var options = new IndexOptions(16 << 20);
-      ShardIndex shard = new IndexFactory(environment, new LocalDisk(), options).open(loop, path);
+      ShardIndex shard =
+          new IndexFactory(environment, new DiskScheduler(environment, new LocalDisk()), options)
+              .open(loop, path);
       var flushed = new CompletableFuture<Void>();
       var listener =
           new BucketIndex.Listener() {

@@ -1,6 +1,7 @@
 package io.lodestar.core.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /** The source of every thread, clock, random number and connection of one process. */
 public interface Environment {
@@ -17,6 +18,15 @@ public interface Environment {
   /** Like {@link #newBlockingExecutor}, for bulk work that should yield the CPU to requests. */
   default Executor newBackgroundExecutor(String name, int threadCount) {
     return newBlockingExecutor(name, threadCount);
+  }
+
+  /**
+   * Like {@link #newBackgroundExecutor(String, int)}, but a task's share of the CPU rises with the
+   * value of {@code backlog} at its submission, from 0 to 1. Tasks that are submitted at different
+   * backlogs may overtake each other, and may exceed {@code threadCount}.
+   */
+  default Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {
+    return newBackgroundExecutor(name, threadCount);
   }
 
   Network getNetwork();

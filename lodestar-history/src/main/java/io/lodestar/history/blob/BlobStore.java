@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.lodestar.parquet.RangeSource;
+import io.lodestar.storage.disk.FileDeleter;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -72,11 +73,15 @@ public final class BlobStore implements AutoCloseable {
 
   /** Opens {@code s3://BUCKET/PREFIX}, or a directory, which is created if it is missing. */
   public static BlobStore open(String location, S3Options s3Options) {
-    return open(location, s3Options, /* createsDirectory= */ true);
+    return open(location, s3Options, /* createsDirectory= */ true, /* deleter= */ null);
   }
 
   /** Without {@code createsDirectory}, a missing directory is an outage, and fails each access. */
-  public static BlobStore open(String location, S3Options s3Options, boolean createsDirectory) {
+  public static BlobStore open(
+      String location,
+      S3Options s3Options,
+      boolean createsDirectory,
+      @Nullable FileDeleter deleter) {
     if (location.startsWith("s3://")) {
       return S3BlobStores.open(location, s3Options);
     }
@@ -84,16 +89,17 @@ public final class BlobStore implements AutoCloseable {
         !location.isEmpty() && !location.contains("://"),
         "invalid blob location '%s'; expected s3://BUCKET/PREFIX or a directory",
         location);
-    return openDirectory(Path.of(location), createsDirectory);
+    return openDirectory(Path.of(location), createsDirectory, deleter);
   }
 
   public static BlobStore openDirectory(Path directory) {
-    return openDirectory(directory, /* createsDirectory= */ true);
+    return openDirectory(directory, /* createsDirectory= */ true, /* deleter= */ null);
   }
 
-  private static BlobStore openDirectory(Path directory, boolean createsDirectory) {
+  private static BlobStore openDirectory(
+      Path directory, boolean createsDirectory, @Nullable FileDeleter deleter) {
     Path root = directory.toAbsolutePath().normalize();
-    var io = new LocalFileIO(root);
+    var io = new LocalFileIO(root, deleter);
     if (createsDirectory) {
       io.createRoot();
     }

@@ -3,10 +3,13 @@ package io.lodestar.history.blob;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.security.PrivateFiles;
+import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.FileDeleter;
+import io.lodestar.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,9 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class LocalFileIO extends SimpleFileIO {
   private static final long serialVersionUID = 1L;
 
-  private final String root;
+  private static final Disk DISK = new LocalDisk();
 
-  LocalFileIO(Path root) {
+  private final String root;
+  private final transient @Nullable FileDeleter deleter;
+
+  /** Without a {@code deleter}, large files are freed at once. */
+  LocalFileIO(Path root, @Nullable FileDeleter deleter) {
+    this.deleter = deleter;
     this.root = root.toString();
   }
 
@@ -55,9 +63,11 @@ final class LocalFileIO extends SimpleFileIO {
   @Override
   int readAt(String location, long position, byte[] array, int offset, int length)
       throws IOException {
-    try (FileChannel channel = FileChannel.open(Path.of(location))) {
-      int count = Math.min(length, DurableOutputStream.MAX_TRANSFER_BYTES);
-      return channel.read(ByteBuffer.wrap(array, offset, count), position);
+    try (DiskFile file = LocalDisk.openForReading(Path.of(location))) {
+      int count =
+          Math.clamp(file.getSize() - position, 0, Math.min(length, DiskScheduler.REQUEST_LENGTH));
+      DiskScheduler.runRequest(() -> file.read(position, array, offset, count));
+      return count == 0 ? -1 : count;
     }
   }
 
@@ -66,13 +76,23 @@ final class LocalFileIO extends SimpleFileIO {
     checkRoot();
     Path file = Path.of(location);
     createDirectoriesDurably(requireNonNull(file.getParent()));
-    return new DurableOutputStream(file);
+    return new DurableOutputStream(DISK, file);
   }
 
   @Override
   public void deleteFile(String location) {
+    Path path = Path.of(location);
     try {
-      Files.deleteIfExists(Path.of(location));
+      if (deleter != null
+          && path.toFile().length() > FileDeleter.STEP_LENGTH
+          && Files.isWritable(path)
+          && Files.isRegularFile(path)) {
+        deleter.deleteFile(path);
+      } else {
+        DiskScheduler.runRequest(() -> DISK.deleteFile(path));
+      }
+    } catch (NoSuchFileException e) {
+      // Another node has deleted it meanwhile.
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + location, e);
     }
@@ -149,7 +169,7 @@ final class LocalFileIO extends SimpleFileIO {
       } else {
         PrivateFiles.createDirectory(directory);
       }
-      DurableOutputStream.syncDirectory(parent);
+      DISK.syncDirectory(parent);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerModule;
 import io.lodestar.server.node.NodeContext;
+import io.lodestar.storage.disk.FileDeleter;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -83,7 +84,8 @@ public final class HistoryService {
   }
 
   /** Opens the blob store that {@code config} names. Blocks. */
-  public static BlobStore openBlobStore(ServerConfig config, boolean createsDirectory) {
+  public static BlobStore openBlobStore(
+      ServerConfig config, boolean createsDirectory, FileDeleter deleter) {
     return BlobStore.open(
         config.get(Settings.BLOB_LOCATION),
         new S3Options(
@@ -91,7 +93,8 @@ public final class HistoryService {
             config.get(Settings.S3_REGION),
             config.get(Settings.S3_ACCESS_KEY),
             config.get(Settings.S3_SECRET_KEY)),
-        createsDirectory);
+        createsDirectory,
+        deleter);
   }
 
   public ControllerModule getControllerModule() {

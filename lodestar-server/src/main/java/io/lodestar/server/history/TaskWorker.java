@@ -8,6 +8,7 @@ import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.node.NodeContext;
+import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,9 @@ final class TaskWorker {
   TaskWorker(NodeContext node, HistoryReader reader) {
     this.reader = reader;
     loop = node.controlLoop();
-    executor = node.environment().newBackgroundExecutor("history-maintenance", 1);
+    executor =
+        node.diskScheduler()
+            .newBackgroundExecutor("history-maintenance", 1, IoClass.COMPACTION, () -> 0);
   }
 
   CompletableFuture<MaintenanceTask.Result> runTask(MaintenanceTask task) {

@@ -80,7 +80,7 @@ public final class Node {
     Environment environment = resources.environment();
     loop = environment.newEventLoop("control");
     storeExecutor = environment.newBlockingExecutor("metadata", 1);
-    store = new NodeStore(resources.disk(), config.get(Settings.DATA_DIRECTORY));
+    store = new NodeStore(resources.diskScheduler().getDisk(), config.get(Settings.DATA_DIRECTORY));
     registry =
         new MemberRegistry(resources.blobs(), environment.newBlockingExecutor("registry", 1), loop);
     rpcServer = new RpcServer(loop);
@@ -259,6 +259,7 @@ public final class Node {
             config,
             resources.environment(),
             new MemoryBudget(config.get(Settings.MEMORY_BUDGET)),
+            resources.diskScheduler(),
             loop,
             new ClusterClock(loop),
             newCache::getMetadata,

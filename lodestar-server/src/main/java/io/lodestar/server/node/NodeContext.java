@@ -10,6 +10,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.controller.ControllerClient;
+import io.lodestar.storage.disk.DiskScheduler;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +25,7 @@ public record NodeContext(
     ServerConfig config,
     Environment environment,
     MemoryBudget memory,
+    DiskScheduler diskScheduler,
     EventLoop controlLoop,
     ClusterClock clock,
     Supplier<ClusterMetadata> metadata,

@@ -9,6 +9,8 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.monitoring.Monitor;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.FileDeleter;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
@@ -44,18 +46,16 @@ final class NodeProcess implements NodeListener {
     CoreAssignment cores = CoreAssignment.choose(config);
     cores.pinProcess();
     TransportConfig transport = TransportSettings.load(config);
-    BlobStore blobs = openBlobStore(config);
+    environment = NettyEnvironment.forServer(transport);
+    var prioritized = new PrioritizedEnvironment(environment, cores);
+    var diskScheduler = new DiskScheduler(prioritized, new LocalDisk());
+    BlobStore blobs = openBlobStore(config, diskScheduler.getDeleter());
     http = openHttp(config, transport);
     monitor = http == null ? null : new Monitor(http);
-    environment = NettyEnvironment.forServer(transport);
     node =
         new Node(
             config,
-            new NodeResources(
-                new PrioritizedEnvironment(environment, cores),
-                new LocalDisk(),
-                Witness::openDefault,
-                blobs),
+            new NodeResources(prioritized, diskScheduler, Witness::openDefault, blobs),
             this);
   }
 
@@ -117,13 +117,14 @@ final class NodeProcess implements NodeListener {
     }
   }
 
-  private static BlobStore openBlobStore(ServerConfig config) throws IOException {
+  private static BlobStore openBlobStore(ServerConfig config, FileDeleter deleter)
+      throws IOException {
     try {
       // A member must restart during an outage, and must not mistake an unmounted volume for an
       // empty store.
       boolean isNewNode =
           !Files.exists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
-      return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode);
+      return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode, deleter);
     } catch (RuntimeException e) {
       throw new IOException(
           "cannot open the blob store (setting 'blob.location'): " + e.getMessage(), e);

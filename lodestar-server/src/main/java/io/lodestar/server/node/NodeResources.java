@@ -2,7 +2,7 @@ package io.lodestar.server.node;
 
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.history.blob.BlobStore;
-import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.wal.Witness;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -13,4 +13,7 @@ import java.util.function.Function;
  * @param witnesses gives the witness of a WAL directory; called on a blocking executor
  */
 public record NodeResources(
-    Environment environment, Disk disk, Function<Path, Witness> witnesses, BlobStore blobs) {}
+    Environment environment,
+    DiskScheduler diskScheduler,
+    Function<Path, Witness> witnesses,
+    BlobStore blobs) {}

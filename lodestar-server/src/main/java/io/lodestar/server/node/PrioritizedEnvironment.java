@@ -3,7 +3,10 @@ package io.lodestar.server.node;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 
 /** Gives each thread of a server its {@link ThreadClass} and its cores. */
 record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implements Environment {
@@ -33,6 +36,19 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   @Override
   public Executor newBackgroundExecutor(String name, int threadCount) {
     return newExecutor(name, threadCount, ThreadClass.BACKGROUND);
+  }
+
+  /** An unprivileged thread cannot regain weight, so each weight has its own threads. */
+  @Override
+  public Executor newBackgroundExecutor(String name, int threadCount, DoubleSupplier backlog) {
+    List<Executor> executors =
+        Stream.of(ThreadClass.BACKGROUND, ThreadClass.BACKLOGGED, ThreadClass.OVERDUE)
+            .map(threadClass -> newExecutor(name, threadCount, threadClass))
+            .toList();
+    return task -> {
+      long index = (long) (backlog.getAsDouble() * executors.size());
+      executors.get(Math.clamp(index, 0, executors.size() - 1)).execute(task);
+    };
   }
 
   @Override

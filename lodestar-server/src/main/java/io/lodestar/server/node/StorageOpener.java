@@ -55,7 +55,7 @@ final class StorageOpener {
     indexFactory =
         new IndexFactory(
             resources.environment(),
-            resources.disk(),
+            resources.diskScheduler(),
             new IndexOptions(indexBytes, config.get(Settings.INDEX_DIRECT_IO)));
   }
 
@@ -108,7 +108,7 @@ final class StorageOpener {
             () ->
                 SharedWal.open(
                     walConfig,
-                    resources.disk(),
+                    resources.diskScheduler(),
                     resources
                         .witnesses()
                         .apply(walConfig.directory())

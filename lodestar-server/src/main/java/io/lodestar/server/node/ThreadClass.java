@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * How Linux schedules a server thread. By default, a woken event loop waits until a merge or a
  * compression has used up its time slice of several milliseconds, which is the whole latency budget
- * of a lookup. Neither class needs a privilege; on other systems both do nothing. See
+ * of a lookup. No class needs a privilege; on other systems they do nothing. See
  * journal/thread-scheduling.md.
  */
 enum ThreadClass {
@@ -25,7 +25,13 @@ enum ThreadClass {
   BACKGROUND(
       /* policy= */ 3,
       /* niceIncrement= */ Runtime.getRuntime().availableProcessors() == 1 ? 0 : 10,
-      /* sliceNanos= */ 0);
+      /* sliceNanos= */ 0),
+
+  /** Background work that is falling behind, with a third of the weight. */
+  BACKLOGGED(/* policy= */ 3, BACKGROUND.niceIncrement / 2, /* sliceNanos= */ 0),
+
+  /** Background work for which requests will soon wait, with the whole weight. */
+  OVERDUE(/* policy= */ 3, /* niceIncrement= */ 0, /* sliceNanos= */ 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadClass.class);
 

@@ -35,6 +35,7 @@ final class TableTiering {
   private final TieredOffsetPoller offsetPoller;
   private long roundStartNanos;
 
+  private long pendingBytes;
   private boolean inRound;
   private boolean lastRoundFailed;
   private boolean isRoundRequested;
@@ -60,6 +61,7 @@ final class TableTiering {
     offsetPoller.poll(localBuckets);
     long now = context.loop().getNanoTime();
     long byteCount = backlogs.stream().mapToLong(Backlog::estimatedBytes).sum();
+    pendingBytes = byteCount;
     boolean due =
         lastRoundFailed
             || isRoundRequested
@@ -76,6 +78,19 @@ final class TableTiering {
   boolean isStalled() {
     return lastRoundFailed
         || (inRound && context.loop().getNanoTime() - roundStartNanos > context.intervalNanos());
+  }
+
+  /**
+   * Returns a value that is positive once a round has taken a quarter of the interval or of the
+   * next file's changes, and reaches 1 when the next round is due.
+   */
+  double getBacklog() {
+    long roundNanos = inRound ? context.loop().getNanoTime() - roundStartNanos : 0;
+    double progress =
+        Math.max(
+            (double) roundNanos / (double) context.intervalNanos(),
+            (double) pendingBytes / (double) context.fileBytes() - 1);
+    return (4 * progress - 1) / 3;
   }
 
   /** Makes the next {@link #poll} start a round. */

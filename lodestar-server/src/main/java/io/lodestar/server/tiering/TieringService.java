@@ -16,6 +16,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.node.NodeContext;
+import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -54,6 +55,9 @@ public final class TieringService {
   private int expectedReportCount;
   private boolean closed;
 
+  /** How far the most delayed table is behind, which decides tiering's share of CPU and disk. */
+  private volatile double maxBacklog;
+
   public TieringService(NodeContext node, HistoryService history) {
     this.node = node;
     this.history = history;
@@ -64,13 +68,15 @@ public final class TieringService {
             node.self().id(),
             node.controlLoop(),
             node.controller(),
-            node.environment().newBackgroundExecutor("tiering", threadCount),
+            node.diskScheduler()
+                .newBackgroundExecutor("tiering", threadCount, IoClass.TIERING, () -> maxBacklog),
             new JobQueue(threadCount),
             config.get(Settings.TIERING_INTERVAL).toNanos(),
             Math.min(
                 config.get(Settings.TIERING_SIZE),
                 config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
-    encoderExecutor = node.environment().newBackgroundExecutor("tiering-encode", threadCount);
+    encoderExecutor =
+        node.environment().newBackgroundExecutor("tiering-encode", threadCount, () -> maxBacklog);
     delegator = new TieringDelegator(node, history.getStoreProbe(), shards);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
     node.rpcServer()
@@ -162,6 +168,12 @@ public final class TieringService {
             }
           }
         });
+    maxBacklog =
+        backlogsByTable.keySet().stream()
+            .filter(tables::containsKey)
+            .mapToDouble(tableId -> requireNonNull(tables.get(tableId)).getBacklog())
+            .max()
+            .orElse(0);
     delegator.poll(stalledBacklogs);
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
   }

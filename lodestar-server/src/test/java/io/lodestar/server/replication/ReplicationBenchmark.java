@@ -13,6 +13,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.Placement;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.wal.SharedWal;
@@ -95,7 +96,7 @@ class ReplicationBenchmark {
       Wal wal =
           SharedWal.open(
               new WalConfig(directory, 32 << 20, 8L << 30, 32 << 20),
-              new LocalDisk(),
+              new DiskScheduler(environment, new LocalDisk()),
               new Witness(new MemoryDisk(), Path.of("/witness")),
               environment,
               loop,

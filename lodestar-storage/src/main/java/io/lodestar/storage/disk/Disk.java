@@ -30,6 +30,11 @@ public interface Disk {
   /** Deletes a file or an empty directory. Does nothing if it is absent. */
   void deleteFile(Path file) throws IOException;
 
+  /** Returns whether {@code file} has, or may have, hard links under other names. */
+  default boolean hasOtherLinks(Path file) throws IOException {
+    return false;
+  }
+
   void syncDirectory(Path directory) throws IOException;
 
   /** Returns the bytes that can still be written on the volume of {@code directory}. */

@@ -17,6 +17,12 @@ public interface DiskFile extends Closeable {
    */
   void sync() throws IOException;
 
+  /**
+   * Sends the unsynced writes to the device, without making them durable. A bulk writer calls it
+   * after each request, so that its {@link #sync} has little left to put ahead of the WAL's.
+   */
+  default void writeBack() {}
+
   long getSize() throws IOException;
 
   /** Shortens the file to {@code size}. Does nothing if it is not longer. */

@@ -7,10 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 
-/**
- * The system calls of Linux's asynchronous I/O, which the JDK lacks. A negative result is a
- * failure.
- */
+/** The file system calls of Linux that the JDK lacks. A negative result is a failure. */
 final class LinuxCalls {
 
   private static final int OPENAT = selectConstant(257, 56);
@@ -18,6 +15,9 @@ final class LinuxCalls {
   private static final int IO_SETUP = selectConstant(206, 0);
   private static final int IO_SUBMIT = selectConstant(209, 2);
   private static final int IO_GETEVENTS = selectConstant(208, 4);
+  private static final int READAHEAD = selectConstant(187, 213);
+  private static final int SYNC_FILE_RANGE = selectConstant(277, 84);
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final int AT_FDCWD = -100;
   private static final int O_DIRECT = selectConstant(0x4000, 0x10000);
   private static final int O_CLOEXEC = 0x80000;
@@ -25,15 +25,32 @@ final class LinuxCalls {
   private LinuxCalls() {}
 
   static int openForDirectReads(Path path) {
+    return openDescriptor(path, O_DIRECT);
+  }
+
+  /** Starts to read exactly this range into the page cache. Ignores failures. */
+  static void prefetchRange(Path path, long position, int length) {
+    invokeOnFile(path, READAHEAD, position, length, 0);
+  }
+
+  /** Writes a file's dirty pages. A failure is left for the fsync of its writer to report. */
+  static void writeBack(Path path) {
+    invokeOnFile(path, SYNC_FILE_RANGE, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  }
+
+  /** Opens the file again, because a channel hides its descriptor. */
+  private static void invokeOnFile(Path path, int call, long second, long third, long fourth) {
+    int descriptor = SystemCalls.IS_SUPPORTED ? openDescriptor(path, 0) : -1;
+    if (descriptor >= 0) {
+      invokeCall(call, descriptor, second, third, fourth, 0);
+      closeDescriptor(descriptor);
+    }
+  }
+
+  private static int openDescriptor(Path path, int flags) {
     try (Arena arena = Arena.ofConfined()) {
-      return (int)
-          invokeCall(
-              OPENAT,
-              AT_FDCWD,
-              arena.allocateFrom(path.toString()).address(),
-              O_DIRECT | O_CLOEXEC,
-              0,
-              0);
+      long nameAddress = arena.allocateFrom(path.toString()).address();
+      return (int) invokeCall(OPENAT, AT_FDCWD, nameAddress, flags | O_CLOEXEC, 0, 0);
     }
   }
 

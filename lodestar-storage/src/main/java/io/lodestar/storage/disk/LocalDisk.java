@@ -24,6 +24,9 @@ public final class LocalDisk implements Disk {
   /** The JDK keeps a direct buffer per thread that is as large as its largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** Longer than any block that a lookup reads, unless one row is. */
+  private static final int MIN_PREFETCH_BYTES = 20 << 10;
+
   private final boolean usesDirectIo;
 
   public LocalDisk() {
@@ -61,6 +64,11 @@ public final class LocalDisk implements Disk {
     return openChannel(file, Set.of(READ, WRITE));
   }
 
+  /** Opens a file that need not be writable, and none of whose reads starts a readahead. */
+  public static DiskFile openForReading(Path file) throws IOException {
+    return new LocalFile(file, FileChannel.open(file), /* minPrefetchBytes= */ 0);
+  }
+
   @Override
   public boolean exists(Path path) {
     return Files.exists(path);
@@ -94,6 +102,13 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(Path file) throws IOException {
+    return !SystemCalls.IS_SUPPORTED
+        || Files.isSymbolicLink(file)
+        || (int) Files.getAttribute(file, "unix:nlink") > 1;
+  }
+
+  @Override
   public void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.toAbsolutePath(), READ)) {
       channel.force(true);
@@ -122,12 +137,18 @@ public final class LocalDisk implements Disk {
   private DiskFile openChannel(Path file, Set<OpenOption> options) throws IOException {
     return usesDirectIo
         ? new DirectFile(file, options)
-        : new LocalFile(file, PrivateFiles.openChannel(file, options));
+        : new LocalFile(file, PrivateFiles.openChannel(file, options), MIN_PREFETCH_BYTES);
   }
 
-  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+  private record LocalFile(Path path, FileChannel channel, int minPrefetchBytes)
+      implements DiskFile {
     @Override
     public void read(long position, byte[] target, int offset, int length) throws IOException {
+      // A read that misses the page cache would start the kernel's readahead, whose requests of
+      // several megabytes delay the WAL's fsync.
+      if (length >= minPrefetchBytes) {
+        LinuxCalls.prefetchRange(path, position, length);
+      }
       for (int done = 0; done < length; ) {
         int count = channel.read(wrapRange(target, offset + done, length - done), position + done);
         if (count < 0) {
@@ -148,6 +169,11 @@ public final class LocalDisk implements Disk {
     @Override
     public void sync() throws IOException {
       channel.force(false);
+    }
+
+    @Override
+    public void writeBack() {
+      LinuxCalls.writeBack(path);
     }
 
     @Override

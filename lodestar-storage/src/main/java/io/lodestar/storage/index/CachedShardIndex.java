@@ -2,6 +2,8 @@ package io.lodestar.storage.index;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.IndexEngine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +21,18 @@ final class CachedShardIndex implements ShardIndex {
   private static final Logger LOG = LoggerFactory.getLogger(CachedShardIndex.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_FLUSH_STEP_LENGTH = 256 << 10;
+
+  /** A replica waits for each transfer, so none has the lowest CPU weight. */
+  private static final double TRANSFER_BACKLOG = 0.5;
+
+  /** The fraction of the next write buffer that may fill before a flush has made any progress. */
+  private static final double UNTHROTTLED_FILL = 0.5;
+
+  /** A flush has no backlog while the next buffer's fill is below this multiple of its progress. */
+  private static final double TARGET_FILL = 0.6;
+
+  /** Its backlog is 1 when the fill is this much above that, which precedes any throttling. */
+  private static final double MAX_EXCESS_FILL = 0.25;
 
   /** What one commit makes durable. {@code buckets} and {@code updates} are parallel. */
   private record Flush(
@@ -27,20 +40,20 @@ final class CachedShardIndex implements ShardIndex {
       List<IndexEngine.Update> updates,
       List<IndexEngine.Partition> droppedPartitions,
       List<Runnable> callbacks,
-      long dirtyBytes,
-      boolean competesWithReads) {}
+      long dirtyBytes) {}
 
   private final EventLoop loop;
   private final IndexEngine engine;
   private final ReadQueue lookupReads;
   private final ReadQueue writeReads;
   private final Executor scanExecutor;
+  private final Executor transferExecutor;
   private final Executor flushExecutor;
   private final RowCache cache;
   private final AccessBatch batch;
   private final long writeBufferBytes;
   private final long maxUnflushedPutBytes;
-  private final FlushPacer flushPacer;
+
   private final long flushStepLength;
 
   /** Null if the stored rows are too many to be worth loading. */
@@ -57,7 +70,12 @@ final class CachedShardIndex implements ShardIndex {
   private long putBytesAtLastFlush;
   private long flushCount;
   private long missCount;
-  private long missCountAtLastFlush;
+  private double flushProgress;
+  private volatile double flushBacklog;
+
+  /** The total length of the puts at which writes wait for merges, if those are far behind. */
+  private long admittedPutBytes;
+
   private volatile boolean isClosed;
 
   CachedShardIndex(
@@ -67,20 +85,23 @@ final class CachedShardIndex implements ShardIndex {
       ReadQueue lookupReads,
       ReadQueue writeReads,
       Executor scanExecutor,
-      Executor flushExecutor)
+      DiskScheduler scheduler)
       throws IOException {
     this.loop = loop;
     this.engine = engine;
     this.lookupReads = lookupReads;
     this.writeReads = writeReads;
     this.scanExecutor = scanExecutor;
-    this.flushExecutor = flushExecutor;
+    transferExecutor =
+        scheduler.newBackgroundQueue("index-transfer", IoClass.TRANSFER, () -> TRANSFER_BACKLOG);
+    flushExecutor = scheduler.newBackgroundQueue("index-flush", IoClass.FLUSH, () -> flushBacklog);
     writeBufferBytes = options.getWriteBufferBytes();
     maxUnflushedPutBytes = options.getMaxUnflushedPutBytes();
-    flushPacer = new FlushPacer(writeBufferBytes, loop.getNanoTime());
-    flushStepLength = Math.min(MAX_FLUSH_STEP_LENGTH, writeBufferBytes / 8);
+
+    flushStepLength = Math.min(DiskScheduler.REQUEST_LENGTH, writeBufferBytes / 8);
     cache = new RowCache(options, scanExecutor, this::flushIfBufferIsFull);
     batch = new AccessBatch(cache);
+    engine.setMergeListener(this::onMergeStep);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
     synchronized (buckets) {
       for (IndexEngine.StoredBucket stored : engine.recoverBuckets(this::onEngineCorruption)) {
@@ -137,8 +158,10 @@ final class CachedShardIndex implements ShardIndex {
 
   @Override
   public boolean isFull() {
-    return (runningFlush != null && cache.getActiveDirtyBytes() >= writeBufferBytes)
-        || engine.isBacklogged();
+    double maxFill = isFlushFailing ? 1 : UNTHROTTLED_FILL + (1 - UNTHROTTLED_FILL) * flushProgress;
+    return (runningFlush != null
+            && cache.getActiveDirtyBytes() >= (long) (maxFill * (double) writeBufferBytes))
+        || isAwaitingMerges();
   }
 
   @Override
@@ -157,6 +180,7 @@ final class CachedShardIndex implements ShardIndex {
   @Override
   public void flush(Runnable callback) {
     flushCallbacks.add(callback);
+    flushBacklog = 1;
     requestFlush();
   }
 
@@ -210,8 +234,8 @@ final class CachedShardIndex implements ShardIndex {
     }
   }
 
-  void executeScan(Runnable task) {
-    scanExecutor.execute(skipIfClosed(task));
+  void executeScan(boolean isTransfer, Runnable task) {
+    (isTransfer ? transferExecutor : scanExecutor).execute(skipIfClosed(task));
   }
 
   /** Returns an empty partition, and deletes {@code oldPartition} with the next flush. */
@@ -263,10 +287,7 @@ final class CachedShardIndex implements ShardIndex {
             updates,
             takeAll(droppedPartitions),
             takeAll(flushCallbacks),
-            cache.getActiveDirtyBytes(),
-            missCount > missCountAtLastFlush);
-    missCountAtLastFlush = missCount;
-    flushPacer.startFlush(flush.dirtyBytes(), loop.getNanoTime());
+            cache.getActiveDirtyBytes());
     cache.freezeGeneration();
     putBytesAtLastFlush = batch.getTotalPutBytes();
     runningFlush = flush;
@@ -277,45 +298,63 @@ final class CachedShardIndex implements ShardIndex {
     if (flush.updates().isEmpty() && flush.droppedPartitions().isEmpty()) {
       executeOnLoop(() -> endFlush(flush));
     } else {
+      recordFlushProgress(flush, 0);
       submitStep(flush, engine.beginCommit(flush.updates(), flush.droppedPartitions()));
     }
   }
 
-  /** Starts the next step of {@code commit}, after a pause if it is ahead of its schedule. */
-  private void continueCommit(Flush flush, IndexEngine.Commit commit) {
-    long pauseNanos =
-        flushPacer.computePauseNanos(
-            commit.getProgress(), cache.getActiveDirtyBytes(), loop.getNanoTime());
-    if (pauseNanos > 0 && isPaced(flush)) {
-      loop.schedule(pauseNanos, skipIfClosed(() -> submitStep(flush, commit)));
-    } else {
-      submitStep(flush, commit);
-    }
-  }
-
   private void submitStep(Flush flush, IndexEngine.Commit commit) {
-    long stepLength = isPaced(flush) ? flushStepLength : Long.MAX_VALUE;
-    flushExecutor.execute(skipIfClosed(() -> runStep(flush, commit, stepLength)));
+    flushExecutor.execute(skipIfClosed(() -> runStep(flush, commit)));
   }
 
-  /** Returns whether lookups read from disk, and no caller or write is about to wait for flush. */
-  private boolean isPaced(Flush flush) {
-    return flush.competesWithReads()
-        && flush.callbacks().isEmpty()
-        && flushCallbacks.isEmpty()
-        && cache.getActiveDirtyBytes() < writeBufferBytes - writeBufferBytes / 8;
-  }
-
-  private void runStep(Flush flush, IndexEngine.Commit commit, long stepLength) {
+  private void runStep(Flush flush, IndexEngine.Commit commit) {
     try {
-      boolean isComplete = commit.runStep(stepLength);
-      executeOnLoop(isComplete ? () -> endFlush(flush) : () -> continueCommit(flush, commit));
+      if (commit.runStep(flushStepLength)) {
+        executeOnLoop(() -> endFlush(flush));
+        return;
+      }
+      double progress = commit.getProgress();
+      executeOnLoop(
+          () -> {
+            recordFlushProgress(flush, progress);
+            notifyIfNotFull();
+          });
+      submitStep(flush, commit);
     } catch (IOException e) {
       executeOnLoop(
           () -> {
             isFlushFailing = true;
             LOG.warn("An index flush failed and will be retried: {}", e.toString());
             loop.schedule(RETRY_DELAY_NANOS, skipIfClosed(() -> submitCommit(flush)));
+          });
+    }
+  }
+
+  /** Sets the backlog at which the flush stays ahead of the next write buffer. */
+  private void recordFlushProgress(Flush flush, double progress) {
+    flushProgress = progress;
+    double fill =
+        Math.max(
+            (double) cache.getActiveDirtyBytes() / (double) writeBufferBytes,
+            (double) (batch.getTotalPutBytes() - putBytesAtLastFlush)
+                / (double) maxUnflushedPutBytes);
+    boolean isAwaited = isFlushFailing || !flush.callbacks().isEmpty() || !flushCallbacks.isEmpty();
+    flushBacklog = isAwaited ? 1 : (fill - TARGET_FILL * progress) / MAX_EXCESS_FILL;
+  }
+
+  private boolean isAwaitingMerges() {
+    return batch.getTotalPutBytes() >= admittedPutBytes
+        && Double.isFinite(engine.getAdmissionRatio());
+  }
+
+  /** Called on the merging thread. */
+  private void onMergeStep(long stepLength) {
+    double ratio = engine.getAdmissionRatio();
+    if (Double.isFinite(ratio)) {
+      executeOnLoop(
+          () -> {
+            admittedPutBytes = batch.getTotalPutBytes() + (long) (ratio * (double) stepLength);
+            notifyIfNotFull();
           });
     }
   }
@@ -339,7 +378,7 @@ final class CachedShardIndex implements ShardIndex {
   private void notifyIfNotFull() {
     if (!isFull()) {
       takeAll(notFullCallbacks).forEach(callback -> skipIfClosed(callback).run());
-    } else if (engine.isBacklogged() && !isBacklogPollScheduled) {
+    } else if (isAwaitingMerges() && !isBacklogPollScheduled) {
       isBacklogPollScheduled = true;
       engine.resumeMerges();
       loop.schedule(

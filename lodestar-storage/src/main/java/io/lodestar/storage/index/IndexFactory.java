@@ -2,7 +2,8 @@ package io.lodestar.storage.index;
 
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.runs.RunEngine;
 import java.io.IOException;
@@ -29,18 +30,24 @@ public final class IndexFactory {
   private static final int SCAN_THREAD_COUNT = 4;
 
   private final Environment environment;
-  private final Disk disk;
+  private final DiskScheduler scheduler;
   private final IndexOptions options;
   private final Executor lookupExecutor;
   private final Executor writeReadExecutor;
   private final Executor scanExecutor;
 
-  public IndexFactory(Environment environment, Disk disk, IndexOptions options) {
+  public IndexFactory(Environment environment, DiskScheduler scheduler, IndexOptions options) {
     this.environment = environment;
-    this.disk = disk;
+    this.scheduler = scheduler;
     this.options = options;
-    lookupExecutor = environment.newBlockingExecutor("index-read-lookup", READ_THREAD_COUNT);
-    writeReadExecutor = environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT);
+    lookupExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.LOOKUP_READ,
+            environment.newBlockingExecutor("index-read-lookup", READ_THREAD_COUNT));
+    writeReadExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.WRITE_READ,
+            environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT));
     scanExecutor = environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT);
   }
 
@@ -52,8 +59,7 @@ public final class IndexFactory {
     IndexEngine engine =
         new RunEngine(
             environment,
-            loop,
-            disk,
+            scheduler,
             directory.resolve("runs"),
             options.getEngineBytes(),
             options.usesDirectIo());
@@ -66,7 +72,7 @@ public final class IndexFactory {
           new ReadQueue(
               loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH, INITIAL_WRITE_BATCH_SIZE),
           scanExecutor,
-          environment.newBackgroundExecutor("index-flush", 1));
+          scheduler);
     } catch (IOException | RuntimeException e) {
       engine.close();
       throw e;

@@ -36,9 +36,6 @@ final class ReadQueue {
    */
   private static final int BACKLOG_BATCH_COUNT = 12;
 
-  /** More waiting reads than this take several milliseconds, so merges yield to them. */
-  private static final int MAX_UNREPORTED_BACKLOG = 64;
-
   private final EventLoop loop;
   private final IndexEngine engine;
   private final Executor executor;
@@ -121,9 +118,7 @@ final class ReadQueue {
         lookups.add(request.getLookup());
       }
       startWorkerIfNeeded();
-      if (waitingCount.addAndGet(-requests.size()) > MAX_UNREPORTED_BACKLOG) {
-        engine.reportReadBacklog();
-      }
+      waitingCount.addAndGet(-requests.size());
       engine.readRows(lookups, indexes -> completeRequests(requests, indexes));
     }
     workerCount.decrementAndGet();

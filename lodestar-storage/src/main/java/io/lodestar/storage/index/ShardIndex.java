@@ -19,7 +19,8 @@ public interface ShardIndex {
 
   /**
    * Returns whether flushes or merges are behind. Puts still succeed but exceed the memory budget,
-   * so the caller must stop accepting or applying writes.
+   * so the caller must stop accepting or applying writes. Each step of the flush or merge admits
+   * more.
    */
   boolean isFull();
 

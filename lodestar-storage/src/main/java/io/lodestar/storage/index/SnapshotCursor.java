@@ -98,6 +98,7 @@ final class SnapshotCursor implements IndexCursor {
   private void runTask(Supplier<Runnable> task) {
     isTaskRunning = true;
     shard.executeScan(
+        /* isTransfer= */ prefix.length == 0,
         () -> {
           Runnable continuation = task.get();
           shard.executeOnLoop(

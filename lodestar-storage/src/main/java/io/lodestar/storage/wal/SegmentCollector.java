@@ -182,17 +182,17 @@ final class SegmentCollector {
 
   private void recycleSegments(List<Segment> segments) {
     segments.forEach(log::removeSegment);
-    executor.execute(
-        () -> {
-          try {
-            for (Segment segment : segments) {
+    for (Segment segment : segments) {
+      executor.execute(
+          () -> {
+            try {
               files.recycleSegment(segment);
+            } catch (IOException | RuntimeException e) {
+              failureHandler.accept("a WAL segment could not be deleted", e);
             }
-            loop.execute(() -> maintainFiles(this::runStep));
-          } catch (IOException | RuntimeException e) {
-            failureHandler.accept("a WAL segment could not be deleted", e);
-          }
-        });
+          });
+    }
+    maintainFiles(this::runStep);
   }
 
   private void maintainFiles(Runnable continuation) {
@@ -208,6 +208,7 @@ final class SegmentCollector {
     executor.execute(
         () -> {
           boolean isLow = !prepareSpace(needsSpare, isIdle);
+          files.setSpareNeeded(needsSpare && !isLow);
           loop.execute(
               () -> {
                 if (isLow != lowOnSpace) {
@@ -240,13 +241,7 @@ final class SegmentCollector {
               ? 2L * config.segmentSize()
               : Math.min(config.segmentSize(), START_RESERVE_BYTES);
       files.getReserve().fill(reserveBytes, availableBytes);
-      if (availableBytes < 0 || files.getReserve().isDepleted()) {
-        return false;
-      }
-      if (needsSpare && !files.hasSpare()) {
-        files.createZeroFilledSpare();
-      }
-      return true;
+      return availableBytes >= 0 && !files.getReserve().isDepleted();
     } catch (IOException e) {
       LOG.debug("Cannot prepare a WAL segment in {}", config.directory(), e);
       return false;

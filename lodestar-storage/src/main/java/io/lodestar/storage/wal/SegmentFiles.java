@@ -2,6 +2,9 @@ package io.lodestar.storage.wal;
 
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.FileDeleter;
+import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.file.Path;
@@ -10,7 +13,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files in the WAL's directory: segments, and spare files that become the next segments. An
@@ -18,13 +25,22 @@ import java.util.concurrent.atomic.AtomicInteger;
  * latency. All methods block, and are thread-safe.
  */
 final class SegmentFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String SPARE_SUFFIX = ".spare";
 
   /** Tiering frees many segments at once, and the WAL needs as many again before the next time. */
   private static final int MAX_SPARE_COUNT = 64;
 
-  private static final int ZERO_FILL_STEP_BYTES = 1 << 20;
+  /**
+   * The backlog while there is no spare file. It stays well below 1, because the WAL then appends
+   * to a new file, which is slower but does not write each byte twice.
+   */
+  private static final double NO_SPARE_BACKLOG = 0.35;
+
+  private static final byte[] ZEROS = new byte[DiskScheduler.REQUEST_LENGTH];
+
+  private record IncompleteSpare(Path path, DiskFile file) {}
 
   private final Disk disk;
   private final Path directory;
@@ -33,11 +49,32 @@ final class SegmentFiles {
   private final Deque<Path> spareFiles = new ConcurrentLinkedDeque<>();
   private final AtomicInteger lastSpareId = new AtomicInteger();
 
-  SegmentFiles(Disk disk, WalConfig config) {
-    this.disk = disk;
+  private final FileDeleter deleter;
+  private final Executor executor;
+
+  /** Writes zeros, which the page cache need not hold. */
+  private Disk uncachedDisk;
+
+  /** The spare file that is being filled. Confined to the executor. */
+  private @Nullable IncompleteSpare incompleteSpare;
+
+  private volatile boolean needsSpare;
+
+  SegmentFiles(DiskScheduler scheduler, WalConfig config) {
+    disk = scheduler.getDisk();
+    uncachedDisk = disk;
+    deleter = scheduler.getDeleter();
+    executor =
+        scheduler.newBackgroundQueue(
+            "wal-files", IoClass.WAL_FILES, () -> spareFiles.isEmpty() ? NO_SPARE_BACKLOG : 0);
     this.directory = config.directory();
     this.segmentSize = config.segmentSize();
     reserve = new SpaceReserve(disk, directory);
+  }
+
+  /** Returns the executor for all work on the files but that of a flush. */
+  Executor getExecutor() {
+    return executor;
   }
 
   SpaceReserve getReserve() {
@@ -48,6 +85,9 @@ final class SegmentFiles {
   List<Integer> scanDirectory() throws IOException {
     disk.createDirectories(directory);
     syncDirectory();
+    if (disk.supportsDirectIo(directory)) {
+      uncachedDisk = disk.withDirectIo();
+    }
     List<Integer> sequences = new ArrayList<>();
     for (String name : disk.listDirectory(directory)) {
       if (name.matches("[01]\\d{9}\\" + SEGMENT_SUFFIX)) {
@@ -73,18 +113,19 @@ final class SegmentFiles {
     Path spare = spareFiles.poll();
     Path path = spare != null ? spare : newSparePath();
     DiskFile file = spare != null ? disk.openFile(path) : disk.createFile(path);
-    try {
+    try (file) {
       file.write(0, header.encode(), 0, SegmentHeader.SIZE);
       syncFile(file);
       disk.renameFile(path, getSegmentPath(header.sequence()));
-      syncDirectory();
-      return file;
     } catch (IOException e) {
-      try (file) {
-        spareFiles.addFirst(path);
-        throw e;
-      }
+      spareFiles.addFirst(path);
+      throw e;
     }
+    syncDirectory();
+    if (needsSpare) {
+      executor.execute(this::startSpareIfNeeded);
+    }
+    return openSegment(header.sequence());
   }
 
   /** Durably removes a segment, so that removals in ascending order leave no gap after a crash. */
@@ -99,28 +140,68 @@ final class SegmentFiles {
   /** Deletes the spare files beyond {@code keptCount}. */
   void deleteSpares(int keptCount) throws IOException {
     for (Path path; spareFiles.size() > keptCount && (path = spareFiles.poll()) != null; ) {
-      disk.deleteFile(path);
+      deleter.deleteFile(path);
     }
   }
 
-  boolean hasSpare() {
-    return !spareFiles.isEmpty();
+  /** Decides whether a file is zero-filled whenever no spare is left. Called on the executor. */
+  void setSpareNeeded(boolean isNeeded) {
+    needsSpare = isNeeded;
+    startSpareIfNeeded();
   }
 
-  void createZeroFilledSpare() throws IOException {
-    Path path = newSparePath();
-    byte[] zeros = new byte[Math.min(segmentSize, ZERO_FILL_STEP_BYTES)];
-    try (DiskFile file = disk.createFile(path)) {
-      for (int offset = 0; offset < segmentSize; offset += zeros.length) {
-        file.write(offset, zeros, 0, Math.min(zeros.length, segmentSize - offset));
-        // One large writeback would delay the flushes of the log behind it.
-        file.sync();
+  /** Abandons the incomplete spare file. Called on the executor. */
+  void close() {
+    needsSpare = false;
+    discardIncompleteSpare();
+  }
+
+  private void startSpareIfNeeded() {
+    if (needsSpare && incompleteSpare == null && spareFiles.isEmpty()) {
+      Path path = newSparePath();
+      try {
+        incompleteSpare = new IncompleteSpare(path, uncachedDisk.createFile(path));
+        executor.execute(this::fillSpare);
+      } catch (IOException e) {
+        LOG.debug("Cannot create {}", path, e);
+      }
+    }
+  }
+
+  /** Writes one request of zeros. */
+  private void fillSpare() {
+    IncompleteSpare spare = incompleteSpare;
+    if (spare == null) {
+      return;
+    }
+    try {
+      long size = spare.file().getSize();
+      if (size < segmentSize) {
+        spare.file().write(size, ZEROS, 0, (int) Math.min(ZEROS.length, segmentSize - size));
+        spare.file().writeBack();
+        executor.execute(this::fillSpare);
+        return;
+      }
+      spare.file().sync();
+      spare.file().close();
+      spareFiles.add(spare.path());
+      incompleteSpare = null;
+    } catch (IOException e) {
+      LOG.debug("Cannot zero-fill {}", spare.path(), e);
+      discardIncompleteSpare();
+    }
+  }
+
+  private void discardIncompleteSpare() {
+    IncompleteSpare spare = incompleteSpare;
+    incompleteSpare = null;
+    try {
+      if (spare != null) {
+        deleter.deleteFile(spare.path(), spare.file());
       }
     } catch (IOException e) {
-      disk.deleteFile(path);
-      throw e;
+      LOG.debug("Cannot delete a spare file in {}; the next start deletes it", directory, e);
     }
-    spareFiles.add(path);
   }
 
   long getSpareBytes() {
@@ -162,7 +243,7 @@ final class SegmentFiles {
         return;
       }
     }
-    disk.deleteFile(path);
+    deleter.deleteFile(path);
   }
 
   private Path newSparePath() {

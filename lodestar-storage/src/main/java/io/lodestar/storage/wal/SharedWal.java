@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.IoClass;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.io.IOException;
@@ -19,11 +21,15 @@ public final class SharedWal implements Wal {
   private static final Logger LOG = LoggerFactory.getLogger(SharedWal.class);
   private static final int READ_THREAD_COUNT = 2;
 
+  /** Tiering and streams read the WAL only when they are behind. */
+  private static final double READ_BACKLOG = 0.5;
+
   private final WalConfig config;
   private final Witness witness;
   private final Environment environment;
   private final EventLoop loop;
   private final Executor fileExecutor;
+  private final SegmentFiles files;
   private final SegmentLog log;
   private final SpaceReserve reserve;
   private final EntryCache cache;
@@ -36,6 +42,7 @@ public final class SharedWal implements Wal {
 
   private SharedWal(
       WalConfig config,
+      DiskScheduler scheduler,
       SegmentFiles files,
       WalRecovery.Result recovery,
       Witness witness,
@@ -49,10 +56,18 @@ public final class SharedWal implements Wal {
     reserve = files.getReserve();
     hasLostData = recovery.hasLostData();
     cache = new EntryCache(config.cacheSize());
-    fileExecutor = environment.newBlockingExecutor("wal-files", 1);
-    Executor readExecutor = environment.newBackgroundExecutor("wal-read", READ_THREAD_COUNT);
-    Executor syncExecutor = environment.newBlockingExecutor("wal-sync", 1);
-    Executor catchUpExecutor = environment.newBlockingExecutor("wal-catch-up", READ_THREAD_COUNT);
+    this.files = files;
+    fileExecutor = files.getExecutor();
+    Executor readExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.WAL_READ,
+            environment.newBackgroundExecutor("wal-read", READ_THREAD_COUNT, () -> READ_BACKLOG));
+    Executor syncExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.WAL_SYNC, environment.newBlockingExecutor("wal-sync", 1));
+    Executor catchUpExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.WAL_READ, environment.newBlockingExecutor("wal-catch-up", READ_THREAD_COUNT));
     reader = new EntryReader(log, loop, readExecutor, catchUpExecutor, this::halt);
     committer =
         new GroupCommitter(log, files, witness, loop, syncExecutor, this::halt, this::trimCache);
@@ -73,16 +88,16 @@ public final class SharedWal implements Wal {
    */
   public static Wal open(
       WalConfig config,
-      Disk disk,
+      DiskScheduler scheduler,
       Witness witness,
       Environment environment,
       EventLoop loop,
       long startId)
       throws IOException {
-    var files = new SegmentFiles(disk, config);
+    var files = new SegmentFiles(scheduler, config);
     // The id 0 stands for "none" in segment headers.
     var recovery = new WalRecovery(config, files).recover(witness, startId == 0 ? -1 : startId);
-    var wal = new SharedWal(config, files, recovery, witness, environment, loop);
+    var wal = new SharedWal(config, scheduler, files, recovery, witness, environment, loop);
     wal.collector.start();
     return wal;
   }
@@ -199,6 +214,7 @@ public final class SharedWal implements Wal {
     fileExecutor.execute(
         () -> {
           try {
+            files.close();
             witness.close();
             for (Segment segment : segments) {
               if (segment.file != null) {

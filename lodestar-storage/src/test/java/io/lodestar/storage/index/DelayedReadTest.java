@@ -2,6 +2,7 @@ package io.lodestar.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.index.ModelBucket.RowKey;
 import io.lodestar.storage.index.runs.RunEngine;
@@ -49,11 +50,11 @@ final class DelayedReadTest {
 
   private ShardIndex openIndex() throws IOException {
     var options = new IndexOptions(IndexOptions.MIN_MEMORY_BYTES);
+    var scheduler = new DiskScheduler(environment, new MemoryDisk());
     var engine =
         new RunEngine(
             environment,
-            environment,
-            new MemoryDisk(),
+            scheduler,
             Path.of("/runs"),
             options.getEngineBytes(),
             /* usesDirectIo= */ false);
@@ -64,8 +65,8 @@ final class DelayedReadTest {
             readEnvironment.newBlockingExecutor("read", 1),
             ReadQueue.MAX_BATCH_SIZE,
             ReadQueue.MAX_BATCH_SIZE);
-    Executor executor = environment.newBlockingExecutor("flush", 1);
-    return new CachedShardIndex(environment, engine, options, reads, reads, executor, executor);
+    Executor executor = environment.newBlockingExecutor("scan", 1);
+    return new CachedShardIndex(environment, engine, options, reads, reads, executor, scheduler);
   }
 
   private void evictRows(ModelBucket bucket) {

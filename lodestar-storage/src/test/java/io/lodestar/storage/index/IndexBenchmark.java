@@ -10,6 +10,7 @@ import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.units.Units;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -79,7 +80,7 @@ final class IndexBenchmark implements BucketIndex.Listener {
       EventLoop loop = environment.newEventLoop("shard");
       long startNanos = System.nanoTime();
       ShardIndex index =
-          new IndexFactory(environment, new LocalDisk(), options)
+          new IndexFactory(environment, new DiskScheduler(environment, new LocalDisk()), options)
               .open(loop, Path.of(requireNonNull(System.getProperty("directory"))));
       System.out.printf("opened in %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
       IndexBenchmark benchmark = new IndexBenchmark(loop, index);

@@ -3,6 +3,7 @@ package io.lodestar.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.wal.SteppedEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,9 @@ final class IndexHarness implements AutoCloseable {
   /** Opens the index in a new environment. Tasks of the old one never run. */
   void open() throws IOException {
     environment = new SteppedEnvironment(random);
-    index = new IndexFactory(environment, disk, options).open(environment, directory);
+    index =
+        new IndexFactory(environment, new DiskScheduler(environment, disk), options)
+            .open(environment, directory);
   }
 
   ShardIndex getIndex() {

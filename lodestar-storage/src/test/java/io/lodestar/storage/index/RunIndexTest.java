@@ -261,34 +261,65 @@ final class RunIndexTest extends IndexContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time", "request", "power loss"})
-  void pausesFlushWhileLookupsReadFromDisk(String ending) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void keepsRowsWhileFlushIsInProgress(boolean losesPower) throws IOException {
     RandomGenerator random = new SplittableRandom(1);
     IndexHarness harness = openHarness(1 << 20, random);
     List<ModelBucket> buckets = openBuckets(harness, 2);
     fillBuckets(harness, buckets, 5000);
-    checkAllRows(harness, buckets);
-    harness.getEnvironment().runOneSecond();
     long flushCount = harness.getIndex().getStatistics().flushCount();
     for (int id = 0; id < 1000; id++) {
       buckets.get(id % 2).putRow(new RowKey(id, id), 200);
     }
     buckets.getFirst().index.requestFlush();
-    harness.getEnvironment().runUntilIdle();
+    harness.runTasks(4);
     assertThat(harness.getIndex().getStatistics().flushCount()).isEqualTo(flushCount);
-    checkAllRows(harness, buckets);
 
-    switch (ending) {
-      case "time" -> harness.getEnvironment().runOneSecond();
-      case "request" -> harness.flush();
-      default -> {
-        disk.losePower(random);
-        harness.open();
-        buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+    if (losesPower) {
+      disk.losePower(random);
+      harness.open();
+      buckets.forEach(bucket -> bucket.recover(harness.getIndex(), false));
+    }
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
+  void admitsWritesAsTheFlushAdvances() throws IOException {
+    IndexHarness harness = openHarness(32 << 20, new SplittableRandom(1));
+    ModelBucket bucket = openBuckets(harness, 1).getFirst();
+    ShardIndex index = harness.getIndex();
+    int waitCount = 0;
+    for (int id = 0; index.getStatistics().flushCount() == 0; id++) {
+      bucket.putRow(new RowKey(id, id), 1000);
+      harness.getEnvironment().runDueTasks();
+      waitCount += index.isFull() ? 1 : 0;
+      while (index.isFull()) {
+        assertThat(harness.getEnvironment().runTask()).isTrue();
       }
     }
-    assertThat(harness.getIndex().getStatistics().flushCount() > flushCount)
-        .isEqualTo(!ending.equals("power loss"));
+    assertThat(waitCount).as("waits during one flush").isGreaterThan(10);
+  }
+
+  @Test
+  void admitsWritesAsMergesAdvanceWhenRunsHaveAccumulated() throws IOException {
+    IndexHarness harness = openHarness(1 << 20, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 1);
+    fillBuckets(harness, buckets, 20_000);
+    ShardIndex index = harness.getIndex();
+    for (int id = 0; !index.isFull(); id++) {
+      assertThat(id).isLessThan(200);
+      // The free space suffices for a flush, but for no merge.
+      disk.setCapacityBytes(disk.getUsedBytes() + 60_000);
+      buckets.getFirst().putRow(new RowKey(id, id), 20_000);
+      harness.flush();
+    }
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    long mergedBytes = index.getStatistics().mergedBytes();
+    long[] mergedBytesAtAdmission = {-1};
+    index.whenNotFull(() -> mergedBytesAtAdmission[0] = index.getStatistics().mergedBytes());
+    harness.getEnvironment().runOneSecond();
+    assertThat(mergedBytesAtAdmission[0]).as("bytes of completed merges").isEqualTo(mergedBytes);
     checkAllRows(harness, buckets);
   }
 

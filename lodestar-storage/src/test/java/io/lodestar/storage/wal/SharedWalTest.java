@@ -3,6 +3,7 @@ package io.lodestar.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.disk.MemoryDisk.Operation;
@@ -229,7 +230,12 @@ class SharedWalTest {
     var disk = new LocalDisk();
     fixture.wal =
         SharedWal.open(
-            config, disk, Witness.openDefault(config.directory()), environment, environment, 1);
+            config,
+            new DiskScheduler(environment, disk),
+            Witness.openDefault(config.directory()),
+            environment,
+            environment,
+            1);
     fixture.wal.markCurrent();
     group = fixture.wal.createGroup(1);
     fixture.appendEntries(group, 2, 16 << 20);
@@ -239,7 +245,9 @@ class SharedWalTest {
     environment.runUntilIdle();
 
     Witness witness = Witness.openDefault(config.directory());
-    fixture.wal = SharedWal.open(config, disk, witness, environment, environment, 2);
+    fixture.wal =
+        SharedWal.open(
+            config, new DiskScheduler(environment, disk), witness, environment, environment, 2);
     assertThat(fixture.wal.isCurrent()).isEqualTo(Files.isDirectory(Path.of("/dev/shm")));
     assertThat(fixture.readGroups()).isEqualTo(expected);
     fixture.wal.close(() -> {});

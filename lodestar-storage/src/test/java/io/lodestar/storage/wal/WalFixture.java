@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,7 +40,14 @@ final class WalFixture {
 
   void open(Witness witness) throws IOException {
     environment = new SteppedEnvironment(random);
-    wal = SharedWal.open(config, disk, witness, environment, environment, random.nextLong());
+    wal =
+        SharedWal.open(
+            config,
+            new DiskScheduler(environment, disk),
+            witness,
+            environment,
+            environment,
+            random.nextLong());
   }
 
   void sync() {

@@ -17,6 +17,7 @@ import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.ReplicationOptions;
 import io.lodestar.server.replication.ShardIdentity;
 import io.lodestar.server.replication.StateMachine;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.wal.SharedWal;
 import io.lodestar.storage.wal.Wal;
@@ -121,7 +122,7 @@ final class HostCluster {
       Wal wal =
           SharedWal.open(
               new WalConfig(Path.of("/wal"), bufferBytes, 1 << 30, bufferBytes),
-              disk,
+              new DiskScheduler(process, disk),
               new Witness(witnessDisk, Path.of("/witness")),
               process,
               loop,

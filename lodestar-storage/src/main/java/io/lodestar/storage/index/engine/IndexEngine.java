@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The durable, sorted storage of one shard's rows, in {@link RowLayout}. Thread-safe. */
@@ -87,11 +88,14 @@ public interface IndexEngine extends AutoCloseable {
    */
   void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes);
 
-  /** Slows merges for a moment, because reads are waiting for the device. Does not block. */
-  void reportReadBacklog();
+  /**
+   * Returns the length of the puts that may be accepted per merged byte. It is infinite unless
+   * merges are far behind, and then falls with each further run. Does not block.
+   */
+  double getAdmissionRatio();
 
-  /** Returns whether merges are so far behind that writes must wait. Does not block. */
-  boolean isBacklogged();
+  /** Makes {@code listener} receive the length of each step of a merge, on any thread. */
+  void setMergeListener(LongConsumer listener);
 
   /** Restarts merges that a failure, such as a full disk, has stopped. Does not block. */
   void resumeMerges();

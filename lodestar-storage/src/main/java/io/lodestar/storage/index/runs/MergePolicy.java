@@ -77,14 +77,24 @@ final class MergePolicy {
     return List.of();
   }
 
-  /** Returns whether the newer runs are twice as long as what starts a merge into the base. */
-  static boolean isOverdue(RunPartition partition, List<Run> newestFirst) {
-    if (newestFirst.isEmpty() || !partition.coverage.isPartial()) {
-      return false;
+  /**
+   * Returns how urgently a bucket needs merges. It reaches 1 with too many runs, or when the newer
+   * runs are twice as long as what starts a merge into the base.
+   */
+  static double computeBacklog(
+      RunPartition partition, List<Run> newestFirst, boolean isSpaceScarce) {
+    if (newestFirst.isEmpty()) {
+      return 0;
+    }
+    if (!partition.coverage.isPartial()) {
+      // A half-full disk is normal only for buckets that are not cached.
+      return isSpaceScarce ? 1 : (double) newestFirst.size() / MAX_CACHED_RUN_COUNT - 1;
     }
     long baseLength = newestFirst.getLast().getDescriptor().getTotalLength();
-    return Merge.getLength(newestFirst) - baseLength
-        > Math.max(MIN_TIER_LENGTH, 2 * getGrowth(baseLength) * baseLength);
+    double maxNewerLength = Math.max(MIN_TIER_LENGTH, getGrowth(baseLength) * baseLength);
+    return Math.max(
+        (double) (newestFirst.size() - TIER_RUN_COUNT) / (MAX_CACHED_RUN_COUNT - TIER_RUN_COUNT),
+        (double) (Merge.getLength(newestFirst) - baseLength) / maxNewerLength - 1);
   }
 
   private static double getGrowth(long baseLength) {

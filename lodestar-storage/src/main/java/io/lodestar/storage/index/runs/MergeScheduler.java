@@ -1,36 +1,36 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs merges on a single-threaded executor. Each size class has at most one job, and the jobs take
- * turns, so that small runs do not accumulate during a merge that takes minutes. A job pauses
- * between its steps unless runs accumulate, which leaves the device to lookups.
+ * Runs merges on one queue of the disk scheduler. Each size class has at most one job, and the jobs
+ * take turns, so that small runs do not accumulate during a merge that takes minutes.
  */
 final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
   private static final long[] SIZE_CLASS_LIMITS = {128L << 20, 4L << 30, Long.MAX_VALUE};
-  private static final long STEP_LENGTH = 256 << 10;
 
   /** A job takes merges up to this input length, so that small ones share a manifest write. */
   private static final long JOB_LENGTH = 128 << 20;
 
   private static final int MAX_JOB_MERGE_COUNT = 256;
 
-  private final PausingExecutor executor;
-  private final MergePacer pacer;
+  private final Executor executor;
   private final RunDirectory directory;
   private final RunCatalog catalog;
   private final FilterCache filters;
@@ -40,19 +40,17 @@ final class MergeScheduler {
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
   private volatile boolean isClosed;
 
-  /** By size class, the input length of the merges without a job. Confined to the executor. */
-  private final long[] waitingLengths = new long[SIZE_CLASS_LIMITS.length];
+  private volatile LongConsumer stepListener = _ -> {};
 
-  /** Whether a bucket takes too much space. Confined to the executor. */
-  private boolean isOverdue;
+  /** That of the bucket that needs merges most. */
+  private volatile double backlog;
 
   /** Whether the free space is below twice the size of the runs. Confined to the executor. */
   private boolean isSpaceScarce;
 
   MergeScheduler(
-      PausingExecutor executor, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
-    pacer = new MergePacer(executor.getNanoTime());
-    this.executor = executor;
+      DiskScheduler scheduler, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
+    executor = scheduler.newBackgroundQueue("index-merge", IoClass.MERGE, () -> backlog);
     this.directory = directory;
     this.catalog = catalog;
     this.filters = filters;
@@ -67,13 +65,8 @@ final class MergeScheduler {
     return mergedBytes.get();
   }
 
-  void onFlushCommitted() {
-    pacer.recordFlush(executor.getNanoTime());
-    schedulePlanning();
-  }
-
-  void reportReadBacklog() {
-    pacer.recordReadBacklog(executor.getNanoTime());
+  void setStepListener(LongConsumer newListener) {
+    stepListener = newListener;
   }
 
   /** Looks for work. May be called on any thread. */
@@ -97,8 +90,6 @@ final class MergeScheduler {
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
     catalog.getPartitions().forEach(each -> candidates.add(Map.entry(each, each.getRuns())));
     candidates.sort(Comparator.comparingInt(candidate -> -candidate.getValue().size()));
-    isOverdue =
-        candidates.stream().anyMatch(each -> MergePolicy.isOverdue(each.getKey(), each.getValue()));
     try {
       // Half of the free space stays for the WAL and for flushes.
       long availableBytes = directory.getFreeBytes() / 2;
@@ -111,13 +102,12 @@ final class MergeScheduler {
     } catch (IOException e) {
       LOG.warn("Cannot plan index merges", e);
     }
-    Arrays.fill(waitingLengths, 0);
-    for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
-      long length =
-          Merge.getLength(
-              MergePolicy.chooseRuns(candidate.getKey(), candidate.getValue(), isSpaceScarce));
-      waitingLengths[getSizeClass(length)] += length;
-    }
+    backlog =
+        candidates.stream()
+            .mapToDouble(
+                each -> MergePolicy.computeBacklog(each.getKey(), each.getValue(), isSpaceScarce))
+            .max()
+            .orElse(0);
   }
 
   private void planJob(
@@ -146,23 +136,8 @@ final class MergeScheduler {
     }
     if (!merges.isEmpty()) {
       hasJob[sizeClass] = true;
-      executor.execute(new Job(sizeClass, merges, jobLength));
+      executor.execute(new Job(sizeClass, merges));
     }
-  }
-
-  private void scheduleStep(Job job, long stepStartNanos) {
-    long nowNanos = executor.getNanoTime();
-    long pauseNanos =
-        pacer.computePauseNanos(
-            STEP_LENGTH,
-            nowNanos - stepStartNanos,
-            waitingLengths[job.sizeClass] + job.inputLength,
-            catalog.getMaxRunCount(),
-            nowNanos);
-    // A half-full disk is normal for buckets that are not cached, and their lookups need the
-    // device.
-    boolean isUrgent = isOverdue || (isSpaceScarce && job.hasCachedBucket());
-    executor.executeAfter(isUrgent || isClosed ? 0 : pauseNanos, job);
   }
 
   private static int getSizeClass(long length) {
@@ -182,19 +157,15 @@ final class MergeScheduler {
   private final class Job implements Runnable {
     private final int sizeClass;
     private final List<Merge> merges;
-    private final long inputLength;
-    private final RunWriter writer =
-        new RunWriter(directory, filters.getBudgetBytes(), /* bypassesCache= */ false);
+    private final RunWriter writer;
     private int finishedCount;
 
-    Job(int sizeClass, List<Merge> merges, long inputLength) {
-      this.inputLength = inputLength;
+    Job(int sizeClass, List<Merge> merges) {
       this.sizeClass = sizeClass;
       this.merges = merges;
-    }
-
-    boolean hasCachedBucket() {
-      return merges.stream().anyMatch(merge -> !merge.getPartition().coverage.isPartial());
+      boolean bypassesCache =
+          merges.stream().noneMatch(merge -> merge.getPartition().coverage.isPartial());
+      writer = new RunWriter(directory, filters.getBudgetBytes(), bypassesCache);
     }
 
     @Override
@@ -203,13 +174,14 @@ final class MergeScheduler {
         return;
       }
       Merge merge = merges.get(finishedCount);
-      long startNanos = executor.getNanoTime();
+
       try {
-        if (merge.runStep(writer, filters, STEP_LENGTH)) {
+        if (merge.runStep(writer, filters, DiskScheduler.REQUEST_LENGTH)) {
           finishedCount++;
         }
+        stepListener.accept(DiskScheduler.REQUEST_LENGTH);
         if (finishedCount < merges.size()) {
-          scheduleStep(this, startNanos);
+          executor.execute(this);
           return;
         }
         commitOutputs();

@@ -2,15 +2,15 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.FileDeleter;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -21,32 +21,20 @@ final class RunDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.run");
 
-  /**
-   * A file is freed in steps of this length. With online discard, freeing a gigabyte at once
-   * stalled the device for tens of milliseconds.
-   */
-  private static final long DELETION_STEP_LENGTH = 4 << 20;
-
-  /** The pause after such a step, as a multiple of its duration. */
-  private static final int DELETION_PAUSE_RATIO = 7;
-
-  /** There are no pauses while more files or bytes than this wait to be freed. */
-  private static final int MAX_PACED_DELETION_COUNT = 256;
-
-  private static final long MAX_PACED_DELETION_LENGTH = 512 << 20;
-
-  private final PausingExecutor deletionExecutor;
+  private final Executor deletionExecutor;
+  private final FileDeleter deleter;
   private final Disk disk;
   private final Path path;
   private final Map<Long, RunFile> openFiles = new ConcurrentSkipListMap<>();
-  private final Queue<RunFile> unlinkedFiles = new ArrayDeque<>();
+
   private long nextFileId = 1;
   private boolean isClosed;
 
   /** Writes the files that no lookup is expected to read. */
   private Disk uncachedDisk;
 
-  RunDirectory(Disk disk, Path path, PausingExecutor deletionExecutor) {
+  RunDirectory(Disk disk, Path path, Executor deletionExecutor, FileDeleter deleter) {
+    this.deleter = deleter;
     this.deletionExecutor = deletionExecutor;
     this.disk = disk;
     uncachedDisk = disk;
@@ -119,66 +107,17 @@ final class RunDirectory {
   synchronized void close() {
     isClosed = true;
     openFiles.values().forEach(RunDirectory::closeFile);
-    unlinkedFiles.forEach(RunDirectory::closeFile);
   }
 
-  private void unlinkFile(RunFile file) {
-    try {
-      synchronized (this) {
-        if (isClosed) {
-          return;
-        }
-        openFiles.remove(file.getId());
-        disk.deleteFile(getPath(file.getId()));
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot delete {}; the next start deletes it", file, e);
-      closeFile(file);
-      return;
-    }
-    synchronized (this) {
-      unlinkedFiles.add(file);
-      if (unlinkedFiles.size() > 1) {
-        return;
+  private synchronized void unlinkFile(RunFile file) {
+    if (!isClosed) {
+      openFiles.remove(file.getId());
+      try {
+        deleter.deleteFile(getPath(file.getId()), file.getDiskFile());
+      } catch (IOException e) {
+        LOG.warn("Cannot delete {}; the next start deletes it", file, e);
       }
     }
-    freeSpace(file, file.getLength());
-  }
-
-  /** Frees one step of the oldest unlinked file, which has {@code length} bytes left. */
-  private void freeSpace(RunFile file, long length) {
-    long startNanos = deletionExecutor.getNanoTime();
-    long newLength = length - DELETION_STEP_LENGTH;
-    try {
-      if (newLength > 0) {
-        file.getDiskFile().truncate(newLength);
-        file.getDiskFile().sync();
-      }
-    } catch (IOException e) {
-      // Closing the file frees the rest.
-      newLength = 0;
-    }
-    if (newLength <= 0) {
-      closeFile(file);
-    }
-    synchronized (this) {
-      if (newLength <= 0) {
-        unlinkedFiles.remove(file);
-      }
-      RunFile next = unlinkedFiles.peek();
-      if (next != null && !isClosed) {
-        long nextLength = newLength > 0 ? newLength : next.getLength();
-        long stepNanos = deletionExecutor.getNanoTime() - startNanos;
-        deletionExecutor.executeAfter(
-            isDeletionBacklogged() ? 0 : DELETION_PAUSE_RATIO * stepNanos,
-            () -> freeSpace(next, nextLength));
-      }
-    }
-  }
-
-  private boolean isDeletionBacklogged() {
-    return unlinkedFiles.size() > MAX_PACED_DELETION_COUNT
-        || unlinkedFiles.stream().mapToLong(RunFile::getLength).sum() > MAX_PACED_DELETION_LENGTH;
   }
 
   private static void closeFile(RunFile file) {

@@ -2,8 +2,8 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLookup;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class RunEngine implements IndexEngine {
   private static final Logger LOG = LoggerFactory.getLogger(RunEngine.class);
 
-  /** Writes wait while a bucket has more runs than this. */
-  private static final int MAX_RUN_COUNT = 96;
+  /** Writes are admitted in proportion to merges while a bucket has more runs than this. */
+  private static final int MAX_UNTHROTTLED_RUN_COUNT = 96;
+
+  private static final double MAX_ADMISSION_RATIO = 4;
+
+  /** Each this many further runs halve the admission ratio. */
+  private static final double HALVING_RUN_COUNT = 4;
 
   private final Disk disk;
   private final Disk runDisk;
@@ -41,27 +47,22 @@ public final class RunEngine implements IndexEngine {
 
   public RunEngine(
       Environment environment,
-      EventLoop loop,
-      Disk disk,
+      DiskScheduler scheduler,
       Path path,
       long filterBudgetBytes,
       boolean usesDirectIo) {
-    this.disk = disk;
+    disk = scheduler.getDisk();
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
     directory =
         new RunDirectory(
             runDisk,
             path,
-            new PausingExecutor(loop, environment.newBackgroundExecutor("index-delete", 1)));
+            environment.newBackgroundExecutor("index-delete", 1),
+            scheduler.getDeleter());
     catalog = new RunCatalog(environment, disk, path);
     filters = new FilterCache(filterBudgetBytes);
-    merges =
-        new MergeScheduler(
-            new PausingExecutor(loop, environment.newBackgroundExecutor("index-merge", 1)),
-            directory,
-            catalog,
-            filters);
+    merges = new MergeScheduler(scheduler, directory, catalog, filters);
   }
 
   @Override
@@ -115,7 +116,7 @@ public final class RunEngine implements IndexEngine {
         catalog,
         writtenLength -> {
           flushedBytes.add(writtenLength);
-          merges.onFlushCommitted();
+          merges.schedulePlanning();
         });
   }
 
@@ -130,13 +131,16 @@ public final class RunEngine implements IndexEngine {
   }
 
   @Override
-  public void reportReadBacklog() {
-    merges.reportReadBacklog();
+  public double getAdmissionRatio() {
+    int excessCount = catalog.getMaxRunCount() - MAX_UNTHROTTLED_RUN_COUNT;
+    return excessCount <= 0
+        ? Double.POSITIVE_INFINITY
+        : MAX_ADMISSION_RATIO * Math.pow(0.5, excessCount / HALVING_RUN_COUNT);
   }
 
   @Override
-  public boolean isBacklogged() {
-    return catalog.getMaxRunCount() > MAX_RUN_COUNT;
+  public void setMergeListener(LongConsumer listener) {
+    merges.setStepListener(listener);
   }
 
   @Override

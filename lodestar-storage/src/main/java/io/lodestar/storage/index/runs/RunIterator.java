@@ -1,11 +1,12 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowIterator;
 
 /** Reads a range of a run sequentially, and verifies each block before it yields a row of it. */
 final class RunIterator extends RowIterator {
-  private static final int MAX_READ_LENGTH = 256 << 10;
+  private static final int MAX_READ_LENGTH = DiskScheduler.REQUEST_LENGTH;
 
   private final Run run;
   private final long minSortKey;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.RowIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -24,10 +25,7 @@ final class RunWriter implements AutoCloseable {
    */
   private static final long MAX_UNCACHED_FILE_LENGTH = 64 << 20;
 
-  private static final int WRITE_LENGTH = 256 << 10;
-
-  /** Bounds the dirty pages, whose writeback would delay the WAL's fsync. */
-  private static final long SYNC_LENGTH = 4 << 20;
+  private static final int WRITE_LENGTH = DiskScheduler.REQUEST_LENGTH;
 
   private static final int BLOCK_LENGTH = RunDescriptor.PAGE_LENGTH;
 
@@ -49,7 +47,7 @@ final class RunWriter implements AutoCloseable {
   private final LongArrayList blockEnds = new LongArrayList();
   private final List<Run> runs = new ArrayList<>();
   private @Nullable RunFile file;
-  private long syncedLength;
+
   private long writtenLength;
 
   private long runPosition;
@@ -85,7 +83,6 @@ final class RunWriter implements AutoCloseable {
     }
     if (file == null) {
       file = directory.createFile(bypassesCache);
-      syncedLength = 0;
     }
     runPosition = getPosition();
     targetBlockLength = chooseBlockLength(Math.max(initialDiskBytes, expectedLength));
@@ -230,10 +227,7 @@ final class RunWriter implements AutoCloseable {
     runFile.append(buffer.getArray(), buffer.getLength());
     writtenLength += buffer.getLength();
     buffer.clear();
-    if (!bypassesCache && runFile.getLength() - syncedLength >= SYNC_LENGTH) {
-      runFile.getDiskFile().sync();
-      syncedLength = runFile.getLength();
-    }
+    runFile.getDiskFile().writeBack();
   }
 
   private void finishFile() throws IOException {

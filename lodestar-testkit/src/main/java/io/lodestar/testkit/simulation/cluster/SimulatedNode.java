@@ -16,6 +16,7 @@ import io.lodestar.server.node.Node;
 import io.lodestar.server.node.NodeRemovedException;
 import io.lodestar.server.node.NodeResources;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.storage.wal.Witness;
 import io.lodestar.testkit.simulation.SimulatedHost;
@@ -130,7 +131,10 @@ public final class SimulatedNode {
         new Node(
             new ServerConfig(allSettings, MACHINE),
             new NodeResources(
-                started, disk, path -> new Witness(witnesses, path), blobs.openStore()),
+                started,
+                new DiskScheduler(started, disk),
+                path -> new Witness(witnesses, path),
+                blobs.openStore()),
             cause -> {
               if (cause instanceof NodeRemovedException) {
                 removed = true;

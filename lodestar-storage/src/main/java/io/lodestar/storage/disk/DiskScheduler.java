@@ -1,0 +1,286 @@
+package io.lodestar.storage.disk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the time of a node's disk among the {@link IoClass}es. Thread-safe.
+ *
+ * <p>A device serves requests in order, so a foreground request waits for what was submitted before
+ * it. Background work therefore comes in small requests, which take turns. While a foreground class
+ * is active, each background queue gets its share of the time; otherwise it runs at full speed.
+ *
+ * <p>A queue's <em>backlog</em>, from 0 to 1, raises its shares and its threads' CPU weight. At 1
+ * it never waits. See journal/disk-scheduler.md.
+ */
+public final class DiskScheduler {
+  /** The length that a background request should not exceed by much. */
+  public static final int REQUEST_LENGTH = 256 << 10;
+
+  /** A foreground class counts as active for this long after its last request. */
+  private static final long ACTIVITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** No queue waits longer, even behind a request that hangs. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Blocking I/O of bounded length. */
+  public interface Request {
+    void run() throws IOException;
+  }
+
+  private static final ThreadLocal<@Nullable Queue> THREAD_QUEUE = new ThreadLocal<>();
+
+  private final Environment environment;
+  private final Disk disk;
+  private final EventLoop loop;
+  private final FileDeleter deleter;
+  private final List<Activity> activities = new ArrayList<>();
+
+  /** The queues with a running or a waiting request. */
+  private final List<Queue> busyQueues = new ArrayList<>();
+
+  private boolean hasTimer;
+  private long timerNanos;
+
+  public DiskScheduler(Environment environment, Disk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    loop = environment.newEventLoop("disk-scheduler");
+    for (IoClass ioClass : IoClass.values()) {
+      activities.add(new Activity(ioClass, loop.getNanoTime() - ACTIVITY_TIMEOUT_NANOS));
+    }
+    deleter = new FileDeleter(disk, this);
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public FileDeleter getDeleter() {
+    return deleter;
+  }
+
+  /** Returns an executor that passes its tasks to {@code threads} at once. */
+  public Executor newForegroundQueue(IoClass ioClass, Executor threads) {
+    checkArgument(ioClass.isForeground, "ioClass=%s is not a foreground class", ioClass);
+    Activity activity = activities.get(ioClass.ordinal());
+    return task -> {
+      activity.pendingCount.incrementAndGet();
+      threads.execute(
+          () -> {
+            try {
+              task.run();
+            } finally {
+              activity.lastEndNanos = loop.getNanoTime();
+              activity.pendingCount.decrementAndGet();
+            }
+          });
+    };
+  }
+
+  /**
+   * Returns an executor whose tasks are one request each, and run one at a time, in order.
+   *
+   * @param backlog is called on any thread, and must not block or take a lock
+   */
+  public Executor newBackgroundQueue(String name, IoClass ioClass, DoubleSupplier backlog) {
+    var queue = new Queue(ioClass, backlog);
+    Executor thread = environment.newBackgroundExecutor(name, 1, backlog);
+    return task ->
+        submitRequest(
+            queue,
+            () ->
+                thread.execute(
+                    () -> {
+                      try {
+                        task.run();
+                      } finally {
+                        completeRequest(queue);
+                      }
+                    }));
+  }
+
+  /** Returns an executor for long tasks, each of which calls {@link #runRequest} many times. */
+  public Executor newBackgroundExecutor(
+      String name, int threadCount, IoClass ioClass, DoubleSupplier backlog) {
+    Executor threads = environment.newBackgroundExecutor(name, threadCount, backlog);
+    ThreadLocal<Queue> queues = ThreadLocal.withInitial(() -> new Queue(ioClass, backlog));
+    return task ->
+        threads.execute(
+            () -> {
+              THREAD_QUEUE.set(queues.get());
+              try {
+                task.run();
+              } finally {
+                THREAD_QUEUE.remove();
+              }
+            });
+  }
+
+  /**
+   * Runs {@code request} on the calling thread. A task of {@link #newBackgroundExecutor} first
+   * blocks until its turn, which the simulator does not support.
+   */
+  public static void runRequest(Request request) throws IOException {
+    Queue queue = THREAD_QUEUE.get();
+    if (queue == null) {
+      request.run();
+    } else {
+      queue.runBlocking(request);
+    }
+  }
+
+  private synchronized void submitRequest(Queue queue, Runnable start) {
+    if (!queue.isRunning && queue.waiting.isEmpty()) {
+      busyQueues.add(queue);
+      queue.waitStartNanos = loop.getNanoTime();
+    }
+    queue.waiting.add(start);
+    if (!queue.isRunning) {
+      dispatchRequests();
+    }
+  }
+
+  private synchronized void completeRequest(Queue queue) {
+    queue.isRunning = false;
+    queue.lastEndNanos = loop.getNanoTime();
+    queue.lastDurationNanos = queue.lastEndNanos - queue.lastStartNanos;
+    queue.waitStartNanos = queue.lastEndNanos;
+    if (queue.waiting.isEmpty()) {
+      busyQueues.remove(queue);
+    }
+    dispatchRequests();
+  }
+
+  private void dispatchRequests() {
+    long nowNanos = loop.getNanoTime();
+    int foregroundShares = 0;
+    for (Activity activity : activities) {
+      foregroundShares += activity.isActive(nowNanos) ? activity.ioClass.shares : 0;
+    }
+    // Requests overlap only as far as the queues' fractions of the time add up to more than 1.
+    double totalFraction = 0;
+    int runningCount = 0;
+    for (Queue queue : busyQueues) {
+      queue.updateIdleRatio(foregroundShares);
+      totalFraction += 1 / (1 + queue.idleRatio);
+      runningCount += queue.isRunning ? 1 : 0;
+    }
+    while (true) {
+      Queue next = null;
+      long minDelayNanos = Long.MAX_VALUE;
+      for (Queue queue : busyQueues) {
+        long delayNanos = queue.computeDelayNanos(nowNanos, runningCount < totalFraction);
+        if (delayNanos < minDelayNanos) {
+          next = queue;
+          minDelayNanos = delayNanos;
+        }
+      }
+      if (next == null) {
+        return;
+      }
+      if (minDelayNanos > 0) {
+        setTimer(nowNanos + minDelayNanos);
+        return;
+      }
+      runningCount++;
+      next.isRunning = true;
+      next.lastStartNanos = nowNanos;
+      next.waiting.remove().run();
+    }
+  }
+
+  private void setTimer(long deadlineNanos) {
+    if (!hasTimer || deadlineNanos - timerNanos < 0) {
+      hasTimer = true;
+      timerNanos = deadlineNanos;
+      loop.execute(
+          () -> loop.schedule(deadlineNanos - loop.getNanoTime(), () -> onTimer(deadlineNanos)));
+    }
+  }
+
+  private synchronized void onTimer(long deadlineNanos) {
+    if (hasTimer && timerNanos == deadlineNanos) {
+      hasTimer = false;
+      dispatchRequests();
+    }
+  }
+
+  /** The recent requests of a foreground class. */
+  private static final class Activity {
+    final IoClass ioClass;
+    final AtomicInteger pendingCount = new AtomicInteger();
+    volatile long lastEndNanos;
+
+    Activity(IoClass ioClass, long lastEndNanos) {
+      this.ioClass = ioClass;
+      this.lastEndNanos = lastEndNanos;
+    }
+
+    boolean isActive(long nowNanos) {
+      return pendingCount.get() > 0 || nowNanos - lastEndNanos < ACTIVITY_TIMEOUT_NANOS;
+    }
+  }
+
+  /** A sequence of background requests. Guarded by the scheduler's lock. */
+  private final class Queue {
+    final IoClass ioClass;
+    final DoubleSupplier backlog;
+
+    /** Each element starts a request without blocking. */
+    final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+
+    boolean isRunning;
+    long waitStartNanos;
+    long lastStartNanos;
+    long lastEndNanos = loop.getNanoTime();
+    long lastDurationNanos;
+
+    /** The time that the queue leaves to others, as a multiple of the time that it takes. */
+    double idleRatio;
+
+    Queue(IoClass ioClass, DoubleSupplier backlog) {
+      checkArgument(!ioClass.isForeground, "ioClass=%s is not a background class", ioClass);
+      this.ioClass = ioClass;
+      this.backlog = backlog;
+    }
+
+    void updateIdleRatio(int foregroundShares) {
+      double slack = 1 - Math.clamp(backlog.getAsDouble(), 0, 1);
+      idleRatio = slack * slack * foregroundShares / ioClass.shares;
+    }
+
+    /** Returns the time until the next request is due, which is negative if it is overdue. */
+    long computeDelayNanos(long nowNanos, boolean hasFreeSlot) {
+      if (isRunning) {
+        return Long.MAX_VALUE;
+      }
+      long maxDelayNanos = waitStartNanos - nowNanos + MAX_WAIT_NANOS;
+      long delayNanos = lastEndNanos - nowNanos + (long) (idleRatio * (double) lastDurationNanos);
+      return hasFreeSlot || idleRatio == 0 ? Math.min(delayNanos, maxDelayNanos) : maxDelayNanos;
+    }
+
+    void runBlocking(Request request) throws IOException {
+      var turn = new CompletableFuture<Boolean>();
+      submitRequest(this, () -> turn.complete(true));
+      turn.join();
+      try {
+        request.run();
+      } finally {
+        completeRequest(this);
+      }
+    }
+  }
+}
