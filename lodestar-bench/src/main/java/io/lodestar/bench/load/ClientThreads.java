@@ -6,6 +6,7 @@ import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.server.node.CpuAffinity;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,19 +49,23 @@ final class ClientThreads implements AutoCloseable {
    * Gives each thread a core to itself, if that leaves one for the rest of the process. Otherwise
    * requests wait in the run queue whenever a block of changes wakes all readers at once.
    *
-   * @return whether it did
+   * @return the reserved cores and the others, or an empty map if nothing was pinned
    */
-  boolean reserveCores() {
+  Map<String, List<Integer>> reserveCores() {
     List<Integer> cores = CpuAffinity.readAllowedCores();
     int otherCount = cores.size() - threads.size();
     if (otherCount < 1 || !CpuAffinity.pinProcess(cores.subList(0, otherCount))) {
-      return false;
+      return Map.of();
     }
     for (int i = 0; i < threads.size(); i++) {
       List<Integer> core = List.of(cores.get(otherCount + i));
       CompletableFuture.runAsync(() -> CpuAffinity.pinCurrentThread(core), threads.get(i)).join();
     }
-    return true;
+    return Map.of(
+        "readers",
+        cores.subList(0, otherCount),
+        "senders",
+        cores.subList(otherCount, cores.size()));
   }
 
   @Override

@@ -145,8 +145,10 @@ final class LiveReader {
     if (deliveryLatency != null
         && !isDelete
         && WriteIds.getOperationIndex(writeId) != WriteIds.PRELOAD_OPERATION) {
-      deliveryLatency.recordValue(
-          Math.max(0, nowNanos / 1000 - WriteIds.getScheduledMicros(writeId)));
+      long scheduledMicros = WriteIds.getScheduledMicros(writeId);
+      long latencyMicros = Math.max(0, nowNanos / 1000 - scheduledMicros);
+      deliveryLatency.recordValue(latencyMicros);
+      context.metrics().getDeliveryTimeline().recordLatency(1000 * scheduledMicros, latencyMicros);
     }
   }
 

@@ -169,7 +169,7 @@ final class LoadClient {
 
   private long measureLatencyMicros(long scheduledNanos) {
     long latencyMicros = Math.max(0, (context.clock().getNanos() - scheduledNanos) / 1000);
-    context.metrics().recordOnTimeline(scheduledNanos, latencyMicros);
+    context.metrics().getRequestTimeline().recordLatency(scheduledNanos, latencyMicros);
     return latencyMicros;
   }
 

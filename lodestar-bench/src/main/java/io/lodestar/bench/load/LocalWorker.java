@@ -62,6 +62,7 @@ public final class LocalWorker implements Worker {
         metrics.takeErrors(),
         cpuUse.processRatio(),
         cpuUse.busiestThreadRatio(),
+        cpuUse.coreSetRatios(),
         getRun().getViolations().countViolations());
   }
 
@@ -70,7 +71,8 @@ public final class LocalWorker implements Worker {
     return new Results(
         getRun().exportCheckStates(),
         getRun().getViolations(),
-        getRun().getMetrics().copyTimeline());
+        getRun().getMetrics().getRequestTimeline().copyLatencies(),
+        getRun().getMetrics().getDeliveryTimeline().copyLatencies());
   }
 
   @Override

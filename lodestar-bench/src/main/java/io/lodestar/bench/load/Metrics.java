@@ -12,9 +12,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -42,7 +40,6 @@ public final class Metrics {
   public static final String HISTORY_CHANGES_PREFIX = "history_changes/";
 
   public static final int SIGNIFICANT_DIGITS = 2;
-  public static final long TIMELINE_STEP_NANOS = 100_000_000;
 
   private static final int MAX_ERRORS_PER_SAMPLE = 5;
 
@@ -51,12 +48,12 @@ public final class Metrics {
   private final Queue<NamedRecorder> recorders = new ConcurrentLinkedQueue<>();
   private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
   private final BlockingQueue<String> errors = new ArrayBlockingQueue<>(MAX_ERRORS_PER_SAMPLE);
-  private final AtomicLongArray maxLatencyMicros;
-  private volatile long timelineStartNanos = Long.MAX_VALUE;
+  private final LatencyTimeline requestTimeline;
+  private final LatencyTimeline deliveryTimeline;
 
   Metrics(Duration loadDuration) {
-    maxLatencyMicros =
-        new AtomicLongArray(Math.toIntExact(loadDuration.toNanos() / TIMELINE_STEP_NANOS));
+    requestTimeline = new LatencyTimeline(loadDuration);
+    deliveryTimeline = new LatencyTimeline(loadDuration);
   }
 
   /** Returns a recorder that no other thread contends for. Those of one name are merged. */
@@ -77,22 +74,19 @@ public final class Metrics {
     }
   }
 
-  void startTimeline(long startNanos) {
-    timelineStartNanos = startNanos;
+  void startTimelines(long startNanos) {
+    requestTimeline.start(startNanos);
+    deliveryTimeline.start(startNanos);
   }
 
-  /** Adds a completed or failed request to the timeline from which stalls are derived. */
-  void recordOnTimeline(long scheduledNanos, long latencyMicros) {
-    long step = Math.floorDiv(scheduledNanos - timelineStartNanos, TIMELINE_STEP_NANOS);
-    if (step >= 0
-        && step < maxLatencyMicros.length()
-        && latencyMicros > maxLatencyMicros.get((int) step)) {
-      maxLatencyMicros.accumulateAndGet((int) step, latencyMicros, Math::max);
-    }
+  /** Returns the timeline of completed and failed writes and lookups. */
+  LatencyTimeline getRequestTimeline() {
+    return requestTimeline;
   }
 
-  long[] copyTimeline() {
-    return IntStream.range(0, maxLatencyMicros.length()).mapToLong(maxLatencyMicros::get).toArray();
+  /** Returns the timeline of the changes that live readers have received. */
+  LatencyTimeline getDeliveryTimeline() {
+    return deliveryTimeline;
   }
 
   Map<String, byte[]> takeHistograms() {

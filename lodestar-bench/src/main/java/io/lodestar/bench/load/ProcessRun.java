@@ -103,12 +103,8 @@ final class ProcessRun implements AutoCloseable {
     if (workload.clients().realTime()) {
       senderThreads.runOnEach(ThreadPriority::assignRealTimeToCurrentThread);
     }
-    boolean pinned =
-        assignment.hasExclusiveCores()
-            && workload.clients().pinned()
-            && senderThreads.reserveCores();
-    if (pinned) {
-      threads.enablePriorities();
+    if (assignment.hasExclusiveCores() && workload.clients().pinned()) {
+      threads.setExclusiveCores(senderThreads.reserveCores());
       readerThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.LIVE_READER));
       historyThreads.runOnEach(() -> threads.lowerPriority(ThreadPriority.HISTORY_READER));
     }
@@ -152,7 +148,7 @@ final class ProcessRun implements AutoCloseable {
   void runLoad(long startNanos) throws InterruptedException {
     long measurementStartNanos = startNanos + workload.warmup().toNanos();
     long endNanos = measurementStartNanos + workload.duration().toNanos();
-    context.metrics().startTimeline(startNanos);
+    context.metrics().startTimelines(startNanos);
     if (!plan.readers().isEmpty()) {
       long[][] latestOffsets = checks.fetchEndOffsets();
       plan.readers().forEach(reader -> readers.startReader(reader, latestOffsets, startNanos));

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param histograms compressed HdrHistograms of microseconds, by name
  * @param processCpuRatio the share of the process's cores that it used
  * @param busiestThreadCpuRatio the share of one core that the busiest sender or live reader used
+ * @param coreSetCpuRatios how busy each set of cores was, by name, if the process has divided its
+ *     cores
  * @param violationCount the total so far
  */
 public record Sample(
@@ -21,4 +23,5 @@ public record Sample(
     List<String> errors,
     double processCpuRatio,
     double busiestThreadCpuRatio,
+    Map<String, Double> coreSetCpuRatios,
     long violationCount) {}

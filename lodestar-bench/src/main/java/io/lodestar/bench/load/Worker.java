@@ -13,10 +13,15 @@ public interface Worker extends AutoCloseable {
   /**
    * What a process recorded.
    *
-   * @param maxLatencyMicros the slowest request per {@link Metrics#TIMELINE_STEP_NANOS} of
+   * @param maxRequestMicros the slowest write or lookup per {@link LatencyTimeline#STEP_NANOS} of
    *     scheduled send time, from the start of the warm-up
+   * @param maxDeliveryMicros the same for the delivery of writes to live readers
    */
-  record Results(List<CheckState> tables, Violations.Summary violations, long[] maxLatencyMicros) {}
+  record Results(
+      List<CheckState> tables,
+      Violations.Summary violations,
+      long[] maxRequestMicros,
+      long[] maxDeliveryMicros) {}
 
   long getNanoTime();
 

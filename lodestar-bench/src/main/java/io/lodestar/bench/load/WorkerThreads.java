@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ final class WorkerThreads {
   }
 
   /** The CPU use since the previous measurement; see {@link Sample}. */
-  record CpuUse(double processRatio, double busiestThreadRatio) {}
+  record CpuUse(
+      double processRatio, double busiestThreadRatio, Map<String, Double> coreSetRatios) {}
 
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
   private final Map<Thread, Long> monitoredCpuNanos = new ConcurrentHashMap<>();
@@ -29,7 +31,8 @@ final class WorkerThreads {
 
   private long measuredAtNanos = System.nanoTime();
   private long processCpuNanos;
-  private volatile boolean prioritized;
+  private CoreTimes coreTimes = CoreTimes.readTimes();
+  private volatile Map<String, List<Integer>> coreSets = Map.of();
 
   Thread startThread(String name, Task task) {
     Thread thread =
@@ -64,13 +67,16 @@ final class WorkerThreads {
         });
   }
 
-  /** Call it only if no other process uses this one's cores, or that would take them. */
-  void enablePriorities() {
-    prioritized = true;
+  /**
+   * Measures each of {@code coreSets} from now on, and enables thread priorities. Call it only if
+   * no other process uses these cores, or that would take them.
+   */
+  void setExclusiveCores(Map<String, List<Integer>> coreSets) {
+    this.coreSets = coreSets;
   }
 
   void lowerPriority(ThreadPriority priority) {
-    if (prioritized) {
+    if (!coreSets.isEmpty()) {
       priority.assignToCurrentThread();
     }
   }
@@ -110,9 +116,15 @@ final class WorkerThreads {
     long previousCpuNanos = processCpuNanos;
     processCpuNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    CoreTimes previousTimes = coreTimes;
+    coreTimes = CoreTimes.readTimes();
+    Map<String, Double> coreSetRatios = new TreeMap<>();
+    coreSets.forEach(
+        (name, cores) -> coreSetRatios.put(name, coreTimes.computeBusyRatio(previousTimes, cores)));
     return new CpuUse(
         (processCpuNanos - previousCpuNanos) / (elapsedNanos * coreCount),
-        busiestNanos / elapsedNanos);
+        busiestNanos / elapsedNanos,
+        coreSetRatios);
   }
 
   void interruptAll() {

@@ -3,6 +3,7 @@ package io.lodestar.bench.lodestar;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.bench.report.ServerCounter;
 import io.lodestar.bench.run.Servers;
 import io.lodestar.bench.workload.ClusterLayout;
 import io.lodestar.bench.workload.Fault;
@@ -105,6 +106,16 @@ public final class BenchCluster implements Servers, AutoCloseable {
   @Override
   public Map<Integer, Long> getProcessIds() {
     return cluster.getProcessIds();
+  }
+
+  @Override
+  public List<Integer> getLocalCores() {
+    return cores.listServerCores();
+  }
+
+  @Override
+  public Map<ServerCounter, Long> fetchCounters(int node) {
+    return MetricsScraper.fetchCounters(cluster.getNode(node).getHttpAddress());
   }
 
   @Override

@@ -25,6 +25,10 @@ record CoreAllocation(List<Integer> cores, int nodeCount, int coresPerNode) {
     return isPinned() ? nodeCount * coresPerNode : Runtime.getRuntime().availableProcessors();
   }
 
+  List<Integer> listServerCores() {
+    return isPinned() ? cores.subList(0, nodeCount * coresPerNode) : CpuAffinity.readAllowedCores();
+  }
+
   String getNodeCores(int nodeId) {
     return CpuAffinity.formatCoreList(
         cores.subList((nodeId - 1) * coresPerNode, nodeId * coresPerNode));

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.ChangeStream;
 import io.lodestar.bench.store.LookupListener;
+import io.lodestar.bench.store.ReplicaSummary;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.TableDefinition;
@@ -22,6 +23,8 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
+import io.lodestar.client.routing.ShardAddress;
+import io.lodestar.client.routing.TableContext;
 import io.lodestar.client.stream.BucketStatus;
 import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
@@ -31,6 +34,7 @@ import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.server.audit.AuditRpcs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -164,6 +168,41 @@ final class LodestarTable implements StoreTable {
     waitForResult(offsetFinder.findEndOffsets(Ints.asList(selectedBuckets)))
         .forEach((bucket, offset) -> endOffsets[bucket] = offset);
     return endOffsets;
+  }
+
+  @Override
+  public List<ReplicaSummary> summarizeReplicas(int bucket) {
+    TableContext context = table.getContext();
+    List<CompletableFuture<ReplicaSummary>> summaries =
+        waitForResult(
+            CompletableFuture.supplyAsync(
+                () ->
+                    context.getReplicas(bucket).stream()
+                        .map(nodeId -> summarizeReplica(context, bucket, nodeId))
+                        .toList(),
+                context.getClient().getLoop()));
+    try {
+      return summaries.stream().map(this::waitForResult).toList();
+    } catch (RuntimeException e) {
+      // The replica may have moved to another node.
+      context.getClient().getLoop().execute(context::requestRoutingRefresh);
+      throw e;
+    }
+  }
+
+  private static CompletableFuture<ReplicaSummary> summarizeReplica(
+      TableContext context, int bucket, int nodeId) {
+    ShardAddress shard = context.getShard(bucket, nodeId);
+    return AuditRpcs.callWhileAlive(
+            context.getClient().getRpc(),
+            context.getClient().getLoop(),
+            shard.address(),
+            shard.shard(),
+            AuditRpcs.SUMMARIZE_INDEX,
+            new AuditRpcs.SummaryRequest(context.getInfo().getGroupId(bucket)))
+        .thenApply(
+            index ->
+                new ReplicaSummary(nodeId, index.endOffset(), index.rowCount(), index.hashSum()));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.lodestar.bench.report;
 
 import io.lodestar.bench.load.Metrics;
+import io.lodestar.bench.report.RunRecord.Window;
+import io.lodestar.bench.workload.Fault;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Limits;
 import io.lodestar.bench.workload.Workload.Start;
@@ -9,18 +11,39 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the limits that a run missed, and the signs that its generator was the bottleneck. */
+/** Finds the limits that a run missed, and the signs that its measurement is invalid. */
 final class LimitEvaluator {
-  private static final double MAX_PROCESS_CPU_RATIO = 0.9;
+  private static final double MAX_CORE_SET_CPU_RATIO = 0.9;
   private static final double MAX_THREAD_CPU_RATIO = 0.95;
+  private static final int MIN_COUNTED_PERCENT = 80;
 
+  private final Limits limits;
   private final List<String> missedLimits = new ArrayList<>();
   private final List<String> saturationSigns = new ArrayList<>();
+  private final boolean hostTooNoisy;
 
-  LimitEvaluator(Workload workload, List<Measurements> intervals, Measurements total) {
+  LimitEvaluator(
+      Workload workload, List<Measurements> intervals, List<Window> windows, Measurements total) {
+    limits = workload.limits();
+    boolean usesWindows = limits.recoveryTime() != null;
     for (int i = 0; i < intervals.size(); i++) {
-      evaluateInterval("interval " + (i + 1) + ": ", workload.limits(), intervals.get(i));
+      String prefix = "interval " + (i + 1) + ": ";
+      evaluateInterval(prefix, intervals.get(i));
+      if (!usesWindows) {
+        evaluateLatencies(prefix, intervals.get(i));
+      }
     }
+    for (Window window : windows) {
+      String prefix = "seconds %d to %d: ".formatted(window.startSecond(), window.endSecond());
+      evaluateCompletions(prefix, window.measurements());
+      evaluateLatencies(prefix, window.measurements());
+    }
+    List<Measurements> periods =
+        usesWindows ? windows.stream().map(Window::measurements).toList() : intervals;
+    hostTooNoisy =
+        limits.hasLatencyLimit()
+            && 100 * periods.stream().filter(this::isCounted).count()
+                < (long) MIN_COUNTED_PERCENT * periods.size();
     boolean replaysAtWriteRate =
         workload.readers().stream()
             .anyMatch(
@@ -33,35 +56,71 @@ final class LimitEvaluator {
     }
   }
 
-  private void evaluateInterval(String prefix, Limits limits, Measurements interval) {
-    double lookupP99 = interval.getPercentileMillis(Metrics.LOOKUP_LATENCY, 99);
-    double lookupP999 = interval.getPercentileMillis(Metrics.LOOKUP_LATENCY, 99.9);
-    double writeP99 = interval.getPercentileMillis(Metrics.WRITE_LATENCY, 99);
-    double deliveryP99 = interval.getSlowestDeliveryMillis(99);
-    double historyLag = 1000 * interval.getHistoryLagSeconds();
+  /** Returns false if the host stole so much CPU time that the latencies neither pass nor fail. */
+  boolean isCounted(Measurements period) {
+    return period.getStolenRatio() <= limits.stolenRatio();
+  }
+
+  /** Returns whether too few periods count to judge the latency limits. */
+  boolean isHostTooNoisy() {
+    return hostTooNoisy;
+  }
+
+  private void evaluateLatencies(String prefix, Measurements period) {
+    if (!isCounted(period)) {
+      return;
+    }
+    double lookupP99 = period.getPercentileMillis(Metrics.LOOKUP_LATENCY, 99);
+    double lookupP999 = period.getPercentileMillis(Metrics.LOOKUP_LATENCY, 99.9);
+    double writeP99 = period.getPercentileMillis(Metrics.WRITE_LATENCY, 99);
+    double deliveryP99 = period.getSlowestDeliveryMillis(99);
     compareLatency(missedLimits, prefix + "lookup p99", lookupP99, limits.lookupP99());
     compareLatency(missedLimits, prefix + "lookup p99.9", lookupP999, limits.lookupP999());
     compareLatency(missedLimits, prefix + "write p99", writeP99, limits.writeP99());
     compareLatency(missedLimits, prefix + "delivery p99", deliveryP99, limits.deliveryP99());
-    compareLatency(missedLimits, prefix + "history lag", historyLag, limits.historyLag());
+  }
+
+  private void evaluateCompletions(String prefix, Measurements period) {
     compareRatio(
-        missedLimits, prefix + "failed requests", interval.getFailedRatio(), limits.failedRatio());
-    if (interval.getWriteCount() + interval.getLookupCount() == 0) {
+        missedLimits, prefix + "failed requests", period.getFailedRatio(), limits.failedRatio());
+    if (period.getWriteCount() + period.getLookupCount() == 0) {
       missedLimits.add(prefix + "no request completed");
     }
-    double dispatchLag = interval.getPercentileMillis(Metrics.DISPATCH_LAG, 99);
-    compareLatency(
-        saturationSigns, prefix + "dispatch lag p99", dispatchLag, limits.dispatchLagP99());
+  }
+
+  private void evaluateInterval(String prefix, Measurements interval) {
+    double historyLag = 1000 * interval.getHistoryLagSeconds();
+    compareLatency(missedLimits, prefix + "history lag", historyLag, limits.historyLag());
+    evaluateCompletions(prefix, interval);
+    if (isCounted(interval)) {
+      double dispatchLag = interval.getPercentileMillis(Metrics.DISPATCH_LAG, 99);
+      compareLatency(
+          saturationSigns, prefix + "dispatch lag p99", dispatchLag, limits.dispatchLagP99());
+    }
     compareRatio(
         saturationSigns,
         prefix + "CPU use of a generator process",
         interval.getGeneratorCpuRatio(),
-        MAX_PROCESS_CPU_RATIO);
+        MAX_CORE_SET_CPU_RATIO);
+    interval
+        .getCoreSetCpuRatios()
+        .forEach(
+            (name, ratio) ->
+                compareRatio(
+                    saturationSigns,
+                    prefix + "CPU use of the cores of the " + name,
+                    ratio,
+                    MAX_CORE_SET_CPU_RATIO));
     compareRatio(
         saturationSigns,
         prefix + "CPU use of a generator thread",
         interval.getBusiestThreadCpuRatio(),
         MAX_THREAD_CPU_RATIO);
+  }
+
+  void evaluateStall(Fault fault, double stallMillis) {
+    String name = "the fault at %d s: stall".formatted(fault.at().toSeconds());
+    compareLatency(missedLimits, name, stallMillis, fault.maxStall());
   }
 
   private static void compareLatency(

@@ -1,8 +1,10 @@
 package io.lodestar.bench.report;
 
+import com.google.common.collect.Maps;
 import io.lodestar.bench.load.Metrics;
 import io.lodestar.bench.load.Sample;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +23,10 @@ public final class Measurements {
 
   private final Map<String, Histogram> histograms = new TreeMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
+  private final Map<ServerCounter, Long> serverCounts = new EnumMap<>(ServerCounter.class);
+  private final Map<String, Double> coreSetCpuSeconds = new TreeMap<>();
   private double seconds;
+  private double stolenSeconds;
   private double processCpuSeconds;
   private double busiestThreadCpuSeconds;
   private double historyLagSeconds;
@@ -35,6 +40,23 @@ public final class Measurements {
     seconds += elapsedSeconds;
     processCpuSeconds += elapsedSeconds * findMax(samples, Sample::processCpuRatio);
     busiestThreadCpuSeconds += elapsedSeconds * findMax(samples, Sample::busiestThreadCpuRatio);
+    Map<String, Double> coreSetRatios = new TreeMap<>();
+    for (Sample sample : samples) {
+      sample
+          .coreSetCpuRatios()
+          .forEach((name, ratio) -> coreSetRatios.merge(name, ratio, Math::max));
+    }
+    coreSetRatios.forEach(
+        (name, ratio) -> coreSetCpuSeconds.merge(name, elapsedSeconds * ratio, Double::sum));
+  }
+
+  /** Sets the share of the server cores' time that the host stole during the samples so far. */
+  public void setStolenRatio(double ratio) {
+    stolenSeconds = ratio * seconds;
+  }
+
+  public void addServerCounts(Map<ServerCounter, Long> increments) {
+    increments.forEach((counter, increment) -> serverCounts.merge(counter, increment, Long::sum));
   }
 
   /** Adds latencies without throughput, for requests that complete after the period. */
@@ -61,6 +83,10 @@ public final class Measurements {
   public void addMeasurements(Measurements other) {
     other.histograms.forEach((name, histogram) -> getHistogram(name).add(histogram));
     other.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
+    other.coreSetCpuSeconds.forEach(
+        (name, cpuSeconds) -> coreSetCpuSeconds.merge(name, cpuSeconds, Double::sum));
+    addServerCounts(other.serverCounts);
+    stolenSeconds += other.stolenSeconds;
     seconds += other.seconds;
     processCpuSeconds += other.processCpuSeconds;
     busiestThreadCpuSeconds += other.busiestThreadCpuSeconds;
@@ -140,6 +166,23 @@ public final class Measurements {
 
   public double getBusiestThreadCpuRatio() {
     return toRate(busiestThreadCpuSeconds);
+  }
+
+  public double getBusiestCoreSetCpuRatio() {
+    return getCoreSetCpuRatios().values().stream().reduce(0.0, Math::max);
+  }
+
+  public double getStolenRatio() {
+    return toRate(stolenSeconds);
+  }
+
+  Map<String, Double> getCoreSetCpuRatios() {
+    return Maps.transformValues(coreSetCpuSeconds, this::toRate);
+  }
+
+  /** Returns the counters that could be read. */
+  Map<ServerCounter, Long> getServerCounts() {
+    return serverCounts;
   }
 
   Map<String, Long> getCounters() {

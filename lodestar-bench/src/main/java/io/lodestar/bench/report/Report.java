@@ -6,48 +6,62 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lodestar.bench.load.LatencyTimeline;
 import io.lodestar.bench.load.Metrics;
 import io.lodestar.bench.report.RunRecord.InjectedFault;
 import io.lodestar.bench.report.RunRecord.ServerUsage;
 import io.lodestar.bench.report.RunRecord.TimelinePoint;
+import io.lodestar.bench.report.RunRecord.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a run as one JSON object. {@code docs/benchmark.md} describes its fields. */
 public final class Report {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private final RunRecord run;
+  private final LimitEvaluator limits;
   private final ObjectNode root = MAPPER.createObjectNode();
 
   public Report(RunRecord run) {
     this.run = run;
     Measurements total = new Measurements();
     run.intervals().forEach(total::addMeasurements);
-    var limits = new LimitEvaluator(run.workload(), run.intervals(), total);
+    limits = new LimitEvaluator(run.workload(), run.intervals(), run.windows(), total);
+    run.faults()
+        .forEach(
+            fault ->
+                limits.evaluateStall(
+                    fault.fault(), findStallMillis(fault.startSecond(), fault.undoSecond())));
     boolean saturated = !limits.getSaturationSigns().isEmpty();
     double writeRate = total.toRate((double) total.getWriteCount());
     root.put("name", run.workload().name());
-    root.put("limits_met", isCorrect() && limits.getMissedLimits().isEmpty() && !saturated);
+    root.put("limits_met", areLimitsMet());
     root.put("generator_saturated", saturated);
+    root.put("host_too_noisy", limits.isHostTooNoisy());
     root.put("failure", run.failure());
     root.put("checked", run.checked());
+    root.put("compared_replica_count", run.comparedReplicaCount());
     root.put("violation_count", run.violations().countViolations());
     root.put("unchecked_result_count", run.violations().uncheckedCount());
     root.put("server_cores", run.serverCores() == 0 ? null : Integer.valueOf(run.serverCores()));
     root.put(
         "writes_per_second_per_core",
-        run.serverCores() == 0
+        run.serverCores() == 0 || (isCorrect() && !areLimitsMet())
             ? null
             : Long.valueOf(isCorrect() ? Math.round(writeRate / run.serverCores()) : 0));
     putMeasurements(root, total);
     putDetails(total);
-    putServerUse(writeRate);
-    root.put("max_stall_ms", findMaxLatencyMillis(0, Double.MAX_VALUE));
+    putServerCounts(root, total);
+    putCountedIntervals();
+    putServerMemory();
+    root.put("max_stall_ms", findStallMillis(0, Double.MAX_VALUE));
     root.put("preload_rows_per_second", Math.round(run.preloadRowsPerSecond()));
     root.put("process_count", run.processCount());
     root.put("seed", run.seed());
@@ -60,7 +74,21 @@ public final class Report {
     root.set("counts", MAPPER.valueToTree(total.getCounters()));
     putFaults();
     ArrayNode intervals = root.putArray("intervals");
-    run.intervals().forEach(interval -> putMeasurements(intervals.addObject(), interval));
+    for (Measurements interval : run.intervals()) {
+      ObjectNode object = intervals.addObject().put("counted", limits.isCounted(interval));
+      putMeasurements(object, interval);
+      putServerCounts(object, interval);
+    }
+    ArrayNode windows = root.putArray("windows");
+    for (Window window : run.windows()) {
+      putMeasurements(
+          windows
+              .addObject()
+              .put("start_second", window.startSecond())
+              .put("end_second", window.endSecond())
+              .put("counted", limits.isCounted(window.measurements())),
+          window.measurements());
+    }
     ArrayNode timeline = root.putArray("timeline");
     for (TimelinePoint point : run.timeline()) {
       ObjectNode object = timeline.addObject().put("second", point.second());
@@ -76,21 +104,42 @@ public final class Report {
     return run.failure() == null && run.violations().countViolations() == 0;
   }
 
+  /** Returns whether the run was correct, fully checked, valid and within all of its limits. */
+  public boolean areLimitsMet() {
+    return isCorrect()
+        && run.checked()
+        && run.violations().uncheckedCount() == 0
+        && limits.getMissedLimits().isEmpty()
+        && limits.getSaturationSigns().isEmpty()
+        && !limits.isHostTooNoisy();
+  }
+
   /** Returns one line for each fault, missed limit, violation and failure. */
   public List<String> listFindings() {
     List<String> lines = new ArrayList<>();
     for (JsonNode fault : root.path("faults")) {
       lines.add(
-          "%s at %.0f s: stall %.0f ms, and %.0f ms when undone"
+          "%s at %.0f s: requests stalled %.0f ms and readers %.0f ms; %.0f ms when undone"
               .formatted(
                   fault.path("action").asText(),
                   fault.path("start_second").asDouble(),
-                  fault.path("stall_ms").asDouble(),
+                  fault.path("request_stall_ms").asDouble(),
+                  fault.path("reader_stall_ms").asDouble(),
                   fault.path("undo_stall_ms").asDouble()));
     }
     root.path("saturation_signs")
         .forEach(sign -> lines.add("generator saturated: " + sign.asText()));
     root.path("missed_limits").forEach(limit -> lines.add("limit missed: " + limit.asText()));
+    if (limits.isHostTooNoisy()) {
+      lines.add("host too noisy: it stole CPU time in too many periods to judge the latencies");
+    }
+    if (!run.checked()) {
+      lines.add("unchecked: checks are disabled, or the store reports no versions");
+    } else if (run.violations().uncheckedCount() > 0) {
+      lines.add(
+          "unchecked: %d results outgrew the checkers' memory"
+              .formatted(run.violations().uncheckedCount()));
+    }
     run.violations().examples().forEach(violation -> lines.add("violation of " + violation));
     if (run.failure() != null) {
       lines.add("the run failed: " + run.failure());
@@ -118,6 +167,9 @@ public final class Report {
     object.put("dispatch_lag_p99_ms", period.getPercentileMillis(Metrics.DISPATCH_LAG, 99));
     object.put("generator_cpu_ratio", round(period.getGeneratorCpuRatio()));
     object.put("busiest_generator_thread_cpu_ratio", round(period.getBusiestThreadCpuRatio()));
+    ObjectNode coreSets = object.putObject("generator_core_set_cpu_ratios");
+    period.getCoreSetCpuRatios().forEach((name, ratio) -> coreSets.put(name, round(ratio)));
+    object.put("stolen_cpu_percent", round(100 * period.getStolenRatio()));
   }
 
   private void putDetails(Measurements total) {
@@ -132,30 +184,65 @@ public final class Report {
     root.put("history_query_max_ms", total.getPercentileMillis(Metrics.HISTORY_QUERY_LATENCY, 100));
   }
 
-  private void putServerUse(double writeRate) {
-    List<TimelinePoint> points =
-        run.timeline().stream().filter(p -> p.second() > 0 && !p.servers().isEmpty()).toList();
-    if (points.isEmpty()) {
-      return;
+  private static void putServerCounts(ObjectNode object, Measurements period) {
+    period
+        .getServerCounts()
+        .forEach(
+            (counter, count) -> {
+              Double perWrite =
+                  period.getWriteCount() == 0 ? null : (double) count / period.getWriteCount();
+              switch (counter) {
+                case CPU_NANOS -> {
+                  object.put("server_cpu_cores_used", round(period.toRate(count / 1e9)));
+                  putRounded(
+                      object,
+                      "server_cpu_micros_per_write",
+                      perWrite == null ? null : perWrite / 1000);
+                }
+                case DISK_READ_BYTES ->
+                    putRounded(object, "server_disk_read_bytes_per_write", perWrite);
+                case DISK_WRITTEN_BYTES ->
+                    putRounded(object, "server_disk_written_bytes_per_write", perWrite);
+                case ALLOCATED_BYTES ->
+                    putRounded(object, "server_allocated_bytes_per_write", perWrite);
+                case PACKETS -> putRounded(object, "packets_per_write", perWrite);
+                case NETWORK_BYTES -> putRounded(object, "network_bytes_per_write", perWrite);
+                case COMPACTED_FILES -> object.put("compacted_file_count", count);
+                case BASES -> object.put("base_count", count);
+                case INDEX_MERGED_BYTES -> object.put("index_merged_bytes", count);
+              }
+            });
+  }
+
+  private static void putRounded(ObjectNode object, String name, @Nullable Double value) {
+    if (value != null) {
+      object.put(name, Math.round(value * 1000) / 1000.0);
     }
-    double cpuSeconds = 0;
-    double seconds = 0;
-    for (TimelinePoint point : points) {
-      double cores = point.servers().stream().mapToDouble(ServerUsage::cpuCores).sum();
-      cpuSeconds += cores * point.measurements().getSeconds();
-      seconds += point.measurements().getSeconds();
-    }
-    root.put("server_cpu_cores_used", round(cpuSeconds / seconds));
-    if (writeRate > 0) {
-      root.put("server_cpu_micros_per_write", round(1e6 * cpuSeconds / seconds / writeRate));
-    }
+  }
+
+  private void putCountedIntervals() {
+    List<Measurements> counted = run.intervals().stream().filter(limits::isCounted).toList();
+    root.put("counted_interval_count", counted.size());
     root.put(
-        "server_max_resident_bytes",
-        points.stream()
-            .flatMap(point -> point.servers().stream())
-            .mapToLong(ServerUsage::residentBytes)
-            .max()
-            .orElse(0));
+        "includes_maintenance",
+        Stream.of(
+                ServerCounter.COMPACTED_FILES,
+                ServerCounter.BASES,
+                ServerCounter.INDEX_MERGED_BYTES)
+            .allMatch(
+                counter ->
+                    counted.stream()
+                        .anyMatch(
+                            interval -> interval.getServerCounts().getOrDefault(counter, 0L) > 0)));
+  }
+
+  private void putServerMemory() {
+    run.timeline().stream()
+        .filter(point -> point.second() > 0)
+        .flatMap(point -> point.servers().stream())
+        .mapToLong(ServerUsage::residentBytes)
+        .max()
+        .ifPresent(bytes -> root.put("server_max_resident_bytes", bytes));
   }
 
   private void putFaults() {
@@ -169,18 +256,30 @@ public final class Report {
               .orElse(Double.MAX_VALUE);
       faults
           .addObject()
-          .put("action", fault.action().name().toLowerCase(Locale.ROOT))
+          .put("action", fault.fault().action().name().toLowerCase(Locale.ROOT))
           .put("node", fault.node())
           .put("start_second", round(fault.startSecond()))
           .put("undo_second", round(fault.undoSecond()))
-          .put("stall_ms", findMaxLatencyMillis(fault.startSecond(), fault.undoSecond()))
-          .put("undo_stall_ms", findMaxLatencyMillis(fault.undoSecond(), nextStartSecond));
+          .put("stall_ms", findStallMillis(fault.startSecond(), fault.undoSecond()))
+          .put(
+              "request_stall_ms",
+              findMaxLatencyMillis(run.maxRequestMicros(), fault.startSecond(), fault.undoSecond()))
+          .put(
+              "reader_stall_ms",
+              findMaxLatencyMillis(
+                  run.maxDeliveryMicros(), fault.startSecond(), fault.undoSecond()))
+          .put("undo_stall_ms", findStallMillis(fault.undoSecond(), nextStartSecond));
     }
   }
 
-  /** Returns the latency of the slowest request that was scheduled in the period. */
-  private double findMaxLatencyMillis(double startSecond, double endSecond) {
-    long[] latencies = run.maxLatencyMicros();
+  /** Returns the highest latency or delivery latency of the requests scheduled in the period. */
+  private double findStallMillis(double startSecond, double endSecond) {
+    return Math.max(
+        findMaxLatencyMillis(run.maxRequestMicros(), startSecond, endSecond),
+        findMaxLatencyMillis(run.maxDeliveryMicros(), startSecond, endSecond));
+  }
+
+  private double findMaxLatencyMillis(long[] latencies, double startSecond, double endSecond) {
     // Requests that were in flight at the start stall too, so the bounds move back by one step.
     int endStep = Math.min(latencies.length, toStep(endSecond) - 1);
     int startStep = Math.max(toStep(0), toStep(startSecond) - 1);
@@ -189,7 +288,7 @@ public final class Report {
   }
 
   private int toStep(double second) {
-    return (int) ((second * 1e9 + run.workload().warmup().toNanos()) / Metrics.TIMELINE_STEP_NANOS);
+    return (int) ((second * 1e9 + run.workload().warmup().toNanos()) / LatencyTimeline.STEP_NANOS);
   }
 
   private static double round(double value) {

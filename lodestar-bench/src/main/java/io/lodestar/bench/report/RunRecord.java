@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Everything that a run measured. Times are in seconds from the end of the warm-up.
  *
  * @param serverCores the provisioned cores of all servers, or 0 if unknown
- * @param maxLatencyMicros see {@link Worker.Results}, merged over all processes
+ * @param windows empty unless the workload has a {@code recovery_time}
+ * @param maxRequestMicros see {@link Worker.Results}, merged over all processes
  * @param failure why the run ended early, if it did
  */
 public record RunRecord(
@@ -21,11 +22,14 @@ public record RunRecord(
     int processCount,
     int serverCores,
     boolean checked,
+    int comparedReplicaCount,
     double preloadRowsPerSecond,
     List<Measurements> intervals,
+    List<Window> windows,
     List<TimelinePoint> timeline,
     List<InjectedFault> faults,
-    long[] maxLatencyMicros,
+    long[] maxRequestMicros,
+    long[] maxDeliveryMicros,
     Violations.Summary violations,
     List<String> errors,
     @Nullable String failure) {
@@ -38,7 +42,9 @@ public record RunRecord(
   public record TimelinePoint(
       long second, Measurements measurements, List<ServerUsage> servers, long usedDiskBytes) {}
 
+  /** A few seconds outside the recovery time of every fault. */
+  public record Window(long startSecond, long endSecond, Measurements measurements) {}
+
   /** A fault as it happened. {@code node} is 0 for the blob store. */
-  public record InjectedFault(
-      Fault.Action action, int node, double startSecond, double undoSecond) {}
+  public record InjectedFault(Fault fault, int node, double startSecond, double undoSecond) {}
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.bench.check.CheckState;
+import io.lodestar.bench.check.ReplicaChecker;
 import io.lodestar.bench.check.TableChecker;
 import io.lodestar.bench.check.Violations;
 import io.lodestar.bench.check.WriteLedger;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Leads the workers through one run: preload, warm-up, measurement and final checks. */
@@ -56,6 +58,7 @@ public final class Coordinator {
   private final boolean checked;
   private final boolean readsChanges;
   private double preloadRowsPerSecond;
+  private int comparedReplicaCount;
 
   /** The coordinator closes {@code workers}. {@code progress} receives lines from any thread. */
   public Coordinator(
@@ -143,11 +146,14 @@ public final class Coordinator {
             workers.getWorkerCount(),
             servers.getCoreCount(),
             checked,
+            comparedReplicaCount,
             preloadRowsPerSecond,
             observer.getIntervals(),
+            observer.getWindows(),
             observer.getTimeline(),
             faults.getCompletedFaults(),
-            mergeTimelines(results),
+            mergeTimelines(results, Worker.Results::maxRequestMicros),
+            mergeTimelines(results, Worker.Results::maxDeliveryMicros),
             violations.getSummary(),
             workers.getErrors(),
             failure));
@@ -202,16 +208,9 @@ public final class Coordinator {
       }
       observer.observeLoad(zeroNanos, historyLag);
     }
-    // What was scheduled within the measurement counts, however late it completes.
-    Measurements lastInterval = observer.getIntervals().getLast();
-    Consumer<List<Sample>> addLateResults =
-        samples -> {
-          lastInterval.addLatencies(samples);
-          lastInterval.addFailures(samples);
-        };
     faults.waitForFaults();
-    waitForPhase(addLateResults, () -> "waiting for the last requests");
-    waitForReaders(stores, addLateResults);
+    waitForPhase(observer::addLateResults, () -> "waiting for the last requests");
+    waitForReaders(stores, observer::addLateResults);
   }
 
   private void runFinalChecks(List<StoreTable> stores) throws InterruptedException {
@@ -234,6 +233,10 @@ public final class Coordinator {
       checker.compareReaders(states);
       new WriteLedger(checker, stores.get(i), workload.checks().timeout())
           .reconcileWrites(states, endOffsets[i]);
+      progress.accept("comparing the replicas of table " + tables.get(i).getSpec().name());
+      comparedReplicaCount +=
+          new ReplicaChecker(checker, stores.get(i), workload.checks())
+              .compareReplicas(endOffsets[i]);
     }
   }
 
@@ -266,10 +269,11 @@ public final class Coordinator {
     } while (samples.stream().anyMatch(Sample::busy));
   }
 
-  private static long[] mergeTimelines(List<Worker.Results> results) {
-    long[] merged = new long[results.isEmpty() ? 0 : results.getFirst().maxLatencyMicros().length];
+  private static long[] mergeTimelines(
+      List<Worker.Results> results, Function<Worker.Results, long[]> timeline) {
+    long[] merged = new long[results.isEmpty() ? 0 : timeline.apply(results.getFirst()).length];
     for (Worker.Results result : results) {
-      Arrays.setAll(merged, step -> Math.max(merged[step], result.maxLatencyMicros()[step]));
+      Arrays.setAll(merged, step -> Math.max(merged[step], timeline.apply(result)[step]));
     }
     return merged;
   }

@@ -3,6 +3,7 @@ package io.lodestar.bench.run;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.report.RunRecord.InjectedFault;
 import io.lodestar.bench.workload.Fault;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
 
 /** Injects and undoes a workload's faults on time, each on a thread of its own. */
 final class FaultSchedule implements AutoCloseable {
+  /** The node is chosen this much earlier, so that the choice does not delay the fault. */
+  private static final Duration NODE_CHOICE_TIME = Duration.ofMillis(500);
+
   private final Servers servers;
   private final RunClock clock;
   private final Consumer<String> progress;
@@ -32,8 +36,9 @@ final class FaultSchedule implements AutoCloseable {
   }
 
   private InjectedFault runFault(Fault fault, long zeroNanos) throws InterruptedException {
-    clock.sleepUntil(zeroNanos + fault.at().toNanos());
+    clock.sleepUntil(zeroNanos + fault.at().minus(NODE_CHOICE_TIME).toNanos());
     int node = chooseNode(fault);
+    clock.sleepUntil(zeroNanos + fault.at().toNanos());
     long startNanos = clock.getNanos();
     Runnable undo = servers.beginFault(fault.action(), node);
     String name =
@@ -44,7 +49,7 @@ final class FaultSchedule implements AutoCloseable {
     undo.run();
     progress.accept("fault undone: " + name);
     return new InjectedFault(
-        fault.action(), node, (startNanos - zeroNanos) / 1e9, (undoNanos - zeroNanos) / 1e9);
+        fault, node, (startNanos - zeroNanos) / 1e9, (undoNanos - zeroNanos) / 1e9);
   }
 
   private int chooseNode(Fault fault) {

@@ -1,9 +1,11 @@
 package io.lodestar.bench.run;
 
+import io.lodestar.bench.report.ServerCounter;
 import io.lodestar.bench.workload.Fault;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The servers under test. */
 public interface Servers {
@@ -15,6 +17,20 @@ public interface Servers {
 
   /** Returns the ids of the server processes that run on this machine, by node. */
   Map<Integer, Long> getProcessIds();
+
+  /** Returns the cores of this machine on which the servers run. */
+  default List<Integer> getLocalCores() {
+    return getProcessIds().isEmpty()
+        ? List.of()
+        : IntStream.range(0, Runtime.getRuntime().availableProcessors()).boxed().toList();
+  }
+
+  /**
+   * Returns the totals that a node reports since its start, or none if it does not answer. Blocks.
+   */
+  default Map<ServerCounter, Long> fetchCounters(int node) {
+    return Map.of();
+  }
 
   /** Returns whether the servers exist for this run alone. */
   default boolean isDedicated() {

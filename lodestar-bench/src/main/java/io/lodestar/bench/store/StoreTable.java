@@ -38,6 +38,11 @@ public interface StoreTable {
     return getEndOffsets();
   }
 
+  /** Reads the index of each replica of {@code bucket}, or of none if the store cannot. */
+  default List<ReplicaSummary> summarizeReplicas(int bucket) {
+    return List.of();
+  }
+
   /** Follows the buckets that are keys of {@code startOffsets}. {@code columns} is ascending. */
   ChangeStream openStream(Map<Integer, Long> startOffsets, int[] columns);
 

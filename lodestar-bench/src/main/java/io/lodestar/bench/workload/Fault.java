@@ -3,13 +3,16 @@ package io.lodestar.bench.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fault that begins {@code at} after the warm-up and is undone after {@code duration}.
  *
  * @param node a node id, or 0 for the node that leads the most buckets at that time
+ * @param maxStall the limit on the latency of any request or delivery until the fault is undone
  */
-public record Fault(Duration at, Duration duration, Action action, int node) {
+public record Fault(
+    Duration at, Duration duration, Action action, int node, @Nullable Duration maxStall) {
   public Fault {
     checkArgument(node >= 0, "node=%s must not be negative", node);
   }

@@ -140,7 +140,14 @@ public record Workload(
     }
   }
 
-  /** What must hold in every interval. A null latency is not limited. */
+  /**
+   * What must hold in every interval. A null latency is not limited.
+   *
+   * @param stolenRatio the share of the server cores' time above which a period's latencies are not
+   *     judged
+   * @param recoveryTime if not null, latencies are judged per {@code window} instead of per
+   *     interval, and not for this long after each fault begins
+   */
   public record Limits(
       @Nullable Duration lookupP99,
       @Nullable Duration lookupP999,
@@ -148,7 +155,18 @@ public record Workload(
       @Nullable Duration deliveryP99,
       @Nullable Duration historyLag,
       double failedRatio,
-      Duration dispatchLagP99) {}
+      Duration dispatchLagP99,
+      double stolenRatio,
+      @Nullable Duration recoveryTime,
+      Duration window) {
+    public Limits {
+      checkArgument(window.toSeconds() >= 1, "window must be at least 1s");
+    }
+
+    public boolean hasLatencyLimit() {
+      return lookupP99 != null || lookupP999 != null || writeP99 != null || deliveryP99 != null;
+    }
+  }
 
   /**
    * The settings of the promise checkers.

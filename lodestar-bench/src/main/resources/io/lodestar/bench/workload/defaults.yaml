@@ -31,6 +31,9 @@ limits:
   history_lag: null
   failed_ratio: 0.0001
   dispatch_lag_p99: 2ms
+  stolen_ratio: 0.02
+  recovery_time: null
+  window: 5s
 checks:
   enabled: true
   threads: 3
@@ -49,4 +52,4 @@ cluster:
   settings: {}
   check_free_space: true
 faults:
-  - {duration: 5s, node: 0}
+  - {duration: 5s, node: 0, max_stall: null}

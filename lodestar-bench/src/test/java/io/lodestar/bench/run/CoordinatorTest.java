@@ -105,6 +105,17 @@ class CoordinatorTest {
   }
 
   @Test
+  void givesNoRatePerCoreWithoutChecks() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("checks.enabled", "false");
+
+    JsonNode report = runLocally(file, new ModelStore());
+
+    assertThat(report.path("writes_per_second").asLong()).isPositive();
+    assertThat(report.path("writes_per_second_per_core").isNull()).isTrue();
+  }
+
+  @Test
   void mergesResultsOfSeveralProcesses() throws Exception {
     JsonNode report = runWithRemoteWorkers(createWorkload(), new ModelStore(null, true));
 

@@ -16,6 +16,7 @@ public final class ModelStore implements StoreAdapter, StoreClient {
   enum Defect {
     LOST_WRITE(Promise.P1),
     STALE_LOOKUP(Promise.P2),
+    STALE_FOLLOWER_INDEX(Promise.P1),
     CORRUPT_LOOKUP(Promise.P2),
     ABSENT_LOOKUP(Promise.P2),
     STALE_BEFORE_IMAGE(Promise.P3),
@@ -66,6 +67,10 @@ public final class ModelStore implements StoreAdapter, StoreClient {
   /** Returns whether the store misbehaves now, which it does at one opportunity in ten. */
   boolean triggers(Defect candidate) {
     return preloaded && candidate == defect && opportunityCount.incrementAndGet() % 10 == 0;
+  }
+
+  boolean hasDefect(Defect candidate) {
+    return candidate == defect;
   }
 
   boolean drawsUnknownOutcome() {

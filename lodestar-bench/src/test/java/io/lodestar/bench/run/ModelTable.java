@@ -5,6 +5,7 @@ import io.lodestar.bench.store.BucketOffsets;
 import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
 import io.lodestar.bench.store.LookupListener;
+import io.lodestar.bench.store.ReplicaSummary;
 import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.TableDefinition;
@@ -152,6 +153,15 @@ final class ModelTable implements StoreTable {
   @Override
   public synchronized long[] getEndOffsets() {
     return buckets.stream().mapToLong(List::size).toArray();
+  }
+
+  @Override
+  public List<ReplicaSummary> summarizeReplicas(int bucket) {
+    long endOffset = getEndOffsets()[bucket];
+    long followerDigest = store.hasDefect(Defect.STALE_FOLLOWER_INDEX) ? 0 : endOffset;
+    return List.of(
+        new ReplicaSummary(1, endOffset, 1, endOffset),
+        new ReplicaSummary(2, endOffset, 1, followerDigest));
   }
 
   @Override

@@ -40,6 +40,9 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Runs a workload and checks the promises; on a local cluster without --server.")
 public final class BenchCommand implements Callable<Integer> {
+  /** No promise was violated, but a limit was missed or the measurement is invalid. */
+  private static final int LIMITS_NOT_MET_EXIT_CODE = 3;
+
   private static final List<String> SUMMARY_FIELDS =
       List.of(
           "writes_per_second",
@@ -136,7 +139,10 @@ public final class BenchCommand implements Callable<Integer> {
               new Servers.External(serverAddresses, serverCoreCount, serverProcessIds));
     }
     printReport(report);
-    return report.isCorrect() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    if (!report.isCorrect()) {
+      return ExitCodes.FAILURE;
+    }
+    return report.areLimitsMet() ? ExitCodes.SUCCESS : LIMITS_NOT_MET_EXIT_CODE;
   }
 
   /** Fails before the run on what would otherwise fail during or after it. */

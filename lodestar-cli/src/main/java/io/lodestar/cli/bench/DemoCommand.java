@@ -71,7 +71,8 @@ public final class DemoCommand implements Callable<Integer> {
         Lookups   %,d, each compared with the stream; median %.1f ms
         Stream    %,d changes delivered to live readers; median %.1f ms after the write
         History   %d as-of queries and a full scan, each equal to the replayed stream
-        Failover  node %d was killed; requests stalled for at most %.0f ms, and %d failed
+        Replicas  %d indexes, each equal to the others of its bucket
+        Failover  node %d was killed; requests and readers stalled for at most %.0f ms, and %d failed
 
         Acknowledgments, lookups, stream and history agree: 0 violations.
         """
@@ -85,6 +86,7 @@ public final class DemoCommand implements Callable<Integer> {
             counts.path(Metrics.LIVE_CHANGES).asLong(),
             report.path("delivery_p50_ms").asDouble(),
             report.path("history_query_count").asLong(),
+            report.path("compared_replica_count").asInt(),
             fault.path("node").asInt(),
             fault.path("stall_ms").asDouble(),
             report.path("failed_request_count").asLong());

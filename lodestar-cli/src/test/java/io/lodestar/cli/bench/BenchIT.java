@@ -40,6 +40,7 @@ class BenchIT {
               {at: 18s, duration: 2s, action: stop_blob_store}]""");
 
     assertThat(report.path("faults")).hasSize(5);
+    assertThat(report.path("faults").path(0).path("reader_stall_ms").asDouble()).isPositive();
     assertThat(report.path("history_query_count").asInt()).isPositive();
   }
 
@@ -58,7 +59,7 @@ class BenchIT {
   }
 
   @Test
-  void checksColumnsOfEveryType() throws IOException {
+  void checksColumnsOfEveryTypeAndReportsMissedLimit() throws IOException {
     Path workload = directory.resolve("types.yaml");
     Files.writeString(
         workload,
@@ -85,7 +86,24 @@ class BenchIT {
             operations: [{type: insert}, {type: update, set: [a, c, g, h]}, {type: delete}]
         """);
 
-    JsonNode report = runWorkloadFile(workload, "--duration=4s");
+    JsonNode report =
+        runWorkloadFile(
+            workload,
+            "--duration=4s",
+            "--override=limits.stolen_ratio=1",
+            "--override=limits.write_p99=0");
+    assertThat(report.path("missed_limits").toString()).contains("write p99");
+    assertThat(report.path("writes_per_second_per_core").isNull()).isTrue();
+    for (String field :
+        List.of(
+            "server_cpu_micros_per_write",
+            "server_allocated_bytes_per_write",
+            "packets_per_write")) {
+      assertThat(report.path(field).asDouble()).as(field).isPositive();
+    }
+    assertThat(report.fieldNames())
+        .toIterable()
+        .contains("compacted_file_count", "base_count", "index_merged_bytes");
 
     assertThat(report.path("counts").path("found_lookups").asLong()).isPositive();
   }
@@ -140,10 +158,14 @@ class BenchIT {
                 "--set=wal.retained-size=0"));
     arguments.addAll(List.of(options));
 
-    CliRun run = CliRun.run("", arguments.toArray(String[]::new)).expectExitCode(0);
+    CliRun run = CliRun.run("", arguments.toArray(String[]::new));
+    // Whether the generator keeps its schedule depends on the machine.
+    assertThat(run.exitCode()).as(run.err()).isIn(0, 3);
 
     assertThat(run.getField("violation_count")).containsExactly("0");
     JsonNode report = CliRun.parseJson(Files.readString(reportFile));
+    assertThat(run.exitCode()).isEqualTo(report.path("limits_met").asBoolean() ? 0 : 3);
+    assertThat(report.path("compared_replica_count").asInt()).isGreaterThanOrEqualTo(3 * 10);
     assertThat(report.path("checked").asBoolean()).isTrue();
     assertThat(report.path("writes_per_second").asLong()).isPositive();
     return report;

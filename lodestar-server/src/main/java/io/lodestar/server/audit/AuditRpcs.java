@@ -13,12 +13,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of an audit. Both go to the shard of a replica. */
+/** The calls of an audit. All go to the shard of a replica. */
 public final class AuditRpcs {
   /** Audits one bucket. Needs the admin permission on its table, and can take minutes. */
   public static final RpcMethod<AuditRequest, BucketReport> AUDIT_BUCKET =
       RpcMethod.of(
           "audit.bucket", AuditRequest.class, BucketReport.class, Permission.AUTHENTICATED);
+
+  /** Digests the index of the called replica alone. Needs the admin permission on its table. */
+  public static final RpcMethod<SummaryRequest, IndexSummary> SUMMARIZE_INDEX =
+      RpcMethod.of(
+          "audit.summarizeIndex",
+          SummaryRequest.class,
+          IndexSummary.class,
+          Permission.AUTHENTICATED);
 
   static final RpcMethod<DigestRequest, IndexDigest> DIGEST_INDEX =
       RpcMethod.of("audit.digestIndex", DigestRequest.class, IndexDigest.class, Permission.NODE);
@@ -67,6 +75,12 @@ public final class AuditRpcs {
   /** An encoded key with its versions in the view and in the stream, where it has a row. */
   public record KeyDifference(
       byte[] key, Problem problem, @Nullable Long version, @Nullable Long streamVersion) {}
+
+  /** Names the bucket whose index is summarized. */
+  public record SummaryRequest(long groupId) {}
+
+  /** An index at the exclusive {@code endOffset}. Equal rows give an equal {@code hashSum}. */
+  public record IndexSummary(long endOffset, long rowCount, long hashSum) {}
 
   record DigestRequest(long groupId, KeySample sample) {}
 

@@ -11,6 +11,7 @@ import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.BucketIndex;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ public final class AuditService {
   public static void attachShard(NodeContext node, Shard shard, ColdHistory history) {
     var service = new AuditService(node, shard, history);
     shard.getRpcServer().register(AuditRpcs.AUDIT_BUCKET, service::auditBucket);
+    shard.getRpcServer().register(AuditRpcs.SUMMARIZE_INDEX, service::summarizeIndex);
     shard
         .getRpcServer()
         .register(AuditRpcs.DIGEST_INDEX, (request, _) -> service.digestIndex(request));
@@ -54,6 +56,18 @@ public final class AuditService {
                         new AuditPass(node, history, bucket, sample, request.fromNewestBase())
                             .run())
                 .run());
+  }
+
+  private CompletableFuture<AuditRpcs.IndexSummary> summarizeIndex(
+      AuditRpcs.SummaryRequest request, RpcContext context) {
+    context.checkPermission(Permission.ADMIN, getBucket(request.groupId()).getTable().name());
+    return digestIndex(new AuditRpcs.DigestRequest(request.groupId(), KeySample.ALL))
+        .thenApply(
+            index ->
+                new AuditRpcs.IndexSummary(
+                    index.endOffset(),
+                    index.digest().rowCount(),
+                    Arrays.stream(index.digest().cellSums()).sum()));
   }
 
   private CompletableFuture<AuditRpcs.IndexDigest> digestIndex(AuditRpcs.DigestRequest request) {

@@ -42,6 +42,7 @@ public final class HistoryService {
   private final Executor commitExecutor;
   private final Executor offerExecutor;
   private final HistoryModule module = new HistoryModule(this);
+  private final TaskWorker worker;
   private final long tickNanos;
   private int activeReadCount;
 
@@ -79,7 +80,7 @@ public final class HistoryService {
         .register(
             ControllerHandover.PROBE_STORE,
             (request, _) -> storeProbe.checkUsableByController(request));
-    var worker = new TaskWorker(node, reader);
+    worker = new TaskWorker(node, reader);
     node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
   }
 
@@ -104,6 +105,11 @@ public final class HistoryService {
   /** Returns the blocking reader, for any thread but an event loop. */
   public HistoryReader getReader() {
     return reader;
+  }
+
+  /** May be called on any thread. */
+  public MaintenanceTotals getMaintenanceTotals() {
+    return worker.getTotals();
   }
 
   public StoreProbe getStoreProbe() {

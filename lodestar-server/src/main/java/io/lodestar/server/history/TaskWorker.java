@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Runs the controller's maintenance tasks on this node, one at a time, on one thread. */
 final class TaskWorker {
@@ -27,6 +28,8 @@ final class TaskWorker {
   private final EventLoop loop;
   private final HistoryReader reader;
   private final Executor executor;
+  private final LongAdder compactedFileCount = new LongAdder();
+  private final LongAdder baseCount = new LongAdder();
   private boolean busy;
 
   TaskWorker(NodeContext node, HistoryReader reader) {
@@ -47,9 +50,16 @@ final class TaskWorker {
         .whenComplete((_, _) -> busy = false);
   }
 
+  MaintenanceTotals getTotals() {
+    return new MaintenanceTotals(compactedFileCount.sum(), baseCount.sum());
+  }
+
   private MaintenanceTask.Result runBlocking(MaintenanceTask task, long seed) {
     try {
-      return task.run(reader, seed);
+      MaintenanceTask.Result result = task.run(reader, seed);
+      compactedFileCount.add(result.files().size());
+      baseCount.add(result.bases().size());
+      return result;
     } catch (IOException e) {
       checkStoreReachable();
       throw new RpcException(

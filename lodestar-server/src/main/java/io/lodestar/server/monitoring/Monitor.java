@@ -2,6 +2,7 @@ package io.lodestar.server.monitoring;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.ThreadMXBean;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.security.Grant;
 import io.lodestar.core.security.Permission;
@@ -9,11 +10,13 @@ import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
+import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.shard.Shard;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -48,7 +51,11 @@ public final class Monitor {
   private volatile @Nullable Sources sources;
   private volatile boolean stopping;
 
-  private record Sources(NodeContext node, Controller controller, List<ShardSampler> samplers) {}
+  private record Sources(
+      NodeContext node,
+      Controller controller,
+      HistoryService history,
+      List<ShardSampler> samplers) {}
 
   /** Serves the liveness check at once, since a node may take long to start. */
   public Monitor(HttpEndpoint http) {
@@ -58,8 +65,10 @@ public final class Monitor {
   }
 
   /** Starts to serve the rest. Call it on the control loop. */
-  public void attachNode(NodeContext node, Controller controller, List<Shard> shards) {
-    sources = new Sources(node, controller, shards.stream().map(ShardSampler::new).toList());
+  public void attachNode(
+      NodeContext node, Controller controller, HistoryService history, List<Shard> shards) {
+    sources =
+        new Sources(node, controller, history, shards.stream().map(ShardSampler::new).toList());
     var page = new StatusPage(node, this::sampleShards);
     page.registerRpcs();
     page.addHandlers(http);
@@ -71,6 +80,13 @@ public final class Monitor {
         .name("jvm_threads_current")
         .help("The number of live threads.")
         .callback(gauge -> gauge.call(ManagementFactory.getThreadMXBean().getThreadCount()))
+        .register(registry);
+    // The library counts allocations only at collections, which can be minutes apart.
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    CounterWithCallback.builder()
+        .name("jvm_allocated_bytes")
+        .help("Bytes that all threads have allocated on the heap.")
+        .callback(counter -> counter.call((double) threads.getTotalThreadAllocatedBytes()))
         .register(registry);
     ProcessMetrics.builder().register(registry);
     registry.register((MultiCollector) this::collectMetrics);
@@ -146,6 +162,7 @@ public final class Monitor {
     var metrics = new NodeMetrics(awaitResult(sampleShards()));
     metrics.addShardMetrics(node.metadata().get());
     metrics.addMemoryMetrics(node.memory());
+    metrics.addMaintenanceMetrics(current.history().getMaintenanceTotals());
     metrics.addClockMetrics(node.clock());
     metrics.addGauge(
         "metadata_version",

@@ -10,6 +10,7 @@ import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
+import io.lodestar.server.history.MaintenanceTotals;
 import io.lodestar.server.monitoring.ShardSample.LeaderSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -98,6 +99,10 @@ final class NodeMetrics {
         "index_written_bytes",
         "Bytes written by index flushes and merges.",
         shard -> shard.index().flushedBytes() + shard.index().mergedBytes());
+    addCounter(
+        "index_merged_bytes",
+        "Bytes written by index merges.",
+        shard -> shard.index().mergedBytes());
     addHistoryLag(metadata);
   }
 
@@ -119,6 +124,14 @@ final class NodeMetrics {
               pool.name().toLowerCase(Locale.ROOT)));
     }
     metrics.metricSnapshot(gauge.build());
+  }
+
+  void addMaintenanceMetrics(MaintenanceTotals totals) {
+    addCounter(
+        "history_compacted_files",
+        "Changelog files written by compaction on this node.",
+        totals.compactedFileCount());
+    addCounter("history_bases", "Bases written on this node.", totals.baseCount());
   }
 
   void addClockMetrics(ClusterClock clock) {
@@ -246,10 +259,11 @@ final class NodeMetrics {
   }
 
   private void addCounter(String name, String help, ToLongFunction<ShardSample> value) {
-    var point =
-        CounterDataPointSnapshot.builder()
-            .value((double) shards.stream().mapToLong(value).sum())
-            .build();
+    addCounter(name, help, shards.stream().mapToLong(value).sum());
+  }
+
+  private void addCounter(String name, String help, long total) {
+    var point = CounterDataPointSnapshot.builder().value((double) total).build();
     metrics.metricSnapshot(
         CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
   }

@@ -22,6 +22,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.shard.Shard;
 import java.io.Closeable;
@@ -131,6 +132,10 @@ public final class Node {
   /** Returns the node's part of the controller, which may be used only on the control loop. */
   public Optional<Controller> findController() {
     return Optional.ofNullable(member).map(Member::getController);
+  }
+
+  public Optional<HistoryService> findHistory() {
+    return Optional.ofNullable(member).map(started -> started.getServices().getHistory());
   }
 
   /** Adds the HTTP handlers of a node that has started. */

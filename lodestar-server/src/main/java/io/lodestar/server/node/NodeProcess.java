@@ -82,7 +82,10 @@ final class NodeProcess implements NodeListener {
   public void onStarted() {
     if (http != null && monitor != null) {
       monitor.attachNode(
-          node.findContext().orElseThrow(), node.findController().orElseThrow(), node.getShards());
+          node.findContext().orElseThrow(),
+          node.findController().orElseThrow(),
+          node.findHistory().orElseThrow(),
+          node.getShards());
       node.addHttpHandlers(http);
       http.markStarted();
     }
