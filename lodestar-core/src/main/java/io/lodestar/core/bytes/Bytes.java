@@ -69,6 +69,10 @@ public final class Bytes {
     array[offset + (index >>> 3)] |= (byte) (1 << (index & 7));
   }
 
+  public static void clearBit(byte[] array, int offset, int index) {
+    array[offset + (index >>> 3)] &= (byte) ~(1 << (index & 7));
+  }
+
   public static int getBitmapLength(int bitCount) {
     return (bitCount + 7) >>> 3;
   }

@@ -46,21 +46,31 @@ public final class ChangeWriter {
   public static void writeUndo(ByteWriter output, RowReader before, RowReader after) {
     Schema schema = after.getSchema();
     int slotCount = schema.getValueColumnCount();
-    int bitmapLength = Bytes.getBitmapLength(slotCount);
-    int lengthOffset = output.reserve(1);
-    int changedOffset = output.writeZeros(2 * bitmapLength);
+    int undoOffset = startUndo(output, slotCount);
     for (int slot = 0; slot < slotCount; slot++) {
       int column = schema.getValueColumn(slot);
       if (!before.hasSameCell(column, after)) {
-        Bytes.setBit(output.getArray(), changedOffset, slot);
-        if (before.isNull(column)) {
-          Bytes.setBit(output.getArray(), changedOffset + bitmapLength, slot);
-        } else {
-          before.copyCell(column, output);
-        }
+        addUndoCell(output, undoOffset, slotCount, slot, before.getArray(column), before.getCellOffset(column),
+            before.isNull(column) ? 0 : before.getCellLength(column));
       }
     }
-    output.finishSizedSection(lengthOffset);
+    output.finishSizedSection(undoOffset);
+  }
+
+  /** Starts an undo section, and returns its offset for {@link ByteWriter#finishSizedSection}. */
+  public static int startUndo(ByteWriter output, int slotCount) {
+    return output.writeZeros(1 + 2 * Bytes.getBitmapLength(slotCount));
+  }
+
+  /** Adds the old cell of a changed slot, in slot order. {@code length} is 0 if it was null. */
+  public static void addUndoCell(
+      ByteWriter output, int undoOffset, int slotCount, int slot, byte[] array, int offset, int length) {
+    Bytes.setBit(output.getArray(), undoOffset + 1, slot);
+    if (length == 0) {
+      Bytes.setBit(output.getArray(), undoOffset + 1 + Bytes.getBitmapLength(slotCount), slot);
+    } else {
+      output.writeBytes(array, offset, length);
+    }
   }
 
   /**

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationReader {
   /** The action on a column that an update does not assign. */
-  public static final int KEEP = 0;
+  private static final int KEEP = 0;
 
   private final Schema schema;
   private final ByteReader input = new ByteReader();
@@ -29,6 +29,9 @@ public final class OperationReader {
   private final RowValidator validator = new RowValidator();
   private final byte[] actions;
   private final int[] operandOffsets;
+  private final int[] operandLengths;
+  private final int[] assignedColumns;
+  private int assignmentCount;
   private int remainingCount;
   private int kind;
   private int keyOffset;
@@ -43,6 +46,8 @@ public final class OperationReader {
     this.schema = schema;
     actions = new byte[schema.getColumnCount()];
     operandOffsets = new int[schema.getColumnCount()];
+    operandLengths = new int[schema.getColumnCount()];
+    assignedColumns = new int[schema.getColumnCount()];
   }
 
   /** Positions the cursor before the first operation, and returns the number of operations. */
@@ -125,9 +130,21 @@ public final class OperationReader {
     return valueLength;
   }
 
-  /**
-   * Returns an update's action on {@code column}: {@link #KEEP}, or one of {@link OperationWriter}.
-   */
+  public boolean hasConditions() {
+    return conditionCount > 0;
+  }
+
+  /** Returns the number of columns that an update assigns. */
+  public int getAssignmentCount() {
+    return assignmentCount;
+  }
+
+  /** Returns the assigned columns in ascending order. */
+  public int getAssignedColumn(int index) {
+    return assignedColumns[index];
+  }
+
+  /** Returns the action of {@link OperationWriter} on an assigned column. */
   public int getAction(int column) {
     return actions[column];
   }
@@ -135,6 +152,11 @@ public final class OperationReader {
   /** Returns the offset of the cell that an update sets or adds. */
   public int getOperandOffset(int column) {
     return operandOffsets[column];
+  }
+
+  /** Returns the length of that cell, which is 0 if the update sets null. */
+  public int getOperandLength(int column) {
+    return operandLengths[column];
   }
 
   /**
@@ -184,7 +206,10 @@ public final class OperationReader {
   }
 
   private void readAssignments() {
-    Arrays.fill(actions, (byte) KEEP);
+    while (assignmentCount > 0) {
+      actions[assignedColumns[--assignmentCount]] = KEEP;
+    }
+    boolean isSorted = true;
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       int index = readColumn();
       Column column = schema.getColumn(index);
@@ -201,10 +226,16 @@ public final class OperationReader {
           column.name(),
           column.type());
       actions[index] = (byte) action;
+      isSorted &= assignmentCount == 0 || assignedColumns[assignmentCount - 1] < index;
+      assignedColumns[assignmentCount++] = index;
       operandOffsets[index] = input.getPosition();
       if (action != OperationWriter.SET_NULL) {
         Cells.validate(column, input);
       }
+      operandLengths[index] = input.getPosition() - operandOffsets[index];
+    }
+    if (!isSorted) {
+      Arrays.sort(assignedColumns, 0, assignmentCount);
     }
   }
 

@@ -90,13 +90,6 @@ public final class RowReader {
     valueArray = EMPTY;
   }
 
-  /** Makes every value column null, as in a row that does not exist yet. */
-  public void clearValue() {
-    for (int slot = 0; slot < schema.getValueColumnCount(); slot++) {
-      starts[schema.getValueColumn(slot)] = NULL;
-    }
-  }
-
   /**
    * Turns the wrapped after-image into the before-image, given the undo section of an update in the
    * same array. See {@link io.lodestar.core.change.ChangeReader}.

@@ -22,16 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Turns one write into its changes and its result, against the overlay and then the applied rows.
  */
 final class Evaluator {
-  /** Zero in every numeric type. */
-  private static final byte[] ZERO_CELL = new byte[16];
-
   private final Schema schema;
   private final Overlay overlay;
   private final RowSource rows;
   private final EntryBuilder entry;
   private final OperationReader operation;
   private final RowReader before;
-  private final RowReader after;
+  private final ImageWriter images;
   private final RowImage current = new RowImage();
 
   Evaluator(Schema schema, Overlay overlay, RowSource rows, EntryBuilder entry) {
@@ -41,7 +38,7 @@ final class Evaluator {
     this.entry = entry;
     operation = new OperationReader(schema);
     before = new RowReader(schema);
-    after = new RowReader(schema);
+    images = new ImageWriter(schema, operation);
   }
 
   Schema getSchema() {
@@ -92,7 +89,6 @@ final class Evaluator {
   void releaseInput() {
     operation.releaseInput();
     before.releaseArrays();
-    after.releaseArrays();
     current.setAbsent();
   }
 
@@ -133,13 +129,7 @@ final class Evaluator {
     if (!findCurrentRow(keyHash)) {
       return null;
     }
-    before.wrapKey(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
-    if (current.exists()) {
-      before.wrapValue(current.array, current.valueOffset);
-    } else {
-      before.clearValue();
-    }
-    if (!operation.testConditions(current.exists() ? before : null, current.version)) {
+    if (operation.hasConditions() && !testConditions()) {
       return WriteStatus.CONDITION_FAILED;
     }
     boolean isDelete = operation.getKind() == OperationWriter.DELETE;
@@ -156,13 +146,10 @@ final class Evaluator {
         operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
     if (isDelete) {
       output.writeSizedBytes(current.array, current.valueOffset, current.valueLength);
+    } else if (operation.getKind() == OperationWriter.UPSERT) {
+      images.writeUpsert(current, output);
     } else {
-      int valueLength = writeAfterImage(output);
-      OperationWriter.checkRowLength(operation.getKeyLength() + valueLength);
-      if (type == ChangeType.UPDATE) {
-        after.wrapValue(output.getArray(), output.getLength() - valueLength);
-        ChangeWriter.writeUndo(output, before, after);
-      }
+      images.writeUpdate(current, output);
     }
     overlay.add(keyHash, offset, isDelete, output.getArray(), sizedKeyOffset);
     rows.invalidate(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
@@ -179,79 +166,12 @@ final class Evaluator {
         || rows.find(array, operation.getKeyOffset(), operation.getKeyLength(), current);
   }
 
-  /** Writes the sized value, with a slot for every column, and returns its length. */
-  private int writeAfterImage(ByteWriter output) {
-    boolean isUpsert = operation.getKind() == OperationWriter.UPSERT;
-    int slotCount = schema.getValueColumnCount();
-    if (isUpsert) {
-      if (Bytes.getVarInt(operation.getArray(), operation.getValueOffset()) == slotCount) {
-        output.writeSizedBytes(
-            operation.getArray(), operation.getValueOffset(), operation.getValueLength());
-        return operation.getValueLength();
-      }
-      after.wrapValue(operation.getArray(), operation.getValueOffset());
+  private boolean testConditions() {
+    if (!current.exists()) {
+      return operation.testConditions(null, current.version);
     }
-    int lengthOffset = output.reserve(1);
-    output.writeVarInt(slotCount);
-    int bitmapOffset = output.writeZeros(Bytes.getBitmapLength(slotCount));
-    for (int slot = 0; slot < slotCount; slot++) {
-      int column = schema.getValueColumn(slot);
-      if (!(isUpsert ? copyCell(after, column, output) : writeUpdatedCell(column, output))) {
-        if (!schema.getColumn(column).nullable()) {
-          throw new IllegalArgumentException(RowBuilder.describeNullViolation(schema, column));
-        }
-        Bytes.setBit(output.getArray(), bitmapOffset, slot);
-      }
-    }
-    int valueLength = output.getLength() - lengthOffset - 1;
-    output.finishSizedSection(lengthOffset);
-    return valueLength;
-  }
-
-  /** Returns false, having written nothing, if the new value is null. */
-  private boolean writeUpdatedCell(int column, ByteWriter output) {
-    int action = operation.getAction(column);
-    if (action == OperationReader.KEEP) {
-      return copyCell(before, column, output);
-    }
-    if (action == OperationWriter.SET_NULL) {
-      return false;
-    }
-    byte[] array = operation.getArray();
-    int operandOffset = operation.getOperandOffset(column);
-    if (action == OperationWriter.SET) {
-      output.writeBytes(
-          array, operandOffset, schema.skipCell(column, array, operandOffset) - operandOffset);
-      return true;
-    }
-    DataType type = schema.getType(column);
-    boolean isNull = before.isNull(column);
-    try {
-      Cells.writeSum(
-          type,
-          isNull ? ZERO_CELL : before.getArray(column),
-          isNull ? 0 : before.getCellOffset(column),
-          array,
-          operandOffset,
-          output);
-    } catch (ArithmeticException e) {
-      throw new IllegalArgumentException(
-          "adding "
-              + Cells.read(type, array, operandOffset)
-              + " to column '"
-              + schema.getColumn(column).name()
-              + "' causes an overflow of "
-              + type,
-          e);
-    }
-    return true;
-  }
-
-  private static boolean copyCell(RowReader source, int column, ByteWriter output) {
-    if (source.isNull(column)) {
-      return false;
-    }
-    source.copyCell(column, output);
-    return true;
+    before.wrapKey(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    before.wrapValue(current.array, current.valueOffset);
+    return operation.testConditions(before, current.version);
   }
 }
