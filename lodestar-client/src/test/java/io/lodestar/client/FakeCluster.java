@@ -12,6 +12,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
@@ -315,7 +316,12 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
 
     private ByteWriter serveDataFrame(byte[] frame) {
       var response = new ByteWriter();
-      response.writeByte(frame[0] == FrameType.PING ? FrameType.PONG : FrameType.RESPONSE);
+      response.writeByte(FrameType.RESPONSE);
+      if (frame[0] == FrameType.PING) {
+        for (RequestKind kind : RequestKind.values()) {
+          Responses.writeCredit(response, kind, Long.MAX_VALUE, new long[0]);
+        }
+      }
       int writeCount = 0;
       for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
         if (frame[0] == FrameType.WRITE) {

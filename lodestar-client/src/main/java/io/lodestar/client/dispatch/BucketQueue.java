@@ -6,6 +6,7 @@ import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,15 @@ abstract class BucketQueue {
   /** Returns whether a request is unsent and the window has space for it. */
   abstract boolean canSend();
 
-  /** Encodes requests into {@code frames} until its current frame is full or none can be sent. */
-  abstract void encodeRequests(ShardLink target, RequestFrames frames);
+  abstract RequestKind getKind();
+
+  /**
+   * Returns the cost of the unsent requests, counting no further one once it is {@code maxBytes}.
+   */
+  abstract int countUnsentCost(int maxBytes);
+
+  /** Encodes requests until the frame is full, the credit is spent or none can be sent. */
+  abstract void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames);
 
   /** Prepares to send again after a failure, starting with a small window. */
   abstract void rewind();
@@ -87,11 +95,16 @@ abstract class BucketQueue {
     }
   }
 
+  /** Like {@link #countUnsentCost(int)}, but 0 if nothing would be sent to {@code target}. */
+  final int countUnsentCost(ShardLink target, int maxBytes) {
+    return enqueuedOnLink && target.equals(link) && canSend() ? countUnsentCost(maxBytes) : 0;
+  }
+
   /** Called by a link that this queue asked; the queue may have moved to another since. */
-  final void sendRequests(ShardLink target, RequestFrames frames) {
+  final void sendRequests(ShardLink target, LinkCredit credit, RequestFrames frames) {
     if (enqueuedOnLink && target.equals(link)) {
       enqueuedOnLink = false;
-      encodeRequests(target, frames);
+      encodeRequests(target, credit, frames);
       requestSend();
     }
   }

@@ -4,6 +4,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.row.RowReader;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ public final class KeyLookup extends Lookup {
   public KeyLookup(TableContext table, byte[] key, LookupCallback callback) {
     super(table, key);
     this.callback = callback;
+  }
+
+  @Override
+  int getCreditCost() {
+    return CreditRequest.getKeyLookupCost(payload);
   }
 
   @Override

@@ -29,5 +29,7 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
     return isFirst;
   }
 
+  abstract int getCreditCost();
+
   abstract void encode(ByteWriter frame, long tag, long groupId, int schemaId);
 }

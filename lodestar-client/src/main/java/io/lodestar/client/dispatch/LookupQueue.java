@@ -3,9 +3,11 @@ package io.lodestar.client.dispatch;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowReader;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 
 /** The unsent lookups of one bucket. A sent lookup belongs to its link until it is answered. */
@@ -46,15 +48,32 @@ final class LookupQueue extends BucketQueue {
   }
 
   @Override
-  void encodeRequests(ShardLink target, RequestFrames frames) {
+  RequestKind getKind() {
+    return RequestKind.LOOKUP;
+  }
+
+  @Override
+  int countUnsentCost(int maxBytes) {
+    int cost = 0;
+    for (Iterator<Lookup> lookups = unsent.iterator(); cost < maxBytes && lookups.hasNext(); ) {
+      cost += lookups.next().getCreditCost();
+    }
+    return cost;
+  }
+
+  @Override
+  void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames) {
     int schemaId = leaderSchemaId != 0 ? leaderSchemaId : table.getInfo().schema().getId();
-    while (canSend() && frames.hasLookupSpace()) {
+    while (canSend()
+        && frames.hasSpace(RequestKind.LOOKUP)
+        && credit.canSpend(unsent.getFirst().getCreditCost())) {
       Lookup lookup = unsent.removeFirst();
       if (lookup.completed) {
         dispatcher.release(lookup);
         continue;
       }
       inFlightCount++;
+      credit.spend(lookup.getCreditCost());
       lookup.queue = this;
       lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, schemaId);
       frames.recordLookup();

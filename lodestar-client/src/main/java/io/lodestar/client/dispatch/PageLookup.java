@@ -7,6 +7,7 @@ import io.lodestar.client.RowPage;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowReader;
@@ -26,6 +27,11 @@ public final class PageLookup extends Lookup {
     super(table, bucketKey);
     this.afterKey = afterKey;
     this.future = future;
+  }
+
+  @Override
+  int getCreditCost() {
+    return CreditRequest.getPageLookupCost(payload, afterKey);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lodestar.client.dispatch;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.runtime.Connection;
 
 /** The write frame and the lookup frame that a link is filling. All links of a client share it. */
@@ -35,12 +36,10 @@ final class RequestFrames {
         && writeFrame.getLength() + runBytes < TARGET_FRAME_BYTES;
   }
 
-  boolean hasLookupSpace() {
-    return lookupCount < maxRowCount && lookupFrame.getLength() < TARGET_FRAME_BYTES;
-  }
-
-  boolean isFull() {
-    return !hasWriteSpace(0, 0) || !hasLookupSpace();
+  boolean hasSpace(RequestKind kind) {
+    return kind == RequestKind.WRITE
+        ? hasWriteSpace(0, 0)
+        : lookupCount < maxRowCount && lookupFrame.getLength() < TARGET_FRAME_BYTES;
   }
 
   void recordWrites(int count) {

@@ -1,6 +1,7 @@
 package io.lodestar.client.dispatch;
 
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.runtime.LatencyEstimate;
@@ -33,6 +34,7 @@ final class ResponseHandler implements Responses.Handler {
   private int sampledWriteCount;
 
   private long sampleStartNanos;
+  private int ticksWithoutResult;
 
   ResponseHandler(Dispatcher dispatcher, ShardLink link) {
     this.dispatcher = dispatcher;
@@ -76,7 +78,13 @@ final class ResponseHandler implements Responses.Handler {
     }
   }
 
-  void failExpiredLookups(long nowNanos) {
+  int getTicksWithoutResult() {
+    return ticksWithoutResult;
+  }
+
+  /** Fails the lookups that have expired. */
+  void tick(long nowNanos) {
+    ticksWithoutResult = Math.min(ticksWithoutResult + 1, Short.MAX_VALUE);
     retriedLookups.values().removeIf(lookup -> lookup.completed);
     for (Lookup expired : lookups.removeIf(lookup -> lookup.isExpired(nowNanos)).values()) {
       expired.getQueue().failInFlight(expired, expired.getQueue().newTimeoutException());
@@ -87,6 +95,7 @@ final class ResponseHandler implements Responses.Handler {
   public void onWriteResult(
       long tag, long sequence, WriteStatus status, long offset, String error) {
     awaitedWriteCount--;
+    ticksWithoutResult = 0;
     if (--sampledWriteCount == 0) {
       writeLatency.addSample(dispatcher.getLoop().getNanoTime() - sampleStartNanos);
     }
@@ -135,6 +144,11 @@ final class ResponseHandler implements Responses.Handler {
     } else if (retriedLookups.remove(tag) instanceof PageLookup lookup) {
       lookup.getQueue().deliverPage(lookup, rows, hasMore);
     }
+  }
+
+  @Override
+  public void onCredit(RequestKind kind, long limitBytes, long[] fullGroupIds) {
+    link.handleCredit(kind, limitBytes, fullGroupIds);
   }
 
   @Override

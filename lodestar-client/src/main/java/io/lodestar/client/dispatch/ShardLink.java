@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.routing.ShardAddress;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ final class ShardLink implements ConnectionListener {
   private final EventLoop loop;
   private final ShardAddress address;
   private final ResponseHandler responses;
-  private final ArrayDeque<BucketQueue> sendableQueues = new ArrayDeque<>();
+  private final LinkCredit lookupCredit = new LinkCredit(this, RequestKind.LOOKUP);
+  private final LinkCredit writeCredit = new LinkCredit(this, RequestKind.WRITE);
   private final long coalescingNanos;
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
@@ -94,9 +95,20 @@ final class ShardLink implements ConnectionListener {
     return responses.registerLookup(lookup);
   }
 
+  int getTicksWithoutResult() {
+    return responses.getTicksWithoutResult();
+  }
+
+  void handleCredit(RequestKind kind, long limitBytes, long[] fullGroupIds) {
+    if (getCredit(kind).handleAnnouncement(limitBytes, fullGroupIds)) {
+      requestFlush();
+    }
+  }
+
   void enqueue(BucketQueue queue) {
-    sendableQueues.addLast(queue);
-    if (flushRequested || state != State.READY) {
+    LinkCredit credit = getCredit(queue.getKind());
+    credit.addQueue(queue);
+    if (flushRequested || state != State.READY || !credit.isFlushNeeded()) {
       return;
     }
     if (queue instanceof WriteQueue && responses.isAwaitingWrites()) {
@@ -114,7 +126,7 @@ final class ShardLink implements ConnectionListener {
 
   /** Called every {@link Dispatcher#TICK_NANOS} while the client has requests. */
   void tick(long nowNanos, boolean inUse) {
-    responses.failExpiredLookups(nowNanos);
+    responses.tick(nowNanos);
     if (connection == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
       silentTickCount = 0;
     } else if (++silentTickCount == PING_TICK_COUNT) {
@@ -175,6 +187,10 @@ final class ShardLink implements ConnectionListener {
     return address.toString();
   }
 
+  private LinkCredit getCredit(RequestKind kind) {
+    return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
+  }
+
   /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
   private long getCoalescingNanos() {
     return coalescingNanos == 0
@@ -187,7 +203,8 @@ final class ShardLink implements ConnectionListener {
   private void fail(State newState, String reason) {
     state = newState;
     failureReason = reason;
-    sendableQueues.clear();
+    lookupCredit.reset(connection != null);
+    writeCredit.reset(connection != null);
     responses.abandonRequests(connection != null);
     dispatcher.handleLinkFailure(this, reason);
   }
@@ -209,12 +226,13 @@ final class ShardLink implements ConnectionListener {
     flushRequested = true;
     RequestFrames frames = dispatcher.getFrames();
     while (state == State.READY
-        && !sendableQueues.isEmpty()
+        && (lookupCredit.isFlushNeeded() || writeCredit.isFlushNeeded())
         && requireNonNull(connection).isWritable()) {
-      while (!sendableQueues.isEmpty() && !frames.isFull()) {
-        sendableQueues.removeFirst().sendRequests(this, frames);
-      }
+      lookupCredit.encodeRequests(frames);
+      writeCredit.encodeRequests(frames);
       int writeCount = frames.send(connection);
+      lookupCredit.requestCreditIfExhausted(connection);
+      writeCredit.requestCreditIfExhausted(connection);
       if (writeCount > 0) {
         responses.recordSentWrites(writeCount);
         lastWriteNanos = loop.getNanoTime();

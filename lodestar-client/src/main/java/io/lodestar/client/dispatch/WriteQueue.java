@@ -6,7 +6,9 @@ import com.google.common.hash.Hashing;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import java.nio.charset.StandardCharsets;
@@ -94,20 +96,40 @@ final class WriteQueue extends BucketQueue {
   }
 
   @Override
-  void encodeRequests(ShardLink target, RequestFrames frames) {
+  RequestKind getKind() {
+    return RequestKind.WRITE;
+  }
+
+  @Override
+  int countUnsentCost(int maxBytes) {
+    int cost = CreditRequest.OVERHEAD_BYTES;
+    long sequence = sendSequence;
+    do {
+      cost += getWrite(sequence++).getEncodedLength();
+    } while (cost < maxBytes && sequence < tailSequence);
+    return cost;
+  }
+
+  @Override
+  void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames) {
     long firstSequence = sendSequence;
     int count = 0;
     int byteCount = 0;
     while (canSend() && frames.hasWriteSpace(count, byteCount)) {
-      WriteRequest write = getWrite(sendSequence++);
+      WriteRequest write = getWrite(sendSequence);
+      if (!credit.canSpend(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
+        break;
+      }
+      sendSequence++;
       write.openTransmissionCount++;
       inFlightBytes += write.getCost();
-      byteCount += write.payload.length;
+      byteCount += write.getEncodedLength();
       count++;
     }
     if (count == 0) {
       return;
     }
+    credit.spend(CreditRequest.OVERHEAD_BYTES + byteCount);
     ByteWriter frame = frames.getWriteFrame();
     WriteRequestWriter.writeRunHeader(
         frame,
@@ -194,7 +216,11 @@ final class WriteQueue extends BucketQueue {
       }
       requestSend();
     }
-    if (link != null && hasInFlightRequests() && ++stalledTickCount >= STALL_TICK_COUNT) {
+    // A shard that commits other writes is busy, and a second transmission would only add to that.
+    if (link != null
+        && hasInFlightRequests()
+        && ++stalledTickCount >= STALL_TICK_COUNT
+        && link.getTicksWithoutResult() >= STALL_TICK_COUNT) {
       handleLinkFailure(link, "the writes are not being committed");
     }
   }

@@ -5,6 +5,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
@@ -38,6 +39,11 @@ public final class WriteRequest extends Request {
             ? WriteFingerprints.NONE
             : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation);
     this.callback = callback;
+  }
+
+  /** Returns the bytes that this write adds to a run. */
+  int getEncodedLength() {
+    return Bytes.getVarIntLength(payload.length) + payload.length;
   }
 
   void complete(WriteStatus status, long offset, String error) {

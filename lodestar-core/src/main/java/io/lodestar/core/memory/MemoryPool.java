@@ -11,8 +11,11 @@ public enum MemoryPool {
   // Arguments: the class; the reservation and the maximum in percent of the budget; the minimum of
   // one account and the maximum of the pool in MiB.
   BLOCK_INDEXES(MemoryClass.BLOCK_INDEXES, 0, 25, 0, Integer.MAX_VALUE),
-  /** Accepted writes that are not answered yet. */
-  WRITES(MemoryClass.REQUESTS, 4, 4, 4, 192),
+  /**
+   * Accepted writes that are not answered yet. An account has space for a stalled bucket and the
+   * largest batch.
+   */
+  WRITES(MemoryClass.REQUESTS, 4, 4, 12, 192),
   /** A leader's changes that are not applied yet, since a small write can change a large row. */
   UNAPPLIED_CHANGES(MemoryClass.REQUESTS, 4, 4, 8, 256),
   /** Rows that were read from disk for writes that are not evaluated yet. */

@@ -23,6 +23,9 @@ public final class FrameType {
   /** The results of writes and lookups. See {@link Responses}. */
   public static final int RESPONSE = 20;
 
+  /** See {@link CreditRequest}. */
+  public static final int CREDIT_REQUEST = 21;
+
   // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
 
   public static final int STREAM_SUBSCRIBE = 32;

@@ -25,7 +25,7 @@ public enum Refusal {
    */
   NOT_READY(3),
 
-  /** A queue, the session table or the disk is full. Retry after a backoff. */
+  /** The session table or the disk is full, or the request had no credit. Retry after a backoff. */
   OVERLOADED(4),
 
   /** An earlier write of the session is missing. Resend from the confirmed sequence. */

@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,7 +18,10 @@ import java.util.List;
  * NO_ROW
  * PAGE            byte hasMore, varint count, count × (varlong version, sized key, sized value)
  * LOOKUP_REFUSAL  byte refusal, varlong detail, string
+ * CREDIT          varlong limitBytes, varint count, count × varlong groupId
  * </pre>
+ *
+ * The tag of {@code CREDIT} is a {@link RequestKind}.
  */
 public final class Responses {
   private static final int WRITE_RESULT = 1;
@@ -26,6 +30,7 @@ public final class Responses {
   private static final int NO_ROW = 4;
   private static final int PAGE = 5;
   private static final int LOOKUP_REFUSAL = 6;
+  private static final int CREDIT = 7;
 
   /** An encoded row and the offset of the change that last wrote it. */
   public record VersionedRow(byte[] key, byte[] value, long version) {}
@@ -49,6 +54,12 @@ public final class Responses {
     void onPage(long tag, List<VersionedRow> rows, boolean hasMore);
 
     void onLookupRefusal(long tag, Refusal refusal, long detail, String message);
+
+    /**
+     * Replaces the limit of {@link CreditRequest}, possibly by a lower one, and the buckets to
+     * which the client must send nothing.
+     */
+    void onCredit(RequestKind kind, long limitBytes, long[] fullGroupIds);
   }
 
   private Responses() {}
@@ -102,6 +113,16 @@ public final class Responses {
     writeRefusal(frame, refusal, detail, message);
   }
 
+  public static void writeCredit(
+      ByteWriter frame, RequestKind kind, long limitBytes, long[] fullGroupIds) {
+    writeHeader(frame, CREDIT, kind.ordinal());
+    frame.writeVarLong(limitBytes);
+    frame.writeVarInt(fullGroupIds.length);
+    for (long groupId : fullGroupIds) {
+      frame.writeVarLong(groupId);
+    }
+  }
+
   /** Passes each response of {@code frame}, which starts with its type byte, to {@code handler}. */
   public static void read(byte[] frame, Handler handler) {
     ByteReader input = new ByteReader(frame, 1, frame.length - 1);
@@ -143,6 +164,12 @@ public final class Responses {
         case LOOKUP_REFUSAL ->
             handler.onLookupRefusal(
                 tag, Refusal.fromCode(input.readByte()), input.readVarLong(), input.readString());
+        case CREDIT -> {
+          long limitBytes = input.readVarLong();
+          long[] fullGroupIds = new long[input.readCount()];
+          Arrays.setAll(fullGroupIds, index -> input.readVarLong());
+          handler.onCredit(RequestKind.fromCode(tag), limitBytes, fullGroupIds);
+        }
         default -> throw new MalformedDataException("unknown response kind " + kind);
       }
     }

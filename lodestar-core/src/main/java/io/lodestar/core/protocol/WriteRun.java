@@ -68,6 +68,11 @@ public record WriteRun(
     return firstSequence + count;
   }
 
+  /** Returns the credit that this run takes. See {@link CreditRequest}. */
+  public int getCost() {
+    return operationsLength + CreditRequest.OVERHEAD_BYTES;
+  }
+
   public boolean hasIdempotencyKey() {
     return fingerprint != WriteFingerprints.NONE;
   }

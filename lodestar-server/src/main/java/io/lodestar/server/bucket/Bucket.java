@@ -5,7 +5,6 @@ import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
-import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.ReadListener;
@@ -165,16 +164,11 @@ public final class Bucket implements StateMachine, Changelog {
 
   public void submitWrites(Responder responder, WriteRun run) {
     if (leader == null) {
-      Responses.writeWriteRefusal(
-          responder.getFrame(),
-          run,
-          Refusal.NOT_LEADER,
-          replica.getLeaderId(),
-          "this replica does not lead the bucket");
+      responder.refuseRun(
+          run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
     } else if (!isReady()
         || Schema.extractColumnCount(run.schemaId()) > table.schema().getColumnCount()) {
-      Responses.writeWriteRefusal(
-          responder.getFrame(),
+      responder.refuseRun(
           run,
           Refusal.NOT_READY,
           0,
@@ -182,17 +176,17 @@ public final class Bucket implements StateMachine, Changelog {
               ? "the leader does not have the added column yet"
               : "the leader's index is catching up");
     } else if (!table.schema().hasPrefix(run.schemaId())) {
-      Responses.writeWriteRefusal(
-          responder.getFrame(), run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
+      responder.refuseRun(run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
       leader.submit(responder, run);
     }
   }
 
   /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
-  public void submitLookup(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey) {
+  public void submitLookup(
+      Responder responder, long tag, byte[] key, byte @Nullable [] afterKey, int cost) {
     lookupCount++;
-    lookups.submit(responder, tag, key, afterKey);
+    lookups.submit(responder, tag, key, afterKey, cost);
   }
 
   /** Returns a counter of the bucket's changes and of this replica's lookups. */

@@ -17,8 +17,6 @@ public record BucketContext(
     ChangelogListener listener,
     IndexRecovery indexRecovery,
     HistoryFence historyFence,
-    RequestBudget writeBudget,
-    RequestBudget lookupBudget,
     EvaluationMemory evaluationMemory,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,

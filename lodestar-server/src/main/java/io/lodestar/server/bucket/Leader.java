@@ -27,7 +27,6 @@ final class Leader {
    */
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
-  private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
   /** A run between its arrival and its response. */
@@ -82,7 +81,7 @@ final class Leader {
       }
       context.writeMetrics().finishRequest(startNanos, run.count());
       sessions.release(run, requireNonNull(session));
-      context.writeBudget().release(run.operationsLength());
+      responder.finishRun(run);
     }
 
     @Override
@@ -94,8 +93,7 @@ final class Leader {
     }
 
     void refuse(Refusal refusal, long detail, String message) {
-      Responses.writeWriteRefusal(responder.getFrame(), run, refusal, detail, message);
-      context.writeBudget().release(run.operationsLength());
+      responder.refuseRun(run, refusal, detail, message);
     }
   }
 
@@ -116,7 +114,6 @@ final class Leader {
   private final ByteReader input = new ByteReader();
   private Evaluator evaluator;
   private int loggedColumnCount;
-  private long queuedBytes;
   private long unappliedBytes;
   private long lastExpiryNanos;
   private EventLoop.@Nullable Timer lostSessionTimer;
@@ -155,16 +152,11 @@ final class Leader {
   }
 
   void submit(Responder responder, WriteRun run) {
-    if (queuedBytes >= MAX_QUEUED_BYTES
-        || !context.writeBudget().tryAcquire(run.operationsLength())) {
-      Responses.writeWriteRefusal(
-          responder.getFrame(), run, Refusal.OVERLOADED, 0, "too many writes are waiting");
-      return;
-    }
+
     PendingRun pending = new PendingRun(responder, run);
     queue.addLast(pending);
     prefetchQueue.addLast(pending);
-    queuedBytes += run.operationsLength();
+
     drainQueue();
   }
 
@@ -238,7 +230,6 @@ final class Leader {
         proposer.awaitEntry(head);
       }
       queue.removeFirst();
-      queuedBytes -= head.run.operationsLength();
       if (!prefetchQueue.isEmpty() && prefetchQueue.getFirst().equals(head)) {
         prefetchQueue.removeFirst();
       }

@@ -31,26 +31,17 @@ final class Lookups {
     final Responder responder;
     final long tag;
     final long hash;
-    private final int byteCount;
+    private final int cost;
     private final long startNanos = context.lookupMetrics().startRequest();
 
-    Lookup(Responder responder, long tag, long hash, int byteCount) {
+    Lookup(Responder responder, long tag, long hash, int cost) {
       this.responder = responder;
       this.tag = tag;
       this.hash = hash;
-      this.byteCount = byteCount;
+      this.cost = cost;
     }
 
     abstract void readIndex();
-
-    final void start() {
-      if (context.lookupBudget().tryAcquire(byteCount)) {
-        replica.confirmLeadership(this);
-      } else {
-        Responses.writeLookupRefusal(
-            responder.getFrame(), tag, Refusal.OVERLOADED, 0, "too many lookups are waiting");
-      }
-    }
 
     @Override
     public final void onConfirmed(long readIndex) {
@@ -82,7 +73,7 @@ final class Lookups {
     /** Ends the lookup, and returns the frame for its response. */
     final ByteWriter finish() {
       context.lookupMetrics().finishRequest(startNanos, 1);
-      context.lookupBudget().release(byteCount);
+      responder.finishLookup(replica.getGroupId(), cost);
       return responder.getFrame();
     }
 
@@ -100,8 +91,8 @@ final class Lookups {
   private final class KeyLookup extends Lookup implements BucketIndex.ReadCallback {
     private final byte[] key;
 
-    KeyLookup(Responder responder, long tag, long hash, byte[] key) {
-      super(responder, tag, hash, key.length);
+    KeyLookup(Responder responder, long tag, long hash, byte[] key, int cost) {
+      super(responder, tag, hash, cost);
       this.key = key;
     }
 
@@ -148,9 +139,9 @@ final class Lookups {
     private final byte[] prefix;
     private final byte[] afterKey;
 
-    PrefixLookup(Responder responder, long tag, long hash, byte[] prefix, byte[] afterKey) {
-      // A page is rarely full, so it is charged a fraction of its limit.
-      super(responder, tag, hash, prefix.length + afterKey.length + PAGE_BYTES / 64);
+    PrefixLookup(
+        Responder responder, long tag, long hash, byte[] prefix, byte[] afterKey, int cost) {
+      super(responder, tag, hash, cost);
       this.prefix = prefix;
       this.afterKey = afterKey;
     }
@@ -215,7 +206,7 @@ final class Lookups {
   }
 
   /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
-  void submit(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey) {
+  void submit(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey, int cost) {
     Schema schema = table.schema();
     long hash;
     try {
@@ -230,14 +221,15 @@ final class Lookups {
     } catch (IllegalArgumentException | MalformedDataException e) {
       Responses.writeLookupRefusal(
           responder.getFrame(), tag, Refusal.INVALID, 0, String.valueOf(e.getMessage()));
+      responder.finishLookup(replica.getGroupId(), cost);
       return;
     }
     if (afterKey == null) {
       // A disk read then overlaps the confirmation of leadership.
       index.preload(key, hash);
-      new KeyLookup(responder, tag, hash, key).start();
+      replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost));
     } else {
-      new PrefixLookup(responder, tag, hash, key, afterKey).start();
+      replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, afterKey, cost));
     }
   }
 }

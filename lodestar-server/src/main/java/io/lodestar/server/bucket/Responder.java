@@ -1,6 +1,9 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteRun;
 
 /** The way back to the client that sent a request. */
 public interface Responder {
@@ -14,6 +17,18 @@ public interface Responder {
    * Like {@link #getFrame}, but the frame may wait for the results of the shard's other buckets.
    */
   ByteWriter getResultFrame();
+
+  /** Frees the credit of a run that a bucket was given. Called once, with its last response. */
+  void finishRun(WriteRun run);
+
+  /** Like {@link #finishRun}, for a lookup. */
+  void finishLookup(long groupId, int cost);
+
+  /** Refuses and finishes a run. */
+  default void refuseRun(WriteRun run, Refusal refusal, long detail, String message) {
+    Responses.writeWriteRefusal(getFrame(), run, refusal, detail, message);
+    finishRun(run);
+  }
 
   /** Returns whether the client has too many unread responses to be sent a row now. */
   boolean isCongested();

@@ -50,7 +50,7 @@ final class NodeMetrics {
         "lookup", "Lookups answered or refused by this node's leaders.", ShardSample::lookups);
     addCounter(
         "overload_refusals",
-        "Write requests refused for a full WAL or a replication backlog.",
+        "Requests refused for a full WAL or a lack of credit.",
         ShardSample::overloadRefusalCount);
     addCounter(
         "elections",

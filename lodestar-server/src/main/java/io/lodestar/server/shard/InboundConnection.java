@@ -1,6 +1,7 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -15,9 +16,10 @@ final class InboundConnection implements ConnectionListener {
   private static final byte[] PONG_FRAME = {FrameType.PONG};
 
   private final Shard shard;
-  private final RequestDispatcher dispatcher;
+
   private final Map<Integer, FrameHandler> handlers;
-  private final ResponseBuffer responses;
+  private final RequestDispatcher dispatcher;
+  private final ClientEndpoint client;
   private @Nullable ConnectionListener peer;
 
   InboundConnection(
@@ -26,9 +28,10 @@ final class InboundConnection implements ConnectionListener {
       Map<Integer, FrameHandler> handlers,
       Connection connection) {
     this.shard = shard;
-    this.dispatcher = dispatcher;
+
     this.handlers = handlers;
-    responses = new ResponseBuffer(shard.getLoop(), shard.getReplicaHost(), connection);
+    this.dispatcher = dispatcher;
+    client = dispatcher.openEndpoint(connection);
   }
 
   @Override
@@ -48,11 +51,13 @@ final class InboundConnection implements ConnectionListener {
     switch (type) {
       case FrameType.PING -> {
         if (connection.isWritable()) {
+          client.offerCredit();
           connection.send(PONG_FRAME, 0, PONG_FRAME.length);
         }
       }
-      case FrameType.WRITE -> dispatcher.dispatchWrites(connection.getCaller(), responses, frame);
-      case FrameType.LOOKUP -> dispatcher.dispatchLookups(connection.getCaller(), responses, frame);
+      case FrameType.WRITE -> dispatcher.dispatchWrites(client, frame);
+      case FrameType.LOOKUP -> dispatcher.dispatchLookups(client, frame);
+      case FrameType.CREDIT_REQUEST -> client.requestCredit(CreditRequest.read(frame));
       case FrameType.RPC_REQUEST -> shard.getRpcServer().onFrame(connection, frame);
       default -> {
         FrameHandler handler = handlers.get(type);
@@ -69,7 +74,7 @@ final class InboundConnection implements ConnectionListener {
     if (peer != null) {
       peer.onWritable(connection);
     } else {
-      responses.onWritable();
+      client.onWritable();
       handlers.values().stream().distinct().forEach(handler -> handler.onWritable(connection));
     }
   }
@@ -79,7 +84,7 @@ final class InboundConnection implements ConnectionListener {
     if (peer != null) {
       peer.onClose(connection, cause);
     }
-    responses.onClose();
+    client.onClose();
     handlers.values().stream().distinct().forEach(handler -> handler.onClose(connection));
   }
 }

@@ -2,10 +2,16 @@ package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.LookupRequests;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Caller;
@@ -22,23 +28,37 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes write and lookup frames, checks permissions and shard-wide limits, and passes each
- * request to its bucket.
+ * Decodes write and lookup frames, checks permissions and credit, and passes each request to its
+ * bucket.
  */
 final class RequestDispatcher {
-  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+  private static final String NO_CREDIT_MESSAGE = "the connection has no credit for the request";
   private static final String UNKNOWN_BUCKET_MESSAGE = "this shard has no replica of the bucket";
 
   private final LongFunction<@Nullable Bucket> buckets;
   private final Wal wal;
   private final ReplicaHost host;
   private final ByteReader input = new ByteReader();
-  private final WriteBacklog backlog;
+  private final EventLoop loop;
+  private final CreditPool writeCredit;
+  private final CreditPool lookupCredit;
+  private final WriteScheduler scheduler;
   private long overloadRefusalCount;
 
   RequestDispatcher(
-      WriteBacklog backlog, LongFunction<@Nullable Bucket> buckets, Wal wal, ReplicaHost host) {
-    this.backlog = backlog;
+      EventLoop loop,
+      MemoryBudget memory,
+      int shardCount,
+      LongFunction<@Nullable Bucket> buckets,
+      Wal wal,
+      ReplicaHost host) {
+    this.loop = loop;
+    writeCredit =
+        new CreditPool(loop, RequestKind.WRITE, memory.openAccount(MemoryPool.WRITES, shardCount));
+    lookupCredit =
+        new CreditPool(
+            loop, RequestKind.LOOKUP, memory.openAccount(MemoryPool.LOOKUPS, shardCount));
+    scheduler = new WriteScheduler(loop, host::getBacklogBytes);
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;
@@ -48,17 +68,39 @@ final class RequestDispatcher {
     return overloadRefusalCount;
   }
 
-  void dispatchWrites(Caller caller, Responder responder, byte[] frame) {
+  long getUsedBytes() {
+    return writeCredit.getUsedBytes() + lookupCredit.getUsedBytes();
+  }
+
+  ClientEndpoint openEndpoint(Connection connection) {
+    return new ClientEndpoint(
+        loop, host, connection, writeCredit, lookupCredit, scheduler, this::submitRuns);
+  }
+
+  void dispatchWrites(ClientEndpoint client, byte[] frame) {
     // The whole frame is decoded first, so a malformed one has no effect.
     List<WriteRun> runs = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
       runs.add(WriteRun.read(input));
     }
-    backlog.addFrame(frame.length, () -> submitRuns(caller, responder, runs));
+    runs.removeIf(run -> !chargeOrRefuse(client, run));
+    if (!runs.isEmpty()) {
+      client.scheduleRuns(runs);
+    }
   }
 
-  private void submitRuns(Caller caller, Responder responder, List<WriteRun> runs) {
+  private boolean chargeOrRefuse(ClientEndpoint client, WriteRun run) {
+    if (client.tryCharge(RequestKind.WRITE, run.groupId(), run.getCost())) {
+      return true;
+    }
+    overloadRefusalCount++;
+    Responses.writeWriteRefusal(client.getFrame(), run, Refusal.OVERLOADED, 0, NO_CREDIT_MESSAGE);
+    return false;
+  }
+
+  private void submitRuns(ClientEndpoint client, List<WriteRun> runs) {
+    Caller caller = client.getCaller();
     @Nullable Bucket[] targets = new Bucket[runs.size()];
     Arrays.setAll(targets, index -> buckets.apply(runs.get(index).groupId()));
     // Cache misses overlap only within a short loop.
@@ -74,30 +116,33 @@ final class RequestDispatcher {
         bucket.announceWrites(runs.get(index));
       }
     }
-    String overload = describeOverload();
+    boolean isWalFull = wal.isFull();
     for (int index = 0; index < targets.length; index++) {
       WriteRun run = runs.get(index);
       Bucket bucket = targets[index];
       if (bucket == null) {
-        Responses.writeWriteRefusal(
-            responder.getFrame(), run, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
+        client.refuseRun(run, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
       } else if (!caller.hasPermission(Permission.WRITE, bucket.getTable().name())) {
-        Responses.writeWriteRefusal(
-            responder.getFrame(),
+        client.refuseRun(
             run,
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.WRITE, bucket.getTable().name()));
-      } else if (overload != null && bucket.isLeader()) {
+      } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
-        Responses.writeWriteRefusal(responder.getFrame(), run, Refusal.OVERLOADED, 0, overload);
+        client.refuseRun(
+            run,
+            Refusal.OVERLOADED,
+            0,
+            "the write-ahead log has reached wal.max-size, or its disk is full");
       } else {
-        bucket.submitWrites(responder, run);
+        bucket.submitWrites(client, run);
       }
     }
   }
 
-  void dispatchLookups(Caller caller, Responder responder, byte[] frame) {
+  void dispatchLookups(ClientEndpoint client, byte[] frame) {
+    Caller caller = client.getCaller();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
       int kind = input.readByte();
@@ -105,25 +150,38 @@ final class RequestDispatcher {
         throw new MalformedDataException("unknown lookup kind " + kind);
       }
       long tag = input.readVarLong();
-      Bucket bucket = buckets.apply(input.readVarLong());
+      long groupId = input.readVarLong();
       int schemaId = input.readVarInt();
       byte[] key = input.readSizedBytes();
       byte[] afterKey = kind == LookupRequests.PREFIX ? input.readSizedBytes() : null;
+      int cost =
+          afterKey == null
+              ? CreditRequest.getKeyLookupCost(key)
+              : CreditRequest.getPageLookupCost(key, afterKey);
+      if (!client.tryCharge(RequestKind.LOOKUP, groupId, cost)) {
+        overloadRefusalCount++;
+        Responses.writeLookupRefusal(
+            client.getFrame(), tag, Refusal.OVERLOADED, 0, NO_CREDIT_MESSAGE);
+        continue;
+      }
+      Bucket bucket = buckets.apply(groupId);
       if (bucket == null) {
         Responses.writeLookupRefusal(
-            responder.getFrame(), tag, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
+            client.getFrame(), tag, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
       } else if (!caller.hasPermission(Permission.READ, bucket.getTable().name())) {
         Responses.writeLookupRefusal(
-            responder.getFrame(),
+            client.getFrame(),
             tag,
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.READ, bucket.getTable().name()));
       } else if (schemaId != bucket.getTable().schema().getId()) {
-        refuseSchema(responder, tag, bucket.getTable().schema(), schemaId);
+        refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
       } else {
-        bucket.submitLookup(responder, tag, key, afterKey);
+        bucket.submitLookup(client, tag, key, afterKey, cost);
+        continue;
       }
+      client.finishLookup(groupId, cost);
     }
   }
 
@@ -144,12 +202,5 @@ final class RequestDispatcher {
             .collect(Collectors.joining(", "));
     Responses.writeLookupRefusal(
         responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
-  }
-
-  private @Nullable String describeOverload() {
-    if (wal.isFull()) {
-      return "the write-ahead log has reached wal.max-size, or its disk is full";
-    }
-    return host.getBacklogBytes() > MAX_BACKLOG_BYTES ? "replication or the index is behind" : null;
   }
 }

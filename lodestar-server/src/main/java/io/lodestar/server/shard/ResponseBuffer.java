@@ -4,10 +4,10 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.bucket.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Collects the responses to one connection, and sends them as one frame per loop iteration.
@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * cause it (journal/packet-rate.md). A client that waits for each result is never delayed, since
  * its write takes that long.
  */
-final class ResponseBuffer implements Responder {
+final class ResponseBuffer {
   private static final int TARGET_FRAME_BYTES = 128 << 10;
   private static final int MAX_RETAINED_CAPACITY = 32 << 10;
 
@@ -29,6 +29,7 @@ final class ResponseBuffer implements Responder {
   private final EventLoop loop;
   private final ReplicaHost host;
   private final Connection connection;
+  private final Consumer<ByteWriter> trailerWriter;
   private final ByteWriter frame = new ByteWriter();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Runnable flushTask = this::runScheduledFlush;
@@ -39,24 +40,29 @@ final class ResponseBuffer implements Responder {
   private boolean readingPaused;
   private boolean closed;
 
-  ResponseBuffer(EventLoop loop, ReplicaHost host, Connection connection) {
+  /** {@code trailerWriter} may append to each frame just before it is sent. */
+  ResponseBuffer(
+      EventLoop loop, ReplicaHost host, Connection connection, Consumer<ByteWriter> trailerWriter) {
+    this.trailerWriter = trailerWriter;
     this.host = host;
     this.loop = loop;
     this.connection = connection;
     lastSendNanos = loop.getNanoTime() - MAX_RESULT_INTERVAL_NANOS;
   }
 
-  @Override
-  public ByteWriter getFrame() {
+  ByteWriter getFrame() {
+    requestFlush();
+    return openFrame();
+  }
+
+  void requestFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
       loop.execute(flushTask);
     }
-    return openFrame();
   }
 
-  @Override
-  public ByteWriter getResultFrame() {
+  ByteWriter getResultFrame() {
     if (!resultFlushScheduled) {
       resultFlushScheduled = true;
       loop.execute(() -> host.runAfterApplying(resultFlushTask));
@@ -64,13 +70,11 @@ final class ResponseBuffer implements Responder {
     return openFrame();
   }
 
-  @Override
-  public boolean isCongested() {
+  boolean isCongested() {
     return !closed && !connection.isWritable();
   }
 
-  @Override
-  public void runWhenDrained(Runnable task) {
+  void runWhenDrained(Runnable task) {
     deferredTasks.addLast(task);
   }
 
@@ -115,8 +119,12 @@ final class ResponseBuffer implements Responder {
     flush();
   }
 
-  private void flush() {
-    if (frame.getLength() > 0) {
+  void flush() {
+    if (frame.getLength() == 0) {
+      frame.writeByte(FrameType.RESPONSE);
+    }
+    trailerWriter.accept(frame);
+    if (frame.getLength() > 1) {
       connection.send(frame);
       lastSendNanos = loop.getNanoTime();
     }

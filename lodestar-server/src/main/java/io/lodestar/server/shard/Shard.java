@@ -7,9 +7,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
-import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
-import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -27,7 +25,6 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
-import io.lodestar.server.bucket.RequestBudget;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.RaftPlacements;
@@ -96,7 +93,7 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
-    MemoryAccount writeMemory = memory.openAccount(MemoryPool.WRITES, self.shardCount());
+
     context =
         new BucketContext(
             loop,
@@ -105,18 +102,13 @@ public final class Shard {
             listeners,
             indexRecovery,
             historyFence,
-            new RequestBudget(writeMemory),
-            new RequestBudget(memory.openAccount(MemoryPool.LOOKUPS, self.shardCount())),
             new EvaluationMemory(loop, memory, self.shardCount()),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            new WriteBacklog(loop, writeMemory.getLimitBytes() / 8),
-            this::findUndroppedBucket,
-            wal,
-            host);
+            loop, memory, self.shardCount(), this::findUndroppedBucket, wal, host);
     retention = new LogRetention(loop, wal, index, buckets.values(), options);
   }
 
@@ -153,7 +145,12 @@ public final class Shard {
     return context.lookupMetrics();
   }
 
-  /** Returns how many write requests were refused for a full WAL or a replication backlog. */
+  /** Returns the cost of the requests that have been received and not answered. */
+  public long getRequestBytes() {
+    return dispatcher.getUsedBytes();
+  }
+
+  /** Returns how many requests were refused for a full WAL or a lack of credit. */
   public long getOverloadRefusalCount() {
     return dispatcher.getOverloadRefusalCount();
   }

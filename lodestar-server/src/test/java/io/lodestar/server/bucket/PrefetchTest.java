@@ -7,7 +7,6 @@ import com.google.common.reflect.Reflection;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.memory.MemoryBudget;
-import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteRun;
@@ -65,8 +64,6 @@ class PrefetchTest {
             createStub(ChangelogListener.class),
             createStub(IndexRecovery.class),
             createStub(HistoryFence.class),
-            new RequestBudget(memory.openAccount(MemoryPool.WRITES, 1)),
-            new RequestBudget(memory.openAccount(MemoryPool.LOOKUPS, 1)),
             new EvaluationMemory(loop, memory, 1),
             new RequestMetrics(loop),
             new RequestMetrics(loop),

@@ -71,7 +71,7 @@ class ResponseBufferTest {
               }
               return roundTrip.toNanos();
             });
-    return new ResponseBuffer(loop, host, new RecordingConnection());
+    return new ResponseBuffer(loop, host, new RecordingConnection(), _ -> {});
   }
 
   private final class RecordingConnection extends DiscardingConnection {

@@ -13,6 +13,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.RangeSource;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
+import io.lodestar.server.shard.Shard;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
 import java.io.UncheckedIOException;
@@ -164,6 +165,15 @@ public final class SimulatedCluster {
       }
       simulation.runFor(POLL_INTERVAL);
     }
+  }
+
+  /** Returns the cost of the requests that running nodes have received and not answered. */
+  public long countRequestBytes() {
+    return nodes.stream()
+        .filter(SimulatedNode::isRunning)
+        .flatMap(node -> node.getNode().getShards().stream())
+        .mapToLong(Shard::getRequestBytes)
+        .sum();
   }
 
   public void awaitHealthy() {

@@ -239,6 +239,8 @@ public final class Workload {
     // Followers learn the last commit index with the next tick.
     simulation.runFor(Duration.ofMillis(300));
     new IndexChecker(cluster, getTable(), lastChanges).checkReplicas(endOffsets);
+    cluster.pollUntil(
+        "every request has released its credit", () -> cluster.countRequestBytes() == 0);
   }
 
   private @Nullable Table ignoreTimeout(Throwable failure) {

@@ -1,0 +1,16 @@
+package io.lodestar.core.protocol;
+
+import io.lodestar.core.bytes.MalformedDataException;
+
+/** The kinds of requests that have separate credit. The ordinal is the code on the wire. */
+public enum RequestKind {
+  LOOKUP,
+  WRITE;
+
+  public static RequestKind fromCode(long code) {
+    if (code != 0 && code != 1) {
+      throw new MalformedDataException("unknown request kind " + code);
+    }
+    return code == 0 ? LOOKUP : WRITE;
+  }
+}

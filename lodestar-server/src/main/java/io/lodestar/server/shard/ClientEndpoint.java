@@ -1,0 +1,121 @@
+package io.lodestar.server.shard;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Caller;
+import io.lodestar.server.bucket.Responder;
+import io.lodestar.server.replication.ReplicaHost;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** A shard's state for the requests of one connection: credit, waiting writes and responses. */
+final class ClientEndpoint implements Responder {
+  private final Caller caller;
+  private final CreditPool writePool;
+  private final CreditPool lookupPool;
+  private final WriteScheduler scheduler;
+  private final ResponseBuffer responses;
+  private final CreditPool.Account writeCredit;
+  private final CreditPool.Account lookupCredit;
+  private final WriteScheduler.Source writes;
+
+  ClientEndpoint(
+      EventLoop loop,
+      ReplicaHost host,
+      Connection connection,
+      CreditPool writePool,
+      CreditPool lookupPool,
+      WriteScheduler scheduler,
+      BiConsumer<ClientEndpoint, List<WriteRun>> evaluator) {
+    this.writePool = writePool;
+    this.lookupPool = lookupPool;
+    this.scheduler = scheduler;
+    caller = connection.getCaller();
+    responses = new ResponseBuffer(loop, host, connection, this::writeAnnouncements);
+    writeCredit = writePool.openAccount(responses::requestFlush);
+    lookupCredit = lookupPool.openAccount(responses::requestFlush);
+    writes = scheduler.openSource(runs -> evaluator.accept(this, runs));
+  }
+
+  Caller getCaller() {
+    return caller;
+  }
+
+  /** Sends credit in advance, so that the first requests of a connection wait for none. */
+  void offerCredit() {
+    writeCredit.offerAdvance();
+    lookupCredit.offerAdvance();
+    responses.flush();
+  }
+
+  void requestCredit(CreditRequest request) {
+    getAccount(request.kind()).requestCredit(request);
+  }
+
+  boolean tryCharge(RequestKind kind, long groupId, int cost) {
+    return getAccount(kind).tryCharge(groupId, cost);
+  }
+
+  /** Queues runs that have been charged for their evaluation. */
+  void scheduleRuns(List<WriteRun> runs) {
+    int cost = 0;
+    for (WriteRun run : runs) {
+      cost += run.getCost();
+    }
+    writes.addFrame(runs, cost);
+  }
+
+  void onWritable() {
+    responses.onWritable();
+  }
+
+  void onClose() {
+    writeCredit.close();
+    lookupCredit.close();
+    responses.onClose();
+  }
+
+  @Override
+  public ByteWriter getFrame() {
+    return responses.getFrame();
+  }
+
+  @Override
+  public ByteWriter getResultFrame() {
+    return responses.getResultFrame();
+  }
+
+  @Override
+  public void finishRun(WriteRun run) {
+    writePool.release(run.groupId(), run.getCost());
+    scheduler.finishRun(run);
+  }
+
+  @Override
+  public void finishLookup(long groupId, int cost) {
+    lookupPool.release(groupId, cost);
+  }
+
+  @Override
+  public boolean isCongested() {
+    return responses.isCongested();
+  }
+
+  @Override
+  public void runWhenDrained(Runnable task) {
+    responses.runWhenDrained(task);
+  }
+
+  private CreditPool.Account getAccount(RequestKind kind) {
+    return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
+  }
+
+  private void writeAnnouncements(ByteWriter frame) {
+    writeCredit.writeAnnouncement(frame);
+    lookupCredit.writeAnnouncement(frame);
+  }
+}

@@ -1,0 +1,148 @@
+package io.lodestar.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.replication.SlicedTask;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the write frames that a shard has received are evaluated: in slices, so that lookups
+ * overtake them; in fair order among connections; and only while few bytes are between evaluation
+ * and result. Replication is first in, first out, so a queue there would delay every client alike.
+ * See journal/admission.md.
+ */
+final class WriteScheduler {
+  /** Enough for several rounds of replication in progress at a shard's highest rate. */
+  static final long WINDOW_BYTES = 3 << 20;
+
+  /** A slow bucket takes no more of the window than this. */
+  private static final long MAX_BUCKET_SHARE_BYTES = WINDOW_BYTES / 4;
+
+  /** The window does not bound entries, since a small write can change a large row. */
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  /** A bucket without a result for one to two intervals is stalled, and leaves the window. */
+  private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Frame(List<WriteRun> runs, int cost) {}
+
+  /** The frames of one connection, in the order of their arrival. */
+  final class Source extends FairQueue.Flow {
+    private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
+    private final Consumer<List<WriteRun>> evaluator;
+
+    private Source(Consumer<List<WriteRun>> evaluator) {
+      this.evaluator = evaluator;
+    }
+
+    /** Each of {@code runs} must reach {@link #finishRun} after its evaluation has begun. */
+    void addFrame(List<WriteRun> runs, int cost) {
+      frames.addLast(new Frame(runs, cost));
+      if (frames.size() == 1) {
+        sources.add(this, cost);
+      }
+      task.request();
+    }
+  }
+
+  /** The runs of one bucket that are between evaluation and result. */
+  private static final class BucketLoad {
+    long byteCount;
+    boolean progressed = true;
+    boolean stalled;
+
+    long getShareBytes() {
+      return stalled ? 0 : Math.min(byteCount, MAX_BUCKET_SHARE_BYTES);
+    }
+  }
+
+  private final EventLoop loop;
+  private final LongSupplier backlogBytes;
+  private final SlicedTask task;
+  private final FairQueue<Source> sources = new FairQueue<>();
+  private final Long2ObjectOpenHashMap<BucketLoad> loads = new Long2ObjectOpenHashMap<>();
+
+  /** The sum of the buckets' shares. */
+  private long windowUsedBytes;
+
+  private boolean stallCheckScheduled;
+
+  /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
+  WriteScheduler(EventLoop loop, LongSupplier backlogBytes) {
+    this.loop = loop;
+    this.backlogBytes = backlogBytes;
+    task = new SlicedTask(loop, this::evaluateNextFrame);
+  }
+
+  Source openSource(Consumer<List<WriteRun>> evaluator) {
+    return new Source(evaluator);
+  }
+
+  void finishRun(WriteRun run) {
+    BucketLoad load = requireNonNull(loads.get(run.groupId()));
+    windowUsedBytes -= load.getShareBytes();
+    load.byteCount -= run.getCost();
+    load.progressed = true;
+    load.stalled = false;
+    windowUsedBytes += load.getShareBytes();
+    if (canEvaluate()) {
+      task.request();
+    }
+  }
+
+  private boolean canEvaluate() {
+    return !sources.isEmpty()
+        && windowUsedBytes < WINDOW_BYTES
+        && backlogBytes.getAsLong() <= MAX_BACKLOG_BYTES;
+  }
+
+  private boolean evaluateNextFrame() {
+    scheduleStallCheck();
+    if (!canEvaluate()) {
+      return false;
+    }
+    Source source = sources.remove();
+    Frame frame = source.frames.removeFirst();
+    if (!source.frames.isEmpty()) {
+      sources.add(source, source.frames.getFirst().cost());
+    }
+    for (WriteRun run : frame.runs()) {
+      BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
+      windowUsedBytes -= load.getShareBytes();
+      load.progressed |= load.byteCount == 0;
+      load.byteCount += run.getCost();
+      windowUsedBytes += load.getShareBytes();
+    }
+    source.evaluator.accept(frame.runs());
+    return canEvaluate();
+  }
+
+  private void scheduleStallCheck() {
+    if (!stallCheckScheduled) {
+      stallCheckScheduled = true;
+      loop.schedule(STALL_INTERVAL_NANOS, this::checkStalls);
+    }
+  }
+
+  private void checkStalls() {
+    stallCheckScheduled = false;
+    loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
+    for (BucketLoad load : loads.values()) {
+      if (!load.progressed) {
+        windowUsedBytes -= load.getShareBytes();
+        load.stalled = true;
+      }
+      load.progressed = false;
+    }
+    if (!sources.isEmpty() || !loads.isEmpty()) {
+      task.request();
+    }
+  }
+}
