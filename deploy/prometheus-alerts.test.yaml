@@ -16,6 +16,16 @@ tests:
       - {series: lodestar_wal_full, values: 0x20 1x20}
       - {series: lodestar_disk_free_bytes, values: 50x20 10x20}
       - {series: lodestar_disk_total_bytes, values: 100x41}
+      - {series: 'lodestar_audit_different{instance="node2",table="stock",bucket="7"}', values: 0x20 1x20}
+      - {series: 'lodestar_audit_different{instance="node3",table="stock",bucket="7"}', values: 0x41}
+      - {series: 'lodestar_audit_consecutive_failures{table="stock",bucket="7"}', values: 3x20 4x20}
+      - {series: lodestar_audit_age_seconds, values: 1300000x20 2700000x20}
+    alert_rule_test:
+      - eval_time: 21m
+        alertname: LodestarAuditDifference
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: node2, table: stock, bucket: "7"}
+            exp_annotations: {summary: The index of bucket 7 of table stock on node2 differs from history.}
     promql_expr_test:
       - {eval_time: 20m, expr: ALERTS, exp_samples: []}
       - eval_time: 40m
@@ -31,3 +41,6 @@ tests:
           - {labels: '{alertname="LodestarClockUnverified"}', value: 1}
           - {labels: '{alertname="LodestarWalFull"}', value: 1}
           - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}
+          - {labels: '{alertname="LodestarAuditDifference"}', value: 1}
+          - {labels: '{alertname="LodestarAuditFailing"}', value: 1}
+          - {labels: '{alertname="LodestarAuditOverdue"}', value: 1}

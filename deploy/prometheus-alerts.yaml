@@ -70,3 +70,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: LodestarAuditDifference
+        expr: lodestar_audit_different > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The index of bucket {{ $labels.bucket }} of table {{ $labels.table }} on {{ $labels.instance }} differs from history."
+
+      - alert: LodestarAuditFailing
+        expr: lodestar_audit_consecutive_failures >= 4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed {{ $value }} times to audit bucket {{ $labels.bucket }} of table {{ $labels.table }}."
+
+      - alert: LodestarAuditOverdue
+        expr: lodestar_audit_age_seconds > 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} has not agreed with history for {{ $value | humanizeDuration }}."

@@ -3,6 +3,8 @@ package io.lodestar.cli.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.routing.ClientContext;
@@ -33,14 +35,19 @@ import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexFactory;
 import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +63,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code lodestar audit} on real processes, with rows planted in their files. */
+/** Runs {@code lodestar audit} and the continuous audit, with rows planted in the nodes' files. */
 final class AuditIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -68,7 +75,10 @@ final class AuditIT {
   static void startCluster() {
     cluster =
         ProcessCluster.start(
-            directory, ProcessCluster.createTestSpec(3).withSetting("wal.retained-size", "0"));
+            directory,
+            ProcessCluster.createTestSpec(3)
+                .withSetting("wal.retained-size", "0")
+                .withSetting("audit.interval", "500ms"));
     client = Lodestar.connectToCluster(cluster.getServers());
   }
 
@@ -123,10 +133,15 @@ final class AuditIT {
           "node 3 has rebuilt its indexes", TIMEOUT, () -> isComplete(runAudit("live")));
       assertThat(Files.readString(cluster.getNode(3).getLogFile()))
           .contains("was filled from cold history");
+      waitUntilReplicasAgree("live", 4);
     } finally {
       isWriting.set(false);
     }
     load.get();
+    for (LocalNode node : cluster.getNodes()) {
+      assertThat(Files.readAllLines(node.getLogFile()))
+          .noneMatch(line -> line.contains("lodestar audit live"));
+    }
   }
 
   @Test
@@ -151,6 +166,25 @@ final class AuditIT {
     assertThat(lines.getFirst().get("node").asInt()).isEqualTo(2);
     assertThat(describeKeys(lines.getFirst()))
         .containsExactlyInAnyOrder("999999 unexpected_row", "7 different_row", "8 missing_row");
+
+    Polling.waitUntil(
+        "node 2 reports the difference",
+        TIMEOUT,
+        () -> fetchMetric(2, "different", "indexed").equals(List.of(1.0)));
+    assertThat(fetchMetric(1, "different", "indexed")).containsExactly(0.0);
+    assertThat(fetchMetric(3, "different", "indexed")).containsExactly(0.0);
+    assertThat(Files.readString(cluster.getNode(2).getLogFile()))
+        .contains("'lodestar audit indexed --bucket 0 --from-newest-base' names the keys");
+
+    // The runbook's repair.
+    cluster.stopNode(2);
+    for (int shard = 0; shard < 2; shard++) {
+      MoreFiles.deleteRecursively(
+          cluster.getNode(2).getDataDirectory().resolve("shard-" + shard + "/index"),
+          RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    cluster.startAll();
+    waitUntilReplicasAgree("indexed", 1);
   }
 
   @Test
@@ -181,6 +215,12 @@ final class AuditIT {
               line.get("view").asText().equals("history")
                   ? List.of("0 missing_row", "555 unexpected_row")
                   : List.of("0 unexpected_row", "555 missing_row"));
+    }
+    for (LocalNode node : cluster.getNodes()) {
+      Polling.waitUntil(
+          "node " + node.getId() + " reports the difference",
+          TIMEOUT,
+          () -> fetchMetric(node.getId(), "different", "tiered").equals(List.of(1.0)));
     }
   }
 
@@ -321,6 +361,35 @@ final class AuditIT {
                     .mapToLong(line -> line.path("end_offset").asLong())
                     .sum()
                 == changeCount);
+  }
+
+  private static void waitUntilReplicasAgree(String table, int bucketCount) {
+    double startSeconds = Instant.now().toEpochMilli() / 1e3;
+    for (LocalNode node : cluster.getNodes()) {
+      Polling.waitUntil(
+          "the replicas of node " + node.getId() + " agree with history",
+          TIMEOUT,
+          () ->
+              fetchMetric(node.getId(), "agreement_timestamp_seconds", table).stream()
+                      .filter(seconds -> seconds > startSeconds)
+                      .count()
+                  == bucketCount);
+      assertThat(fetchMetric(node.getId(), "different", table)).containsOnly(0.0);
+    }
+  }
+
+  /** Returns the values of {@code lodestar_audit_NAME} for a node's replicas of {@code table}. */
+  private static List<Double> fetchMetric(int nodeId, String name, String table) {
+    URI uri = URI.create("http://" + cluster.getNode(nodeId).getHttpAddress() + "/metrics");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.sendAsync(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofLines())
+          .join()
+          .body()
+          .filter(line -> line.startsWith("lodestar_audit_" + name + "{"))
+          .filter(line -> line.contains("table=\"" + table + "\""))
+          .map(line -> Double.valueOf(line.substring(line.indexOf(' '))))
+          .toList();
+    }
   }
 
   private static boolean isComplete(CliRun audit) {

@@ -9,6 +9,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.concurrent.Futures;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ public final class AuditRpcs {
 
   static final RpcMethod<DigestRequest, IndexDigest> DIGEST_INDEX =
       RpcMethod.of("audit.digestIndex", DigestRequest.class, IndexDigest.class, Permission.NODE);
+
+  static final RpcMethod<AgreementRequest, AgreementResponse> GET_AGREEMENT =
+      RpcMethod.of(
+          "audit.getAgreement", AgreementRequest.class, AgreementResponse.class, Permission.NODE);
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(12);
   private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -85,6 +90,10 @@ public final class AuditRpcs {
   record DigestRequest(long groupId, KeySample sample) {}
 
   record IndexDigest(int epoch, long endOffset, Digest digest) {}
+
+  record AgreementRequest(int formatVersion, UUID tableUuid, long groupId) {}
+
+  record AgreementResponse(ReplicaAudit.@Nullable Agreement agreement) {}
 
   private AuditRpcs() {}
 

@@ -8,6 +8,7 @@ import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.RowCursor;
 import io.lodestar.storage.index.IndexRow;
 import io.lodestar.storage.index.RowBatch;
@@ -24,6 +25,9 @@ final class DigestBuilder {
   private static final long MAX_LISTED_LENGTH = 20 << 20;
   private static final int LISTED_ROW_OVERHEAD = 100;
 
+  /** Makes the hashed length of short rows reflect their CPU time. */
+  private static final int HASHED_ROW_OVERHEAD = 32;
+
   private final Schema schema;
   private final KeySample sample;
   private final RowReader row;
@@ -34,6 +38,7 @@ final class DigestBuilder {
       new Long2ObjectLinkedOpenHashMap<>();
   private long listedLength;
   private long rowCount;
+  private long hashedLength;
 
   /** {@code schema} must be at least as new as every row. */
   DigestBuilder(Schema schema, KeySample sample) {
@@ -65,6 +70,19 @@ final class DigestBuilder {
     return true;
   }
 
+  /** Applies about {@code maxCount} changes, and returns whether {@code changes} may have more. */
+  boolean applyChanges(ChangelogReader changes, int maxCount) throws IOException {
+    for (long count = 0; count < maxCount; ) {
+      ChangeBatch batch = changes.readBatch();
+      if (batch == null) {
+        return false;
+      }
+      applyChanges(batch);
+      count += batch.getEndOffset() - batch.baseOffset();
+    }
+    return true;
+  }
+
   void applyChanges(ChangeBatch batch) {
     change.wrap(batch);
     while (change.next()) {
@@ -83,6 +101,13 @@ final class DigestBuilder {
             change.getArray(), change.getKeyOffset(), change.getKeyLength(), change.getOffset(), 1);
       }
     }
+  }
+
+  /** Returns the length of the rows and images that were hashed since the last call. */
+  long takeHashedLength() {
+    long length = hashedLength;
+    hashedLength = 0;
+    return length;
   }
 
   Digest build() {
@@ -108,6 +133,7 @@ final class DigestBuilder {
     long rowHash = Schema.hashKey(canonicalRow.getArray(), 0, canonicalRow.getLength());
     cellSums[cell] += count * rowHash;
     rowCount += count;
+    hashedLength += canonicalRow.getLength() + HASHED_ROW_OVERHEAD;
     if (sample.listsRows()) {
       listRow(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength), version, rowHash, count);
     }

@@ -1,6 +1,7 @@
 package io.lodestar.server.audit;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.plan.RangeIndex;
@@ -11,22 +12,43 @@ import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;
 import io.lodestar.storage.index.RowBatch;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 
 /** Computes the digests of one local replica's three views. Hashing runs off the event loop. */
 final class Digester {
   private static final int INDEX_BATCH_LENGTH = 512 << 10;
   private static final int HISTORY_BATCH_ROW_COUNT = 8192;
 
+  private interface BatchHasher<R> {
+    /** Returns whether {@code reader} may have more. */
+    boolean hashBatch(R reader) throws IOException;
+  }
+
   private final ColdHistory history;
   private final Changelog changelog;
   private final KeySample sample;
+  private final LongFunction<CompletableFuture<?>> throttle;
 
+  /** Creates a digester that runs at full speed. */
   Digester(ColdHistory history, Changelog changelog, KeySample sample) {
+    this(history, changelog, sample, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
+  }
+
+  /** {@code throttle} gets the hashed length of each batch, and may delay or fail the next. */
+  Digester(
+      ColdHistory history,
+      Changelog changelog,
+      KeySample sample,
+      LongFunction<CompletableFuture<?>> throttle) {
+    this.throttle = throttle;
     this.history = history;
     this.changelog = changelog;
     this.sample = sample;
@@ -42,7 +64,8 @@ final class Digester {
             hasMoreRows::get,
             () ->
                 readBatch(cursor, hasMoreRows)
-                    .thenCompose(rows -> runBlocking(() -> builder.addRows(rows))))
+                    .thenCompose(rows -> runBlocking(() -> builder.addRows(rows)))
+                    .thenCompose(_ -> throttle.apply(builder.takeHashedLength())))
         .whenComplete((_, _) -> cursor.close())
         .thenApply(_ -> builder.build());
   }
@@ -51,6 +74,18 @@ final class Digester {
   CompletableFuture<Digest> digestHistory(RangeIndex index, long endOffset) {
     DigestBuilder builder = createBuilder();
     return addHistoryRows(builder, index, endOffset).thenApply(_ -> builder.build());
+  }
+
+  /** Digests what the tiered changes {@code [startOffset, endOffset)} add and remove. */
+  CompletableFuture<Digest> digestColdChanges(long startOffset, long endOffset) {
+    DigestBuilder builder = createBuilder();
+    TableInfo table = changelog.getTable();
+    int bucket = changelog.getBucket();
+    return readHistory(
+            builder,
+            () -> history.reader().openChanges(table, bucket, startOffset, endOffset),
+            changes -> builder.applyChanges(changes, HISTORY_BATCH_ROW_COUNT))
+        .thenApply(_ -> builder.build());
   }
 
   /**
@@ -109,19 +144,28 @@ final class Digester {
     }
     Schema schema = changelog.getTable().schema();
     int bucket = changelog.getBucket();
+    return readHistory(
+        builder,
+        () -> index.openRows(schema, bucket, endOffset),
+        rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT));
+  }
+
+  private <R extends Closeable> CompletableFuture<Empty> readHistory(
+      DigestBuilder builder, Callable<R> opener, BatchHasher<R> hasher) {
     var hasMoreRows = new AtomicBoolean(true);
     return history
-        .callBlocking(() -> index.openRows(schema, bucket, endOffset))
+        .callBlocking(opener)
         .thenCompose(
-            rows ->
+            reader ->
                 Futures.repeatWhile(
                         history.loop(),
                         hasMoreRows::get,
                         () ->
                             history
-                                .callBlocking(() -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
-                                .thenAccept(hasMoreRows::set))
-                    .whenComplete((_, _) -> history.closeReader(rows)));
+                                .callBlocking(() -> hasher.hashBatch(reader))
+                                .thenAccept(hasMoreRows::set)
+                                .thenCompose(_ -> throttle.apply(builder.takeHashedLength())))
+                    .whenComplete((_, _) -> history.closeReader(reader)));
   }
 
   private CompletableFuture<Empty> runBlocking(Runnable task) {

@@ -300,6 +300,30 @@ public final class Settings {
           "256MiB",
           "The bytes per second with which a node fills its indexes, and with which it sends them to peers.");
 
+  // Audit
+
+  public static final Setting<Boolean> AUDIT_ENABLED =
+      define(
+          "audit.enabled",
+          SettingType.BOOLEAN,
+          "true",
+          "Whether the node continuously compares its replicas' indexes with history.");
+
+  public static final Setting<Duration> AUDIT_INTERVAL =
+      define(
+          "audit.interval",
+          ofDuration("100ms"),
+          "1d",
+          "The time between two audits of a replica, unless `audit.rate` makes a round take longer.");
+
+  public static final Setting<Long> AUDIT_RATE =
+      defineComputed(
+          "audit.rate",
+          ofSize("1KiB"),
+          "4MiB per core, at most 64MiB",
+          config -> Math.min(config.getMachine().coreCount(), 16) * (4L << 20),
+          "The uncompressed bytes per second that a node's continuous audit reads from its indexes and from history.");
+
   // History
 
   public static final Setting<String> BLOB_LOCATION =

@@ -7,6 +7,7 @@ import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.security.Grant;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
@@ -66,7 +67,11 @@ public final class Monitor {
 
   /** Starts to serve the rest. Call it on the control loop. */
   public void attachNode(
-      NodeContext node, Controller controller, HistoryService history, List<Shard> shards) {
+      NodeContext node,
+      Controller controller,
+      HistoryService history,
+      List<Shard> shards,
+      List<ContinuousAuditor> auditors) {
     sources =
         new Sources(node, controller, history, shards.stream().map(ShardSampler::new).toList());
     var page = new StatusPage(node, this::sampleShards);
@@ -90,6 +95,7 @@ public final class Monitor {
         .register(registry);
     ProcessMetrics.builder().register(registry);
     registry.register((MultiCollector) this::collectMetrics);
+    registry.register(new AuditMetrics(auditors));
     http.addHandler("/metrics", this::sendMetrics);
   }
 

@@ -14,6 +14,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.clock.ClockSynchronizer;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.concurrent.Futures;
@@ -127,6 +128,13 @@ public final class Node {
   /** Returns the shards, each of which may be used only on its loop; none before the start. */
   public List<Shard> getShards() {
     return Optional.ofNullable(member).map(Member::getShards).orElse(List.of());
+  }
+
+  /** Returns the continuous audit of each shard; none before the start. */
+  public List<ContinuousAuditor> getAuditors() {
+    return Optional.ofNullable(member)
+        .map(started -> started.getServices().getAuditors())
+        .orElse(List.of());
   }
 
   /** Returns the node's part of the controller, which may be used only on the control loop. */

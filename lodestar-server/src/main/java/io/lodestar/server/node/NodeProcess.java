@@ -85,7 +85,8 @@ final class NodeProcess implements NodeListener {
           node.findContext().orElseThrow(),
           node.findController().orElseThrow(),
           node.findHistory().orElseThrow(),
-          node.getShards());
+          node.getShards(),
+          node.getAuditors());
       node.addHttpHandlers(http);
       http.markStarted();
     }

@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.server.audit.AuditService;
+import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
@@ -11,6 +12,9 @@ import io.lodestar.server.stream.ReaderRegistry;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
 import io.lodestar.server.tiering.TieringService;
+import io.lodestar.storage.disk.Disk;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 
 /** Connects the services that are built on buckets: streams, tiering, history and rebuilds. */
@@ -21,10 +25,15 @@ final class Services {
   private final TieringService tiering;
   private final Executor rebuildExecutor;
   private final Executor auditExecutor;
+  private final Disk disk;
+
+  /** Each shard's loop adds its own. */
+  private final List<ContinuousAuditor> auditors = new CopyOnWriteArrayList<>();
 
   /** Runs on the control loop, before the controller's replica opens. */
   Services(NodeContext node, NodeResources resources, Controller controller) {
     this.node = node;
+    disk = resources.diskScheduler().getDisk();
     streams =
         new StreamService(
             node.environment(),
@@ -43,6 +52,10 @@ final class Services {
 
   HistoryService getHistory() {
     return history;
+  }
+
+  List<ContinuousAuditor> getAuditors() {
+    return List.copyOf(auditors);
   }
 
   /** Runs on the shard's loop, before any bucket opens. */
@@ -71,8 +84,11 @@ final class Services {
         .scheduleCheck();
     streams.attachShard(shard);
     rebuilds.attachShard(shard);
-    AuditService.attachShard(
-        node, shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()));
+    var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
+    AuditService.attachShard(node, shard, auditHistory);
+    var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);
+    auditor.start();
+    auditors.add(auditor);
     return shard;
   }
 

@@ -6,19 +6,19 @@ import io.lodestar.server.concurrent.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /** Limits the combined rate of the transfers on one event loop. */
-final class Throttle {
+public final class Throttle {
   private final EventLoop loop;
   private final double nanosPerByte;
   private long availableAtNanos;
 
-  Throttle(EventLoop loop, long bytesPerSecond) {
+  public Throttle(EventLoop loop, long bytesPerSecond) {
     this.loop = loop;
     nanosPerByte = 1e9 / bytesPerSecond;
     availableAtNanos = loop.getNanoTime();
   }
 
   /** Accounts for {@code byteCount}, and completes once the earlier bytes are within the rate. */
-  CompletableFuture<Empty> acquireBytes(long byteCount) {
+  public CompletableFuture<Empty> acquireBytes(long byteCount) {
     long now = loop.getNanoTime();
     long delayNanos = Math.max(0, availableAtNanos - now);
     availableAtNanos = now + delayNanos + (long) (byteCount * nanosPerByte);

@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.fault;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
+import io.lodestar.testkit.simulation.cluster.AuditChecker;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -79,6 +80,11 @@ public final class RandomRun {
             && (missesCreation
                 || hasFaultsDuringLoss
                 || (replicaCount == 3 && random.nextInt(10) == 0));
+    boolean auditsOften = seed % 3 != 0;
+    if (auditsOften) {
+      settings.put("audit.interval", AuditChecker.INTERVAL);
+      settings.put("audit.rate", seed % 3 == 1 ? "256KiB" : "64MiB");
+    }
     if (cutsLinks) {
       // At three rows per file, the heaviest load can exceed the throughput of tiering.
       settings.replace("tiering.size", "4KiB", "32KiB");
@@ -115,6 +121,7 @@ public final class RandomRun {
         kinds);
 
     var cluster = new SimulatedCluster(simulation, nodeCount, settings);
+    var audits = new AuditChecker(cluster);
     var loss = new MajorityLoss(cluster, hasFaultsDuringLoss);
     Workload workload;
     if (missesCreation) {
@@ -156,6 +163,9 @@ public final class RandomRun {
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       nameReuse.ifPresent(NameReuse::verify);
+      if (auditsOften) {
+        audits.verifyAndStop();
+      }
     } catch (RuntimeException | AssertionError e) {
       logger.info("Replicas at the failure:{}", cluster.describeReplicas());
       throw e;
