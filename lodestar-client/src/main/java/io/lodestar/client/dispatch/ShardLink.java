@@ -51,6 +51,7 @@ final class ShardLink implements ConnectionListener {
   private final LinkCredit writeCredit = new LinkCredit(this, RequestKind.WRITE);
   private final long coalescingNanos;
   private State state = State.DISCONNECTED;
+  private @Nullable NodeChannel channel;
   private @Nullable Connection connection;
   private String failureReason = "";
   private long reconnectNanos;
@@ -85,7 +86,8 @@ final class ShardLink implements ConnectionListener {
     if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
       state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
       silentTickCount = 0;
-      connection = dispatcher.getNetwork().connect(loop, address.address(), address.shard(), this);
+      channel = dispatcher.getChannel(address);
+      connection = channel.openShard(address.shard(), this);
       connection.send(PING, 0, PING.length);
     }
   }
@@ -239,5 +241,14 @@ final class ShardLink implements ConnectionListener {
       }
     }
     flushRequested = false;
+    if (channel != null) {
+      channel.flushWaitingWrites();
+    }
+  }
+
+  void flushIfCoalescing() {
+    if (coalescingTimer != null) {
+      flush();
+    }
   }
 }
