@@ -1,14 +1,11 @@
 package io.lodestar.client.dispatch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.ShardAddress;
 import io.lodestar.client.routing.TableContext;
-import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -37,7 +34,6 @@ public final class Dispatcher {
   private final RequestFrames frames;
   private final Map<TableContext, TableQueues> tables = new LinkedHashMap<>();
   private final Map<ShardAddress, ShardLink> links = new LinkedHashMap<>();
-  private final Map<Address, NodeChannel> channels = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<WriteQueue> writeQueues = new Long2ObjectOpenHashMap<>();
 
   /** The queues that have had a request since the last tick. */
@@ -107,14 +103,6 @@ public final class Dispatcher {
 
   ShardLink getLink(ShardAddress address) {
     return links.computeIfAbsent(address, unused -> new ShardLink(this, address));
-  }
-
-  NodeChannel getChannel(ShardAddress address) {
-    return requireNonNull(
-        channels.compute(
-            address.address(),
-            (key, channel) ->
-                channel == null || channel.isClosed() ? new NodeChannel(this, address) : channel));
   }
 
   WriteQueue newWriteQueue(WriteRequest first) {

@@ -51,7 +51,6 @@ final class ShardLink implements ConnectionListener {
   private final LinkCredit writeCredit = new LinkCredit(this, RequestKind.WRITE);
   private final long coalescingNanos;
   private State state = State.DISCONNECTED;
-  private @Nullable NodeChannel channel;
   private @Nullable Connection connection;
   private String failureReason = "";
   private long reconnectNanos;
@@ -86,8 +85,7 @@ final class ShardLink implements ConnectionListener {
     if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
       state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
       silentTickCount = 0;
-      channel = dispatcher.getChannel(address);
-      connection = channel.openShard(address.shard(), this);
+      connection = dispatcher.getNetwork().connect(loop, address.address(), address.shard(), this);
       connection.send(PING, 0, PING.length);
     }
   }
@@ -241,14 +239,5 @@ final class ShardLink implements ConnectionListener {
       }
     }
     flushRequested = false;
-    if (channel != null) {
-      channel.flushWaitingWrites();
-    }
-  }
-
-  void flushIfCoalescing() {
-    if (coalescingTimer != null) {
-      flush();
-    }
   }
 }

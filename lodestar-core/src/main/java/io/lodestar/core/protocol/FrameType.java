@@ -26,9 +26,6 @@ public final class FrameType {
   /** See {@link CreditRequest}. */
   public static final int CREDIT_REQUEST = 21;
 
-  /** See {@link ShardFrames}. */
-  public static final int SHARD_FRAME = 22;
-
   // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
 
   public static final int STREAM_SUBSCRIBE = 32;

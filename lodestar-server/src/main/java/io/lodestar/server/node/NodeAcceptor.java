@@ -8,7 +8,6 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
-import io.lodestar.server.shard.NodeConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns a node's inbound connections to its shards, stream loops and control loop. */
@@ -48,7 +47,7 @@ final class NodeAcceptor implements Network.Acceptor {
     }
     return endpoint < 0
         ? requireNonNull(member).getServices().getStreams().accept(endpoint, connection)
-        : new NodeConnection(requireNonNull(member).getShards(), endpoint, connection);
+        : requireNonNull(member).getShards().get(endpoint).accept(connection);
   }
 
   /** Carries calls or, if its first frame says so, the replication of the controller. */

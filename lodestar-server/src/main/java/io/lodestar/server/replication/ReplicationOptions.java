@@ -31,7 +31,7 @@ public record ReplicationOptions(
           50_000_000,
           8_000_000,
           1_000_000,
-          Long.getLong("lodestar.confirmation-nanos", 500_000),
+          500_000,
           30,
           64 << 20,
           LeaseMode.OFF,

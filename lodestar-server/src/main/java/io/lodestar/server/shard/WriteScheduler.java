@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
  */
 final class WriteScheduler {
   /** Enough for several rounds of replication in progress at a shard's highest rate. */
-  static final long WINDOW_BYTES = Long.getLong("lodestar.window", 3 << 20);
+  static final long WINDOW_BYTES = 3 << 20;
 
   /** A slow bucket takes no more of the window than this. */
   private static final long MAX_BUCKET_SHARE_BYTES = WINDOW_BYTES / 4;
