@@ -14,9 +14,6 @@ final class Leader {
   /** How long a handover waits for the last entries to commit, so that they are answered here. */
   private static final int HANDOVER_COMMIT_TICKS = 2;
 
-  /** Equally fast disks overtake each other too, but not this often during one sync. */
-  private static final int OUTPACED_TICKS = 4;
-
   private final ReplicaState state;
   private final Replicator replicator;
   private final long termStartIndex;
@@ -131,12 +128,6 @@ final class Leader {
   /** Returns true while something is left to do. */
   boolean tick() {
     boolean active = replicator.tick();
-    for (Progress follower : replicator.getFollowers()) {
-      if (follower.matchIndex > Math.max(follower.previousMatchIndex, state.durableIndex)) {
-        follower.aheadTicks++;
-      }
-      follower.previousMatchIndex = follower.matchIndex;
-    }
     boolean hasQuorum =
         replicator.getQuorumValue(
                 1, follower -> follower.unreachableTicks == 0 && !follower.awaitingRecovery ? 1 : 0)
@@ -160,19 +151,7 @@ final class Leader {
   }
 
   void onSyncCompleted() {
-    for (Progress follower : replicator.getFollowers()) {
-      follower.aheadTicks = 0;
-    }
     advanceCommitIndex();
-  }
-
-  boolean isDiskOutpaced() {
-    for (Progress follower : replicator.getFollowers()) {
-      if (follower.aheadTicks >= OUTPACED_TICKS) {
-        return true;
-      }
-    }
-    return false;
   }
 
   boolean hasLostQuorum() {

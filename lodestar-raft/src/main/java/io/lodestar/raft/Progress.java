@@ -34,12 +34,6 @@ final class Progress {
   /** The last round in which the follower confirmed this leader. */
   long confirmedRound;
 
-  /** {@link #matchIndex} at the previous tick. */
-  long previousMatchIndex;
-
-  /** The ticks since the leader's last sync in which this follower synced entries ahead of it. */
-  int aheadTicks;
-
   int silentTicks;
   int unreachableTicks;
 

@@ -273,12 +273,6 @@ public final class RaftReplica {
     recovery.clearMarkIfCaughtUp();
   }
 
-  /** Returns true if a follower has completed several syncs since this leader completed one. */
-  public boolean isDiskOutpaced() {
-    Leader leader = roles.getLeader();
-    return leader != null && leader.isDiskOutpaced();
-  }
-
   /** Returns, once, the durable snapshot that must replace the state machine's state. */
   public @Nullable Snapshot takeSnapshot() {
     if (!state.snapshotPending || state.durableIndex < state.log.getStartIndex()) {

@@ -3,17 +3,13 @@ package io.lodestar.server.bucket;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteStatus;
-import io.lodestar.core.row.Cells;
-import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
-import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -162,7 +162,12 @@ final class ImageWriter {
 
   /** Adds the old cell of {@code slot}, unless the new one, which ends at the offset, equals it. */
   private void addUndoCell(
-      RowImage before, int slot, byte[] newArray, int endOffset, int undoOffset, ByteWriter output) {
+      RowImage before,
+      int slot,
+      byte[] newArray,
+      int endOffset,
+      int undoOffset,
+      ByteWriter output) {
     int oldOffset = oldOffsets[slot];
     int oldLength = getOldLength(slot);
     if (!Arrays.equals(

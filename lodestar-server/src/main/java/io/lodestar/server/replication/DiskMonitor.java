@@ -1,35 +1,59 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.storage.wal.SpacePressure;
 import io.lodestar.storage.wal.Wal;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides from the WAL's syncs and free space whether this shard should lead. */
+/**
+ * Decides from the WAL's syncs and free space whether this shard should lead. A disk is slow only
+ * in comparison with those of its peers, since a handover gains nothing otherwise.
+ */
 final class DiskMonitor {
   private static final Logger logger = LoggerFactory.getLogger(DiskMonitor.class);
 
   /** Leadership stays away for this many stall timeouts after a slow sync has ended. */
   private static final int PENALTY_TIMEOUTS = 4;
 
-  /** A sync that takes a tenth of the stall timeout shows that the disk has not recovered. */
-  private static final int SLOW_SYNC_DIVISOR = 10;
+  /** A write waits for up to two syncs, so shorter ones keep it within a latency of 20 ms. */
+  private static final long MIN_SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
-  /** Slow syncs extend a penalty for this many stall timeouts; all disks may be that slow. */
-  private static final int EXTENSION_TIMEOUTS = 400;
+  /** A sync is slow if it takes this many times as long as those of most peers. */
+  private static final int SLOWDOWN_FACTOR = 4;
 
-  /** One such sync may be a spike, which has passed by the time of a handover. */
-  private static final int MAX_OUTPACED_SYNCS = 3;
+  /** Syncs must be slow for this fraction of the stall timeout, since a spike soon passes. */
+  private static final double SLOW_FRACTION = 2.0 / 3;
+
+  /** The weight that earlier syncs keep in the mean after each tick. */
+  private static final double DECAY_FACTOR = 0.8;
+
+  /** A sync in progress counts from this many ticks on; a shorter wait may be the loop's. */
+  private static final int MIN_PENDING_TICKS = 4;
+
+  private record PeerReport(long syncNanos, long tickCount) {}
 
   private final Wal wal;
   private final int stallTicks;
+  private final Int2ObjectMap<PeerReport> peerReports = new Int2ObjectOpenHashMap<>();
+  private long tickCount;
+  private long lastSyncTickCount;
+
+  // The mean weights each sync by its duration, as the writes that wait for it do.
+  private double syncNanosSum;
+  private double squaredSyncNanosSum;
+
+  private long slowSyncNanos = Long.MAX_VALUE;
   private int syncTicks;
+
+  // Since the mean became slow.
+  private int slowTicks;
+  private int slowSyncCount;
+
+  private boolean hasSlowSyncInTick;
   private int penaltyTicks;
-  private int extensionTicks;
-  private boolean syncOutpaced;
-
-  /** The number of consecutive syncs during which a follower completed several. */
-  private int outpacedSyncCount;
-
   private boolean stalled;
   private boolean healthy = true;
 
@@ -43,30 +67,40 @@ final class DiskMonitor {
     return stalled;
   }
 
-  /**
-   * Returns false while the disk is full, stalled or slower than a follower's, or has recently
-   * been.
-   */
+  /** Returns false while the disk is full, stalled or slow, or has recently been. */
   boolean isHealthy() {
     return healthy;
   }
 
   boolean isOutOfSpace() {
-    return wal.isOutOfSpace();
+    return wal.getSpacePressure() == SpacePressure.RESERVE_ONLY;
   }
 
   boolean hasReserveFor(int byteCount) {
     return wal.hasReserveFor(byteCount);
   }
 
-  /** Reports that a follower has completed several syncs during the one in progress. */
-  void onSyncOutpaced() {
-    syncOutpaced = true;
+  /** Returns the recent time of a sync, or 0 if there has been none for a stall timeout. */
+  long getSyncNanos() {
+    boolean isIdle = tickCount - lastSyncTickCount > stallTicks;
+    return Math.max(getPendingNanos(), isIdle ? 0 : (long) (squaredSyncNanosSum / syncNanosSum));
   }
 
-  void onSyncCompleted() {
-    outpacedSyncCount = syncOutpaced ? outpacedSyncCount + 1 : 0;
-    syncOutpaced = false;
+  /** Records the {@link #getSyncNanos} of a peer's shard. */
+  void onPeerReport(int nodeId, long syncNanos) {
+    if (syncNanos > 0) {
+      peerReports.put(nodeId, new PeerReport(syncNanos, tickCount));
+    }
+  }
+
+  void onSyncCompleted(long syncNanos) {
+    syncNanosSum += (double) syncNanos;
+    squaredSyncNanosSum += (double) syncNanos * (double) syncNanos;
+    if (syncNanos > slowSyncNanos) {
+      slowSyncCount++;
+      hasSlowSyncInTick = true;
+    }
+    lastSyncTickCount = tickCount;
     syncTicks = 0;
   }
 
@@ -74,25 +108,50 @@ final class DiskMonitor {
   boolean tick(boolean syncing) {
     boolean wasStalled = stalled;
     boolean wasHealthy = healthy;
+    tickCount++;
     stalled = syncing && ++syncTicks > stallTicks;
-    updatePenalty();
+    boolean isSlow = updateSlowness();
+    penaltyTicks =
+        stalled || isSlow ? PENALTY_TIMEOUTS * stallTicks : Math.max(0, penaltyTicks - 1);
     // A WAL above its maximum size is no reason to hand over: the followers hold the same entries.
-    healthy = penaltyTicks == 0 && !wal.isDiskFull();
+    boolean isDiskFull = wal.getSpacePressure().isAtLeast(SpacePressure.DISK_FULL);
+    healthy = penaltyTicks == 0 && !isDiskFull;
     if (wasHealthy && !healthy) {
-      logger.warn(
-          "The WAL's disk is {}; handing over leadership", wal.isDiskFull() ? "full" : "slow");
+      logger.warn("The WAL's disk is {}; handing over leadership", isDiskFull ? "full" : "slow");
     }
     return stalled != wasStalled || healthy != wasHealthy;
   }
 
-  private void updatePenalty() {
-    if (stalled || outpacedSyncCount >= MAX_OUTPACED_SYNCS) {
-      outpacedSyncCount = 0;
-      penaltyTicks = PENALTY_TIMEOUTS * stallTicks;
-      extensionTicks = EXTENSION_TIMEOUTS * stallTicks;
-    } else if (penaltyTicks > 0) {
-      boolean isSlow = --extensionTicks > 0 && syncTicks > stallTicks / SLOW_SYNC_DIVISOR;
-      penaltyTicks = isSlow ? PENALTY_TIMEOUTS * stallTicks : penaltyTicks - 1;
+  /** Returns whether several syncs have been slow, over enough time, and one still is. */
+  private boolean updateSlowness() {
+    slowSyncNanos = computeSlowSyncNanos();
+    if (getSyncNanos() > slowSyncNanos) {
+      slowTicks++;
+    } else {
+      slowTicks = 0;
+      slowSyncCount = 0;
     }
+    boolean isPendingSyncSlow = getPendingNanos() > slowSyncNanos;
+    boolean isSlow =
+        slowTicks >= SLOW_FRACTION * stallTicks
+            && (isPendingSyncSlow ? slowSyncCount > 0 : hasSlowSyncInTick && slowSyncCount > 1);
+    hasSlowSyncInTick = false;
+    syncNanosSum *= DECAY_FACTOR;
+    squaredSyncNanosSum *= DECAY_FACTOR;
+    return isSlow;
+  }
+
+  private long getPendingNanos() {
+    return syncTicks >= MIN_PENDING_TICKS ? wal.getStallNanos() : 0;
+  }
+
+  /** Compares with the median peer, or the slower of two: a commit needs a follower's sync too. */
+  private long computeSlowSyncNanos() {
+    peerReports.values().removeIf(report -> tickCount - report.tickCount() > stallTicks);
+    long[] times =
+        peerReports.values().stream().mapToLong(PeerReport::syncNanos).sorted().toArray();
+    return times.length == 0
+        ? Long.MAX_VALUE
+        : Math.max(MIN_SLOW_SYNC_NANOS, SLOWDOWN_FACTOR * times[times.length / 2]);
   }
 }

@@ -85,6 +85,7 @@ final class InboundLink {
     reply.clear();
     reply.writeByte(FrameType.PEER_HEARTBEAT_REPLY);
     reply.writeVarLong(in.readVarLong());
+    listener.onSyncTimeReported(nodeId, in.readVarLong());
     for (int remaining = in.readCount(); remaining > 0; remaining--) {
       long groupId = in.readVarLong();
       long term = in.readVarLong();

@@ -261,6 +261,7 @@ final class OutboundLink implements ConnectionListener {
     heartbeatFrame.clear();
     heartbeatFrame.writeByte(FrameType.PEER_HEARTBEAT);
     heartbeatFrame.writeVarLong(peers.startRound());
+    heartbeatFrame.writeVarLong(peers.getListener().getSyncNanos());
     unansweredRounds.add(new Round(peers.getNanoTime(), unsentConfirmations.size()));
     confirmationNeeded = false;
     drainTerms(unsentChanges);

@@ -19,4 +19,9 @@ interface PeerListener {
   void onPeerReset(int nodeId);
 
   void onPeerWritable();
+
+  /** Returns the recent time of this shard's WAL syncs, or 0, for its heartbeats. */
+  long getSyncNanos();
+
+  void onSyncTimeReported(int senderId, long syncNanos);
 }

@@ -301,6 +301,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             currentSyncQueue.add(replica);
           });
       syncing = true;
+
       wal.sync(this::completeSync);
     }
   }
@@ -314,7 +315,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   private void completeSync() {
     syncing = false;
-    disk.onSyncCompleted();
+    disk.onSyncCompleted(wal.getLastSyncNanos());
     currentSyncQueue.drain(
         replica -> {
           replica.getRaft().completeSync();
@@ -336,9 +337,7 @@ public final class RaftReplicaHost implements ReplicaHost {
           if (replica.getRaft().tick()) {
             tickQueue.add(replica);
           }
-          if (replica.getRaft().isDiskOutpaced()) {
-            disk.onSyncOutpaced();
-          }
+
           processQueue.add(replica);
           processTask.request();
         });
@@ -435,6 +434,16 @@ public final class RaftReplicaHost implements ReplicaHost {
           replica.wake();
         }
       }
+    }
+
+    @Override
+    public long getSyncNanos() {
+      return disk.getSyncNanos();
+    }
+
+    @Override
+    public void onSyncTimeReported(int senderId, long syncNanos) {
+      disk.onPeerReport(senderId, syncNanos);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.wal.SpacePressure;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -80,9 +81,6 @@ final class LogRetention {
 
   /** Neither retention nor a slow follower may be the reason that writes are refused. */
   private boolean isShortOfSpace() {
-    return wal.isFull()
-        || wal.isSpaceScarce()
-        || index.isFlushFailing()
-        || wal.getSizeBytes() > options.maxWalBytes() / 4 * 3;
+    return wal.getSpacePressure() != SpacePressure.NONE || index.isFlushFailing();
   }
 }

@@ -37,6 +37,7 @@ final class GroupCommitter {
   private boolean flushing;
   private boolean writeFailing;
   private long flushStartNanos;
+  private volatile long lastSyncNanos;
 
   GroupCommitter(
       SegmentLog log,
@@ -80,12 +81,17 @@ final class GroupCommitter {
     return flushing ? loop.getNanoTime() - flushStartNanos : 0;
   }
 
+  long getLastSyncNanos() {
+    return lastSyncNanos;
+  }
+
   private void startFlush() {
     flushing = true;
     flushStartNanos = loop.getNanoTime();
     var flush = new Flush(log.takeChunks(), log.getEndPosition(), witnessEnabled, waitingCallbacks);
     waitingCallbacks = new ArrayList<>();
     if (flush.chunks().isEmpty() && !witnessOutdated) {
+      lastSyncNanos = 0;
       loop.execute(() -> completeFlush(flush));
     } else {
       witnessOutdated = false;
@@ -94,6 +100,7 @@ final class GroupCommitter {
   }
 
   private void submitFlush(Flush flush, int firstChunkIndex) {
+    long submitNanos = loop.getNanoTime();
     long startId = log.getActiveSegment().header.startId();
     executor.execute(
         () -> {
@@ -103,6 +110,7 @@ final class GroupCommitter {
               SegmentLog.Chunk chunk = flush.chunks().get(chunkIndex);
               files.getReserve().runWrite(chunk.records().getLength(), () -> writeChunk(chunk));
             }
+            lastSyncNanos = loop.getNanoTime() - submitNanos;
             if (flush.updatesWitness()) {
               witness.write(new Witness.State(startId, flush.endPosition()));
             }

@@ -74,21 +74,23 @@ final class SegmentCollector {
     this.failureHandler = failureHandler;
   }
 
-  boolean isFull() {
-    return lowOnSpace || log.getSizeBytes() > config.maxSize();
-  }
-
-  boolean isLowOnSpace() {
-    return lowOnSpace;
-  }
-
-  boolean isSpaceScarce() {
-    return spaceScarce;
-  }
-
-  /** Returns whether less than a segment is left, by the last measurement and the appends since. */
-  boolean isOutOfSpace() {
-    return log.getAppendedBytes() - measuredLogBytes + config.segmentSize() > usableBytes;
+  SpacePressure getSpacePressure() {
+    long remainingBytes = usableBytes - (log.getAppendedBytes() - measuredLogBytes);
+    if (remainingBytes < config.segmentSize()
+        || files.getReserve().isDepleted()
+        || committer.isWriteFailing()) {
+      return SpacePressure.RESERVE_ONLY;
+    }
+    if (lowOnSpace) {
+      return SpacePressure.DISK_FULL;
+    }
+    long sizeBytes = log.getSizeBytes();
+    if (sizeBytes > config.maxSize()) {
+      return SpacePressure.MAX_SIZE;
+    }
+    return spaceScarce || sizeBytes > config.maxSize() / 4 * 3
+        ? SpacePressure.SCARCE
+        : SpacePressure.NONE;
   }
 
   /** Blocks to measure the free space, which decides whether anything may be appended or moved. */
@@ -150,7 +152,8 @@ final class SegmentCollector {
     if (segment.liveBytes <= config.segmentSize() / 8) {
       return true;
     }
-    if (files.getReserve().isDepleted() || isOutOfSpace()) {
+    SpacePressure pressure = getSpacePressure();
+    if (pressure == SpacePressure.RESERVE_ONLY) {
       // The copy would use up the reserve.
       return false;
     }
@@ -159,7 +162,8 @@ final class SegmentCollector {
       liveBytes += other.liveBytes;
     }
     long garbageBytes = log.getSizeBytes() - liveBytes - 2L * config.segmentSize();
-    return garbageBytes > (isFull() ? liveBytes / 4 : 4 * liveBytes);
+    return garbageBytes
+        > (pressure.isAtLeast(SpacePressure.MAX_SIZE) ? liveBytes / 4 : 4 * liveBytes);
   }
 
   private void moveRecords(int segmentSequence) {

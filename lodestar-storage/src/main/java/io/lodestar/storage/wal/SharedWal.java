@@ -163,34 +163,24 @@ public final class SharedWal implements Wal {
   }
 
   @Override
-  public boolean isFull() {
-    return collector.isFull() || isOutOfSpace();
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return collector.isLowOnSpace() || isOutOfSpace();
-  }
-
-  @Override
-  public boolean isSpaceScarce() {
-    return collector.isSpaceScarce() || isDiskFull();
-  }
-
-  @Override
-  public boolean isOutOfSpace() {
-    return reserve.isDepleted() || collector.isOutOfSpace() || committer.isWriteFailing();
+  public SpacePressure getSpacePressure() {
+    return collector.getSpacePressure();
   }
 
   @Override
   public boolean hasReserveFor(int byteCount) {
-    return !isOutOfSpace()
+    return getSpacePressure() != SpacePressure.RESERVE_ONLY
         || reserve.getSizeBytes() - getUnsyncedBytes() - byteCount >= config.segmentSize() / 2;
   }
 
   @Override
   public long getStallNanos() {
     return committer.getStallNanos();
+  }
+
+  @Override
+  public long getLastSyncNanos() {
+    return committer.getLastSyncNanos();
   }
 
   @Override

@@ -52,32 +52,24 @@ public interface Wal {
   /** Returns the bytes that are not yet durable. The caller stops appending to bound them. */
   long getUnsyncedBytes();
 
-  /**
-   * Returns whether new writes must be refused, because the WAL exceeds its maximum size or the
-   * disk is nearly full. Changes are still accepted, since compaction needs them to free space.
-   */
-  boolean isFull();
-
-  /** Returns whether the disk, and not the maximum size, is what makes the WAL full. */
-  boolean isDiskFull();
+  SpacePressure getSpacePressure();
 
   /**
-   * Returns whether the disk is full or will soon be, for this WAL or another on the same volume.
-   * The caller then compacts all that it can.
+   * Returns whether new writes must be refused. Changes are still accepted, since compaction needs
+   * them to free space.
    */
-  boolean isSpaceScarce();
-
-  /**
-   * Returns whether the WAL is down to its reserve, which it needs to free segments. Followers must
-   * then stop appending too.
-   */
-  boolean isOutOfSpace();
+  default boolean isFull() {
+    return getSpacePressure().isAtLeast(SpacePressure.MAX_SIZE);
+  }
 
   /** Returns whether {@code byteCount} more bytes would leave enough of the reserve to compact. */
   boolean hasReserveFor(int byteCount);
 
   /** Returns for how long the current flush has been in progress, or 0 if none is. */
   long getStallNanos();
+
+  /** Returns how long the last flush took, without its wait for the loop. */
+  long getLastSyncNanos();
 
   /** Syncs, closes the files and runs {@code callback}. No other call may follow. */
   void close(Runnable callback);

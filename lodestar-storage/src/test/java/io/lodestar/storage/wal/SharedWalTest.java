@@ -124,7 +124,7 @@ class SharedWalTest {
       fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
       assertSurvivesPowerLoss();
       fixture.environment.runOneSecond();
-      assertThat(fixture.wal.isOutOfSpace()).isTrue();
+      assertThat(fixture.wal.getSpacePressure()).isEqualTo(SpacePressure.RESERVE_ONLY);
     }
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
     fixture.wal.getGroup(1).compact(200, new byte[0]);
@@ -141,7 +141,7 @@ class SharedWalTest {
 
     fixture.open();
 
-    assertThat(fixture.wal.isOutOfSpace()).isTrue();
+    assertThat(fixture.wal.getSpacePressure()).isEqualTo(SpacePressure.RESERVE_ONLY);
   }
 
   @Test

@@ -68,12 +68,13 @@ class DiskScenarioTest {
   void writeWaitsForTheSyncsOfTheLeaderAndOfOneFollower() {
     var scenario = new Scenario(11);
     for (var slowNodes : List.of(scenario.listFollowers(), List.of(scenario.awaitLeader()))) {
-      slowNodes.forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(600)));
+      // A leader whose disk stayed slow would hand over.
       for (int write = 0; write < 5; write++) {
+        slowNodes.forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(600)));
         assertThat(scenario.measureWrite()).isGreaterThan(Duration.ofMillis(150));
+        slowNodes.forEach(node -> node.getHost().resetIoLatency());
+        scenario.runMillis(3000);
       }
-      slowNodes.forEach(node -> node.getHost().resetIoLatency());
-      scenario.runMillis(2000);
     }
     scenario.verify();
   }

@@ -10,6 +10,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.wal.SpacePressure;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -73,7 +74,15 @@ class FullDiskScenarioTest {
     leaveFreeBytes(follower, 1 << 20);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
     writeNotes(scenario, 500);
-    assertThat(follower.getNode().getShards().getFirst().getWal().isOutOfSpace()).isTrue();
+    assertThat(
+            follower
+                .getNode()
+                .getShards()
+                .getFirst()
+                .getWal()
+                .getSpacePressure()
+                .isAtLeast(SpacePressure.RESERVE_ONLY))
+        .isTrue();
 
     scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
 
