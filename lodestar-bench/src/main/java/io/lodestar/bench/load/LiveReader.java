@@ -9,6 +9,7 @@ import io.lodestar.bench.store.Change;
 import io.lodestar.bench.store.ChangeStream;
 import io.lodestar.bench.store.DigestBatch;
 import io.lodestar.bench.store.StoreTable;
+import io.lodestar.bench.workload.Fault;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,6 +43,7 @@ final class LiveReader {
   private boolean subscribesToAll;
   private long polledCount;
   private long digestedCount;
+  private long faultOriginNanos;
   private volatile boolean stopped;
 
   /** With a {@code verifier}, {@code checker} is that verifier's. */
@@ -79,6 +81,7 @@ final class LiveReader {
       try (ChangeStream stream = store.openStream(findStartOffsets(), checker.getColumns())) {
         while (!stopped) {
           if (verifier == null) {
+            waitWhilePaused();
             batch.clear();
             stream.pollDigests(POLL_TIMEOUT, consumer, batch);
             acceptBatch(batch);
@@ -102,6 +105,21 @@ final class LiveReader {
    */
   void subscribeToAllBuckets() {
     subscribesToAll = true;
+  }
+
+  /** Sets the time from which the workload's faults count. */
+  void setFaultOrigin(long nanos) {
+    faultOriginNanos = nanos;
+  }
+
+  private void waitWhilePaused() throws InterruptedException {
+    for (Fault fault : context.workload().faults()) {
+      long startNanos = faultOriginNanos + fault.at().toNanos();
+      if (fault.action() == Fault.Action.PAUSE_READERS
+          && context.clock().getNanos() >= startNanos) {
+        context.clock().sleepUntil(startNanos + fault.duration().toNanos());
+      }
+    }
   }
 
   private Map<Integer, Long> findStartOffsets() {

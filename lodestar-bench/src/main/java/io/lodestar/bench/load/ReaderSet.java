@@ -84,10 +84,11 @@ final class ReaderSet {
         checker.seekToWindow(
             bucket, start == Start.LATEST ? latestOffsets[table.index()][bucket] : 0);
       }
-      startLiveReader(
-          threadName,
+      var liveReader =
           new LiveReader(
-              context, table, reader.name(), store, buckets, checker, null, start == Start.LATEST));
+              context, table, reader.name(), store, buckets, checker, null, start == Start.LATEST);
+      liveReader.setFaultOrigin(startNanos + context.workload().warmup().toNanos());
+      startLiveReader(threadName, liveReader);
     }
   }
 

@@ -190,6 +190,8 @@ public final class BenchCluster implements Servers, AutoCloseable {
         cluster.stopBlobStore();
         yield cluster::startBlobStore;
       }
+      // Readers pause by themselves, since they may be in other processes.
+      case PAUSE_READERS -> () -> {};
     };
   }
 

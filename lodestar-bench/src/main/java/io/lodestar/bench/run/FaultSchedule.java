@@ -53,7 +53,8 @@ final class FaultSchedule implements AutoCloseable {
   }
 
   private int chooseNode(Fault fault) {
-    if (fault.action() == Fault.Action.STOP_BLOB_STORE) {
+    if (fault.action() == Fault.Action.STOP_BLOB_STORE
+        || fault.action() == Fault.Action.PAUSE_READERS) {
       return 0;
     }
     return fault.node() == 0 ? servers.findBusiestNode() : fault.node();

@@ -32,6 +32,8 @@ public record Fault(
     /** SIGKILL, a copy of the data directory and a restart; then another restart, on the copy. */
     RESTORE_DISK,
     /** Every request to the blob store fails. */
-    STOP_BLOB_STORE
+    STOP_BLOB_STORE,
+    /** The live readers stop polling, except for the one that verifies results. */
+    PAUSE_READERS
   }
 }
