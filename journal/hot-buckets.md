@@ -1,5 +1,7 @@
 # A hot bucket on a saturated link
 
+The suspension of streams that was chosen here has since been replaced by [priorities](network-priorities.md).
+
 ## Problem
 
 At 2.5M writes/s on 60 nodes, about 6,000 writes/s timed out, all in the bucket of the hottest key, which takes about 12,500 writes/s. Its leader sent 125 MB/s,

@@ -1,5 +1,7 @@
 # Readers that fall behind
 
+The pacer that is described here has since been replaced by [priorities](network-priorities.md).
+
 **Problem.** The first version sent caught-up readers the same bytes, and served every other reader by its own WAL
 read and encoding. After any stall of a second, all 36 live readers were behind at once. Catching up then took a third
 of the servers' CPU, and never ended: at 75,000 writes/s the delivery p99 grew to 63 s over 10 minutes.

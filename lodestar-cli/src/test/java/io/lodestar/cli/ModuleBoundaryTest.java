@@ -27,6 +27,7 @@ class ModuleBoundaryTest {
     "io.lodestar.server.replication..",
     "io.lodestar.server.concurrent..",
     "io.lodestar.server.controller..",
+    "io.lodestar.server.network..",
     "io.lodestar.server.stream..",
     "io.lodestar.server.tiering..",
     "io.lodestar.client.dispatch.."

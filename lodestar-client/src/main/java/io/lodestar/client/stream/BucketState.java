@@ -26,6 +26,9 @@ final class BucketState {
   long firstFailureNanos;
   long retryNanos;
 
+  /** Whether the last attempt met a silent endpoint. */
+  boolean skippedEndpoint;
+
   BucketState(OffsetRange range) {
     bucket = range.bucket();
     nextOffset = range.startOffset();

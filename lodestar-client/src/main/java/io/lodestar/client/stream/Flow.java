@@ -12,6 +12,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.StreamFrames;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's connection to one endpoint, with its credit. Owned by the client's event loop. */
@@ -19,8 +20,13 @@ final class Flow implements ConnectionListener {
   /** Identifies an endpoint. */
   record Key(int nodeId, Address address, int endpoint) {}
 
+  static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** Counted in checks rather than in time, so that a pause of this process is not a timeout. */
-  private static final int MAX_SILENT_CHECK_COUNT = 6;
+  private static final int MAX_SILENT_CHECK_COUNT = 11;
+
+  /** A probe delays no bucket, so it can wait for a slow handshake. */
+  private static final int MAX_SILENT_PROBE_CHECK_COUNT = 50;
 
   private static final int MIN_GRANT_BYTES = 128 << 10;
 
@@ -29,7 +35,7 @@ final class Flow implements ConnectionListener {
   private final Connection connection;
   private @Nullable List<OffsetRange> selection;
   private long creditBytes;
-  private long receivedByteCount;
+  private long checkedByteCount;
   private int silentCheckCount;
   private boolean closed;
 
@@ -51,23 +57,24 @@ final class Flow implements ConnectionListener {
 
   /**
    * Raises the server's credit to {@code windowBytes}, once it has used {@link #MIN_GRANT_BYTES}.
-   *
-   * @param isAcknowledgment whether a block has just arrived, so that the server can time it
    */
-  void grantCredit(int windowBytes, boolean isAcknowledgment) {
+  void grantCredit(int windowBytes) {
     int byteCount = (int) (windowBytes - creditBytes);
     if (byteCount >= MIN_GRANT_BYTES) {
-      connection.send(
-          isAcknowledgment
-              ? StreamFrames.encodeCredit(byteCount, receivedByteCount)
-              : StreamFrames.encodeCredit(byteCount));
+      connection.send(StreamFrames.encodeCredit(byteCount));
       creditBytes = windowBytes;
     }
   }
 
-  /** Called once per heartbeat interval. Returns whether the server has been silent too long. */
-  boolean checkSilence() {
-    return ++silentCheckCount > MAX_SILENT_CHECK_COUNT;
+  /**
+   * Called once per check interval. Returns whether the server has been silent too long. Bytes
+   * count and not frames, because one block can take seconds on a congested network.
+   */
+  boolean checkSilence(boolean isProbe) {
+    long byteCount = connection.getReceivedByteCount();
+    silentCheckCount = byteCount == checkedByteCount ? silentCheckCount + 1 : 0;
+    checkedByteCount = byteCount;
+    return silentCheckCount >= (isProbe ? MAX_SILENT_PROBE_CHECK_COUNT : MAX_SILENT_CHECK_COUNT);
   }
 
   void close() {
@@ -80,13 +87,12 @@ final class Flow implements ConnectionListener {
     if (closed) {
       return;
     }
-    silentCheckCount = 0;
+    session.recordAnswer(this);
     var body = new ByteReader(frame);
     int frameType = body.readByte();
     switch (frameType) {
       case FrameType.STREAM_CHANGES -> {
         creditBytes -= frame.length;
-        receivedByteCount += frame.length;
         session.handleChanges(this, frame, selection);
         selection = null;
       }

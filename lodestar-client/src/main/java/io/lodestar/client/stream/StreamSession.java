@@ -18,10 +18,12 @@ import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamFrames.BucketEvent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +32,11 @@ import org.jspecify.annotations.Nullable;
  * are contiguous, and fills the delivery queue. Owned by the client's event loop.
  */
 final class StreamSession {
+  /** The least time from one attempt to attach a bucket to the next. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** This many attempts follow leader hints without a delay. */
-  private static final int IMMEDIATE_RETRY_COUNT = 2;
+  private static final int IMMEDIATE_RETRY_COUNT = 3;
 
   private static final int MIN_WINDOW_BYTES = 512 << 10;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -53,6 +56,13 @@ final class StreamSession {
       new Int2ObjectLinkedOpenHashMap<>();
 
   private final Map<Flow.Key, Flow> flows = new LinkedHashMap<>();
+
+  /**
+   * The endpoints that timed out and have not answered since. Their flows are probes without
+   * buckets, or each stale leader hint would cost another timeout.
+   */
+  private final Set<Flow.Key> silentEndpoints = new HashSet<>();
+
   private Schema schema;
   private EventLoop.Timer retryTimer = () -> {};
   private boolean assignmentPending;
@@ -133,7 +143,7 @@ final class StreamSession {
     List<OffsetRange> ranges = selection != null ? selection : ChangeBlock.readRanges(frame);
     deliver(flow, new Delivery.Block(schema, ranges, frame, selection != null));
     if (!stopped && !queue.isFull()) {
-      flow.grantCredit(getWindowBytes(), /* isAcknowledgment= */ true);
+      flow.grantCredit(getWindowBytes());
     }
   }
 
@@ -169,6 +179,12 @@ final class StreamSession {
       applyEvent(state, flow, event);
     } catch (LodestarException e) {
       stop(e);
+    }
+  }
+
+  void recordAnswer(Flow flow) {
+    if (!silentEndpoints.isEmpty() && silentEndpoints.remove(flow.getKey())) {
+      requestAssignment();
     }
   }
 
@@ -268,11 +284,9 @@ final class StreamSession {
   private void retryElsewhere(BucketState state, Flow flow, int leaderHint) {
     state.flow = null;
     table.reportNotLeader(state.bucket, flow.getKey().nodeId(), leaderHint);
-    long nowNanos = loop.getNanoTime();
     if (state.failureCount++ == 0) {
-      state.firstFailureNanos = nowNanos;
+      state.firstFailureNanos = loop.getNanoTime();
     }
-    state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
     requestAssignment();
   }
 
@@ -298,9 +312,8 @@ final class StreamSession {
       }
     }
     if (!stopped) {
-
       if (hasDelayedBucket) {
-        retryTimer = loop.schedule(RETRY_DELAY_NANOS, this::assignBuckets);
+        retryTimer = loop.schedule(RETRY_DELAY_NANOS / 4, this::assignBuckets);
       }
       resume();
     }
@@ -316,8 +329,20 @@ final class StreamSession {
     ShardAddress leader = table.getLeader(state.bucket);
     var key =
         new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
-    state.flow = flows.computeIfAbsent(key, unused -> new Flow(key, client, subscription, this));
-    state.flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
+    Flow flow = flows.computeIfAbsent(key, unused -> new Flow(key, client, subscription, this));
+    if (silentEndpoints.contains(key)) {
+      retryElsewhere(state, flow, NodeInfo.NO_NODE);
+      // One silent replica is skipped without a delay.
+      if (state.skippedEndpoint) {
+        state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+      }
+      state.skippedEndpoint = true;
+    } else {
+      state.skippedEndpoint = false;
+      state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+      state.flow = flow;
+      flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
+    }
   }
 
   private void resumeLater() {
@@ -328,9 +353,7 @@ final class StreamSession {
 
   private void resume() {
     if (!stopped && !queue.isFull()) {
-      flows
-          .values()
-          .forEach(flow -> flow.grantCredit(getWindowBytes(), /* isAcknowledgment= */ false));
+      flows.values().forEach(flow -> flow.grantCredit(getWindowBytes()));
       history.resume();
     }
   }
@@ -342,12 +365,13 @@ final class StreamSession {
 
   private void checkFlows() {
     for (Flow flow : List.copyOf(flows.values())) {
-      if (flow.checkSilence()) {
+      if (flow.checkSilence(silentEndpoints.contains(flow.getKey()))) {
+        silentEndpoints.add(flow.getKey());
         handleDisconnect(flow, null);
       }
     }
     if (!stopped) {
-      loop.schedule(StreamFrames.HEARTBEAT_INTERVAL_NANOS, this::checkFlows);
+      loop.schedule(Flow.CHECK_INTERVAL_NANOS, this::checkFlows);
     }
   }
 }

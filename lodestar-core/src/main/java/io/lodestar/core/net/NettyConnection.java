@@ -13,13 +13,10 @@ import io.lodestar.core.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,14 +38,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /**
-   * Linux's congestion state after a loss. The only higher one follows a retransmission timeout.
-   */
-  private static final int TCP_CA_RECOVERY = 3;
-
-  private static final IntegerUnixChannelOption SO_MAX_PACING_RATE =
-      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", /* level= */ 1, /* optname= */ 47);
 
   private final NettyEventLoop loop;
   private final Caller caller;
@@ -171,34 +160,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public boolean isRecoveringFromLoss() {
-    return channel instanceof EpollSocketChannel socket
-        && socket.isActive()
-        && socket.tcpInfo().caState() >= TCP_CA_RECOVERY;
-  }
-
-  @Override
   public @Nullable PathStatistics readPathStatistics() {
-    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
-      return null;
-    }
-    EpollTcpInfo info = socket.tcpInfo();
-    return new PathStatistics(
-        TimeUnit.MICROSECONDS.toNanos(info.rtt()), info.totalRetrans(), (int) info.sndMss());
+    return channel instanceof EpollSocketChannel socket && !closed && socket.isActive()
+        ? TcpOptions.readPathStatistics(socket)
+        : null;
   }
 
   @Override
   public void setPacingRate(long bytesPerSecond) {
     if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-      try {
-        // The option is unsigned, and -1 removes the limit.
-        socket
-            .config()
-            .setOption(
-                SO_MAX_PACING_RATE, bytesPerSecond > Integer.MAX_VALUE ? -1 : (int) bytesPerSecond);
-      } catch (ChannelException e) {
-        LOG.debug("The kernel refused to pace {}", channel, e);
-      }
+      TcpOptions.setPacingRate(socket, bytesPerSecond);
     }
   }
 

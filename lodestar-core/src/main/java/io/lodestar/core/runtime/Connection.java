@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 public interface Connection {
   /**
    * What TCP knows about the path to the other side. Unlike the latency of a reply, it shows
-   * congestion of the network, and not a busy process.
+   * congestion of the network, and not a busy process. The counts start when the connection opens.
    *
-   * @param retransmissionCount the segments that were sent again since the connection opened
+   * @param lostSegmentCount the retransmissions, without those that proved unnecessary
    */
-  record PathStatistics(long roundTripNanos, long retransmissionCount, int segmentBytes) {}
+  record PathStatistics(
+      long queueingDelayNanos, long acknowledgedBytes, long segmentCount, long lostSegmentCount) {}
 
   /**
    * Copies a frame to the send queue, which is flushed before the loop sleeps. The caller may reuse
@@ -40,15 +41,7 @@ public interface Connection {
   /** Returns false while the send queue is above its high-water mark, or once closed. */
   boolean isWritable();
 
-  /**
-   * Returns whether TCP is resending lost packets, or false if that is unknown. Unlike a delay, it
-   * shows congestion of the network, and not a busy process. It may cost a system call.
-   */
-  default boolean isRecoveringFromLoss() {
-    return false;
-  }
-
-  /** Returns null if the transport cannot tell. It may cost a system call. */
+  /** Returns null if the transport cannot tell, or once closed. It may cost a system call. */
   default @Nullable PathStatistics readPathStatistics() {
     return null;
   }
@@ -57,9 +50,7 @@ public interface Connection {
   default void setPacingRate(long bytesPerSecond) {}
 
   /** Returns a count that grows whenever bytes arrive, even those of an incomplete frame. */
-  default long getReceivedByteCount() {
-    return 0;
-  }
+  long getReceivedByteCount();
 
   /** Stops or resumes the delivery of frames, which pushes back on the sender. */
   void setReading(boolean reading);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns row-wise changes into {@link ChangeBlock}s. It is reusable, and not thread-safe. */
 public final class BlockEncoder {
   /** A block ends with the change that takes its row-wise size past this. */
-  private static final int TARGET_BLOCK_BYTES = 1 << 20;
+  public static final int TARGET_BLOCK_BYTES = 1 << 20;
 
   private static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
 
@@ -52,6 +52,10 @@ public final class BlockEncoder {
     Arrays.setAll(
         allColumns,
         i -> new ColumnBuffers(i, slots[i], new ByteWriter(), new ByteWriter(), new ByteWriter()));
+  }
+
+  public Schema getSchema() {
+    return schema;
   }
 
   /** Encodes the columns of {@code projection}. Each bucket's batches should be adjacent. */

@@ -57,15 +57,16 @@ public final class ChangeBlock {
     return byteCount;
   }
 
-  /** Appends the frame for those columns of {@code projection} that the block has. */
-  public void writeFrame(BitSet projection, ByteWriter output) {
-    output.writeBytes(header);
+  /** Returns the parts of the frame for those columns of {@code projection} that the block has. */
+  public List<byte[]> listFrameParts(BitSet projection) {
+    List<byte[]> parts = new ArrayList<>(List.of(header));
     for (int column = 0; column < columns.length; column++) {
       byte[] encodedColumn = columns[column];
       if (encodedColumn != null && projection.get(column)) {
-        output.writeBytes(encodedColumn);
+        parts.add(encodedColumn);
       }
     }
+    return parts;
   }
 
   /** Returns the offset ranges of a block or selection frame, without decoding any change. */

@@ -20,10 +20,10 @@ import java.util.concurrent.TimeUnit;
  * docs/formats/stream.md} describes the exchange.
  */
 public final class StreamFrames {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
-  /** A server sends a frame at least this often. */
-  public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** A server sends a heartbeat at the end of each such interval in which it sent no block. */
+  public static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Streams have event loops of their own, so that fan-out never delays a lookup. */
   private static final int SHARDS_PER_ENDPOINT = 4;
@@ -150,15 +150,6 @@ public final class StreamFrames {
           "invalid range " + startOffset + ".." + endOffset + " of bucket " + bucket);
     }
     return new OffsetRange(bucket, startOffset, endOffset);
-  }
-
-  /**
-   * Also acknowledges the block that has just completed {@code receivedByteCount} bytes of blocks.
-   */
-  public static ByteWriter encodeCredit(int byteCount, long receivedByteCount) {
-    ByteWriter frame = encodeCredit(byteCount);
-    frame.writeVarLong(receivedByteCount);
-    return frame;
   }
 
   /** Allows the server to send {@code byteCount} more bytes of change frames. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -15,6 +16,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.HandshakeException;
 import io.lodestar.core.runtime.Network;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -120,6 +122,23 @@ class NettyEnvironmentTest {
         .isZero();
     assertThatThrownBy(frame::retainBuffer).isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(frame::close).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void pathStatisticsCountAcknowledgedBytes() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    listen((connection, frame) -> connection.send(frame, 0, 1));
+    var peer = connect(0);
+    for (long pacingRate : new long[] {10 << 20, Long.MAX_VALUE}) {
+      clientLoop.execute(() -> peer.connection.setPacingRate(pacingRate));
+      peer.send(new byte[500_000]);
+      peer.frames.take();
+    }
+    var path = CompletableFuture.supplyAsync(peer.connection::readPathStatistics, clientLoop).get();
+    assertThat(path.acknowledgedBytes()).isBetween(1_000_000L, 1_001_000L);
+    assertThat(path.segmentCount()).isBetween(16L, 2000L);
+    assertThat(path.lostSegmentCount()).isBetween(0L, path.segmentCount());
+    assertThat(path.queueingDelayNanos()).isNotNegative();
   }
 
   @Test

@@ -15,4 +15,9 @@ public class DiscardingConnection implements Connection {
 
   @Override
   public void close() {}
+
+  @Override
+  public long getReceivedByteCount() {
+    return 0;
+  }
 }

@@ -344,7 +344,7 @@ class ChangeBlockTest {
 
   private static byte[] toFrame(ChangeBlock block, BitSet projection) {
     var frame = new ByteWriter();
-    block.writeFrame(projection, frame);
+    block.listFrameParts(projection).forEach(frame::writeBytes);
     return frame.toByteArray();
   }
 }

@@ -144,7 +144,7 @@ class FrameEncodingBenchmark {
       frames.add(new ArrayList<>());
       for (ChangeBlock block : blocks) {
         buffer.clear();
-        block.writeFrame(toBitSet(projection), buffer);
+        block.listFrameParts(toBitSet(projection)).forEach(buffer::writeBytes);
         frames.get(frames.size() - 1).add(buffer.toByteArray());
       }
     }

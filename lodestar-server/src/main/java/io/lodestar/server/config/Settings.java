@@ -271,7 +271,7 @@ public final class Settings {
           ofSize("0"),
           "5% of the heap, at most 1GiB",
           config -> Math.min(config.getMachine().heapBytes() / 20, 1L << 30),
-          "The node's heap budget for the encoded stream blocks of the last minute, from which readers catch up after a stall.");
+          "The node's heap budget for recent changes and the encoded stream blocks of the last minute, from which readers catch up after a stall or a change of leader.");
 
   public static final Setting<Long> INDEX_MEMORY =
       defineComputed(

@@ -5,6 +5,7 @@ import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
 import io.lodestar.server.shard.Shard;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executor;
 /** Connects the services that are built on buckets: streams, tiering, history and rebuilds. */
 final class Services {
   private final NodeContext node;
+  private final BandwidthScheduler bandwidthScheduler = new BandwidthScheduler();
   private final StreamService streams;
   private final HistoryService history;
   private final TieringService tiering;
@@ -37,7 +39,8 @@ final class Services {
     streams =
         new StreamService(
             node.environment(),
-            node.self().shardCount(),
+            node.self(),
+            bandwidthScheduler,
             node.config().get(Settings.STREAM_CACHE_SIZE),
             node.config().get(Settings.STREAM_COMPRESSION));
     history = new HistoryService(node, resources.blobs());
@@ -83,7 +86,7 @@ final class Services {
     new ClockChecker(shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()))
         .scheduleCheck();
     streams.attachShard(shard);
-    rebuilds.attachShard(shard);
+    rebuilds.attachShard(shard, bandwidthScheduler);
     var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
     AuditService.attachShard(node, shard, auditHistory);
     var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);

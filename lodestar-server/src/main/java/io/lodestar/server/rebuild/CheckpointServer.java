@@ -5,6 +5,9 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.TrafficClass;
 import io.lodestar.server.shard.FrameHandler;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.BucketIndex;
@@ -25,9 +28,11 @@ final class CheckpointServer implements FrameHandler {
 
   private final Shard shard;
   private final Throttle throttle;
+  private final BandwidthScheduler bandwidthScheduler;
   private final Map<Connection, Transfer> transfers = new LinkedHashMap<>();
 
-  CheckpointServer(Shard shard, Throttle throttle) {
+  CheckpointServer(Shard shard, Throttle throttle, BandwidthScheduler bandwidthScheduler) {
+    this.bandwidthScheduler = bandwidthScheduler;
     this.shard = shard;
     this.throttle = throttle;
   }
@@ -90,6 +95,7 @@ final class CheckpointServer implements FrameHandler {
 
   private final class Transfer implements IndexCursor.Callback {
     private final Connection connection;
+    private final PacedFlow flow;
     private final IndexCursor cursor;
     private final long endOffset;
     private EventLoop.Timer idleTimer = () -> {};
@@ -98,6 +104,9 @@ final class CheckpointServer implements FrameHandler {
 
     Transfer(Connection connection, IndexCursor cursor, long endOffset) {
       this.connection = connection;
+      flow =
+          new PacedFlow(
+              bandwidthScheduler, shard.getLoop(), connection, () -> TrafficClass.TRANSFER);
       this.cursor = cursor;
       this.endOffset = endOffset;
     }
@@ -130,6 +139,7 @@ final class CheckpointServer implements FrameHandler {
           .thenRun(
               () -> {
                 isReading = false;
+                flow.startSampling();
                 connection.send(frame);
                 if (isLast) {
                   onClose(connection);

@@ -9,6 +9,7 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.ShardIndex;
@@ -43,9 +44,10 @@ public final class RebuildService implements IndexRecovery {
     context = new RebuildContext(node, loop, index, history, new Throttle(loop, bytesPerSecond));
   }
 
-  public void attachShard(Shard shard) {
+  public void attachShard(Shard shard, BandwidthScheduler bandwidthScheduler) {
     shard.addFrameHandler(
-        new CheckpointServer(shard, new Throttle(context.loop(), bytesPerSecond)),
+        new CheckpointServer(
+            shard, new Throttle(context.loop(), bytesPerSecond), bandwidthScheduler),
         FrameType.CHECKPOINT_REQUEST,
         FrameType.CHECKPOINT_CREDIT);
     shard.addChangelogListener(

@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
@@ -35,6 +36,10 @@ final class BucketFeed {
   /** Every change below this was published, so a reader that is below it has to catch up. */
   private long endOffset;
 
+  /** The changes from the end offset up to this are being encoded. */
+  private long encodingEndOffset;
+
+  private RecentChanges.@Nullable Tail tail;
   private boolean closed;
 
   BucketFeed(long groupId, ShardTap tap, Consumer<BucketFeed> closeListener) {
@@ -76,18 +81,36 @@ final class BucketFeed {
     return readers;
   }
 
-  void open(TableInfo newTable, Epoch newEpoch, long initialEndOffset) {
+  void open(TableInfo newTable, Epoch newEpoch, long initialEndOffset, RecentChanges.Tail newTail) {
     table = newTable;
     epoch = newEpoch;
     endOffset = initialEndOffset;
+    encodingEndOffset = initialEndOffset;
+    tail = newTail;
     List.copyOf(readers).forEach(this::admitReader);
   }
 
-  void advance(Schema schema, long newEndOffset) {
-    endOffset = newEndOffset;
+  void startPublication(Schema schema, long newEndOffset) {
+    encodingEndOffset = newEndOffset;
     if (schema.getColumnCount() > getSchema().getColumnCount()) {
       table = requireNonNull(table).withSchema(schema);
     }
+  }
+
+  /** Called once the readers were offered the changes below {@code newEndOffset}. */
+  void finishPublication(long newEndOffset) {
+    endOffset = newEndOffset;
+    readers.forEach(reader -> reader.getSubscriber().updateLag(reader));
+  }
+
+  /** See {@link RecentChanges.Tail#estimateBytesFrom}. */
+  long estimateRecentBytes(long offset) {
+    return requireNonNull(tail).estimateBytesFrom(offset);
+  }
+
+  /** Returns the changes from {@code offset} to the next publication, or none if any is gone. */
+  List<ChangeBatch> listRecentBatches(long offset) {
+    return requireNonNull(tail).listBatches(offset, encodingEndOffset);
   }
 
   void addReader(BucketReader reader) {

@@ -15,6 +15,9 @@ final class BucketReader {
   /** About the timestamp of the last change that was sent; 0 before the first. */
   private long timestampMicros;
 
+  /** Set while a publication is expected to bring this reader up to date. */
+  private boolean joining;
+
   private boolean removed;
 
   BucketReader(Subscriber subscriber, BucketFeed feed, OffsetRange range) {
@@ -50,8 +53,23 @@ final class BucketReader {
     return nextOffset >= range.startOffset() && nextOffset < range.endOffset();
   }
 
-  boolean isLagging() {
+  boolean isBehind() {
     return !removed && nextOffset < feed.getEndOffset();
+  }
+
+  /** Returns whether the cache or the log has to continue this reader. */
+  boolean isLagging() {
+    return !joining && isBehind();
+  }
+
+  void startJoin() {
+    joining = true;
+    subscriber.addJoiningReader(this);
+  }
+
+  void finishJoin() {
+    joining = false;
+    subscriber.removeJoiningReader(this);
   }
 
   /** Returns the number of published changes that are still to be sent. */

@@ -1,7 +1,6 @@
 package io.lodestar.server.stream;
 
 import io.lodestar.core.runtime.EventLoop;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +12,6 @@ import org.jspecify.annotations.Nullable;
  * next.
  */
 final class CatchUpCache {
-
-  /** Blocks of this age are so few that they are sent for even one bucket. */
-  private static final long RECENT_AGE_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** A short pause of a reader should not delay its changes any longer than it lasted. */
-  private static final long UNPACED_AGE_NANOS = Duration.ofMillis(500).toNanos();
-
   /**
    * Only the buckets that are within this of the one furthest behind in time advance. With equal
    * shares, a busy bucket would fall further behind while the subscriber as a whole gains.
@@ -36,12 +28,10 @@ final class CatchUpCache {
    */
   private record Coverage(BlockCache.Entry oldest, long lag, long minUncoveredTimestampMicros) {}
 
-  private final EventLoop loop;
   private final BlockCache publishedBlocks;
   private final BlockCache logBlocks;
 
   CatchUpCache(EventLoop loop, long capacityBytes) {
-    this.loop = loop;
     publishedBlocks = new BlockCache(loop, () -> capacityBytes - capacityBytes / 4);
     logBlocks = new BlockCache(loop, () -> capacityBytes - publishedBlocks.getByteCount());
   }
@@ -67,7 +57,7 @@ final class CatchUpCache {
   }
 
   private boolean offerLogBlock(Subscriber subscriber, Collection<BucketReader> readers) {
-    if (logBlocks.isEmpty() || !subscriber.canCatchUp()) {
+    if (logBlocks.isEmpty()) {
       return false;
     }
     long minTimestampMicros = Long.MAX_VALUE;
@@ -102,15 +92,10 @@ final class CatchUpCache {
     // one of them, so the replay is judged as a whole. Nearly all of it must be needed: each
     // subscriber is sent the excess, whereas they share the cost of a log read.
     SharedBlock block = coverage.oldest().getBlock();
-    long ageNanos = loop.getNanoTime() - coverage.oldest().creationNanos;
     boolean isWorthReplaying =
-        8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block)
-            || (coverage.minUncoveredTimestampMicros() == Long.MAX_VALUE
-                && ageNanos < RECENT_AGE_NANOS);
-    long minChangeCount = isWorthReplaying ? 1 : block.changeCount - block.changeCount / 8;
-    return ageNanos < UNPACED_AGE_NANOS
-        ? subscriber.offerUnpacedBlock(block, minChangeCount)
-        : subscriber.offerBlock(block, minChangeCount);
+        8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block);
+    return subscriber.offerBlock(
+        block, isWorthReplaying ? 1 : block.changeCount - block.changeCount / 8);
   }
 
   boolean isEmpty() {

@@ -31,8 +31,8 @@ final class CatchUpScheduler {
   private static final int BYTES_PER_READ = 4 << 20;
 
   /**
-   * A bucket's part of a read is one block. Pacing is by block, and a longer one would wait in the
-   * cache until the other buckets have reached its time.
+   * A bucket's part of a read is one block. A longer one would wait in the cache until the other
+   * buckets have reached its time.
    */
   private static final int MAX_BYTES_PER_BUCKET = 128 << 10;
 
@@ -92,7 +92,7 @@ final class CatchUpScheduler {
       ranges = feeds.stream().map(this::findRange).toList();
       schema = BucketFeed.findNewestSchema(feeds);
       // The subscribers behind the cohort will need the same blocks, with their columns.
-      columns = Channel.joinProjections(channel.listSubscribers());
+      columns = Channel.joinProjections(channel.getSubscribers());
       results = new ShardTap.ReadResult[feeds.size()];
       pendingCount = new AtomicInteger(feeds.size());
     }
@@ -163,7 +163,7 @@ final class CatchUpScheduler {
       List<BlockCache.Entry> entries =
           blocks.stream().map(block -> cache.getLogBlocks().addBlock(channel, block)).toList();
       if (!blocks.isEmpty()) {
-        cohort.getFirst().offerBlockAndChargePacer(blocks.getFirst(), 1);
+        cohort.getFirst().offerBlock(blocks.getFirst(), 1);
         if (entries.getFirst().isEvicted()) {
           blocks.forEach(block -> cohort.forEach(subscriber -> subscriber.offerBlock(block, 1)));
         }

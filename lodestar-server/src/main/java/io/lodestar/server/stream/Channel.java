@@ -1,15 +1,11 @@
 package io.lodestar.server.stream;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,8 +19,7 @@ final class Channel {
 
   private final Key key;
 
-  /** Grouped by projection, so that each frame is assembled once. */
-  private final Map<BitSet, Set<Subscriber>> subscribers = new LinkedHashMap<>();
+  private final Set<Subscriber> subscribers = new LinkedHashSet<>();
 
   /** The subscribers that need a log read, longest waiting first. */
   private final LinkedHashSet<Subscriber> waitingSubscribers = new LinkedHashSet<>();
@@ -59,21 +54,17 @@ final class Channel {
     return subscribers.isEmpty();
   }
 
-  /** Returns the subscribers; those with the same projection are adjacent. */
-  List<Subscriber> listSubscribers() {
-    return subscribers.values().stream().flatMap(Set::stream).toList();
+  Set<Subscriber> getSubscribers() {
+    return subscribers;
   }
 
   void addSubscriber(Subscriber subscriber) {
-    subscribers
-        .computeIfAbsent(subscriber.getProjection(), _ -> new LinkedHashSet<>())
-        .add(subscriber);
+    subscribers.add(subscriber);
   }
 
   void removeSubscriber(Subscriber subscriber) {
     waitingSubscribers.remove(subscriber);
-    requireNonNull(subscribers.get(subscriber.getProjection())).remove(subscriber);
-    subscribers.values().removeIf(Set::isEmpty);
+    subscribers.remove(subscriber);
   }
 
   void addWaitingSubscriber(Subscriber subscriber) {

@@ -1,25 +1,35 @@
 package io.lodestar.server.stream;
 
-import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.SharedFrame;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Builds the frame of a block for a projection, and reuses it for consecutive equal requests. */
+/** Builds one frame per block and projection, for all that are sent it in one loop iteration. */
 final class FrameAssembler {
-  private static final int MAX_IDLE_FRAME_BYTES = 2 << 20;
+  private record Key(SharedBlock block, BitSet projection) {}
 
-  private final ByteWriter frame = new ByteWriter();
-  private @Nullable SharedBlock lastBlock;
-  private BitSet lastProjection = new BitSet();
+  private final EventLoop loop;
+  private final Map<Key, SharedFrame> frames = new HashMap<>();
 
-  /** The result is valid until the next call. */
-  ByteWriter assembleFrame(SharedBlock block, BitSet projection) {
-    if (block != lastBlock || !projection.equals(lastProjection)) {
-      frame.clearAndTrim(MAX_IDLE_FRAME_BYTES);
-      block.block.writeFrame(projection, frame);
-      lastBlock = block;
-      lastProjection = projection;
+  FrameAssembler(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** The result is valid during the current task. */
+  SharedFrame assembleFrame(SharedBlock block, BitSet projection, Connection connection) {
+    if (frames.isEmpty()) {
+      loop.execute(this::closeFrames);
     }
-    return frame;
+    return frames.computeIfAbsent(
+        new Key(block, projection),
+        _ -> connection.newSharedFrame(block.block.listFrameParts(projection)));
+  }
+
+  private void closeFrames() {
+    frames.values().forEach(SharedFrame::close);
+    frames.clear();
   }
 }

@@ -23,9 +23,6 @@ final class Inbox {
     Schema schema;
     long endOffset;
 
-    /** By how much the publication advanced the feed. */
-    long changeCount;
-
     Update(BucketFeed feed, Schema schema) {
       this.feed = feed;
       this.schema = schema;

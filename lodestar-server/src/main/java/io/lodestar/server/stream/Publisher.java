@@ -1,58 +1,146 @@
 package io.lodestar.server.stream;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.stream.BlockEncoder;
-import io.lodestar.core.stream.ChangeBlock;
-import io.lodestar.core.stream.Compression;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Encodes newly committed changes once per channel, caches them, and offers them to its
- * subscribers.
+ * subscribers. Readers that are slightly behind first get the changes that they lack, in the same
+ * publication, so they need not chase an end that moves while they read.
  */
 final class Publisher {
-  private static final int MAX_ENCODER_COUNT = 8;
+  /**
+   * A publication costs a system call and a wake-up per subscriber, and earns this pause for each.
+   * A change after a pause is published at once.
+   */
+  private static final long PAUSE_PER_SUBSCRIBER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** While the encoders have this much to do, changes stay in the inbox, which is bounded. */
+  private static final int MAX_PENDING_BYTES = 8 << 20;
+
+  private final EventLoop loop;
   private final BlockCache cache;
-  private final Compression compression;
+  private final EncoderPool encoders;
+  private final IntSupplier subscriberCount;
+  private final Inbox inbox;
+  private Map<Channel, List<BucketReader>> joiningReaders = new LinkedHashMap<>();
+  private EventLoop.Timer timer = () -> {};
+  private long lastPublicationNanos;
+  private boolean awaitingEncoders;
 
-  /** The encoders of the recently published schemas, which keep their buffers. */
-  private final LinkedHashMap<Schema, BlockEncoder> encoders = new LinkedHashMap<>();
-
-  Publisher(BlockCache cache, Compression compression) {
-    this.compression = compression;
+  Publisher(EventLoop loop, BlockCache cache, EncoderPool encoders, IntSupplier subscriberCount) {
+    this.loop = loop;
     this.cache = cache;
+    this.encoders = encoders;
+    this.subscriberCount = subscriberCount;
+    inbox =
+        new Inbox(
+            () -> loop.execute(this::schedulePublication),
+            () -> loop.execute(this::startPublication));
+    lastPublicationNanos = loop.getNanoTime();
   }
 
-  void publish(List<Inbox.Update> updates) {
-    Map<Channel, List<Inbox.Update>> updatesByChannel = new LinkedHashMap<>();
+  Inbox getInbox() {
+    return inbox;
+  }
+
+  /** Has the next publication bring {@code reader} up to date from its feed's tail. */
+  void addJoiningReader(BucketReader reader) {
+    if (joiningReaders.isEmpty()) {
+      schedulePublication();
+    }
+    joiningReaders
+        .computeIfAbsent(reader.getSubscriber().getChannel(), _ -> new ArrayList<>())
+        .add(reader);
+  }
+
+  private void schedulePublication() {
+    long pauseNanos =
+        Math.clamp(
+            subscriberCount.getAsInt() * PAUSE_PER_SUBSCRIBER_NANOS,
+            MIN_PAUSE_NANOS,
+            MAX_PAUSE_NANOS);
+    long delayNanos = lastPublicationNanos + pauseNanos - loop.getNanoTime();
+    timer.cancel();
+    timer = loop.schedule(Math.max(0, delayNanos), this::startPublication);
+  }
+
+  /**
+   * A shard submits {@link BucketFeed#open} before it adds the feed's first batch, so deferring by
+   * one task makes sure that every feed of the updates is open.
+   */
+  private void startPublication() {
+    awaitingEncoders = encoders.getPendingByteCount() > MAX_PENDING_BYTES;
+    if (!awaitingEncoders) {
+      lastPublicationNanos = loop.getNanoTime();
+      List<Inbox.Update> updates = inbox.takeUpdates();
+      loop.execute(() -> publishUpdates(updates));
+    }
+  }
+
+  private void publishUpdates(List<Inbox.Update> updates) {
+    Map<Channel, List<BucketReader>> joining = joiningReaders;
+    joiningReaders = new LinkedHashMap<>();
+    joining.values().forEach(this::encodeGaps);
+    Map<Channel, Map<BucketFeed, List<ChangeBatch>>> batchesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
-        update.changeCount = update.endOffset - update.feed.getEndOffset();
-        update.feed.advance(update.schema, update.endOffset);
-        assignUpdate(update, updatesByChannel);
+        update.feed.startPublication(update.schema, update.endOffset);
+        assignUpdate(update, batchesByChannel);
       }
     }
-    updatesByChannel.forEach(this::publishToChannel);
-    for (Inbox.Update update : updates) {
-      for (BucketReader reader : update.feed.getReaders()) {
-        reader.getSubscriber().recordPublication(reader, update.changeCount);
+    batchesByChannel.forEach(this::encodeUpdates);
+    encoders.runAfterPendingJobs(
+        () -> {
+          updates.forEach(update -> update.feed.finishPublication(update.endOffset));
+          joining.values().forEach(readers -> readers.forEach(BucketReader::finishJoin));
+          if (awaitingEncoders) {
+            startPublication();
+          }
+        });
+  }
+
+  /** {@code readers} are of one channel, and share the blocks. */
+  private void encodeGaps(List<BucketReader> readers) {
+    Map<BucketFeed, Long> startOffsets = new LinkedHashMap<>();
+    Set<Subscriber> subscribers = new LinkedHashSet<>();
+    for (BucketReader reader : readers) {
+      if (reader.isBehind()) {
+        startOffsets.merge(reader.getFeed(), reader.getNextOffset(), Math::min);
+        subscribers.add(reader.getSubscriber());
       }
+    }
+    Map<BucketFeed, List<ChangeBatch>> gaps = new LinkedHashMap<>();
+    startOffsets.forEach((feed, offset) -> gaps.put(feed, feed.listRecentBatches(offset)));
+    if (!gaps.isEmpty()) {
+      encodeBlocks(
+          gaps, subscribers, block -> subscribers.forEach(target -> target.offerBlock(block, 1)));
     }
   }
 
   /**
-   * Readers that are behind get blocks too. Without them, they would have to read the log until a
-   * whole read fits between two publications, which under load may never happen.
+   * Readers that are behind get blocks too, which they replay from the cache once they have reached
+   * them.
    */
   private void assignUpdate(
-      Inbox.Update update, Map<Channel, List<Inbox.Update>> updatesByChannel) {
+      Inbox.Update update, Map<Channel, Map<BucketFeed, List<ChangeBatch>>> batchesByChannel) {
     if (update.batches.isEmpty()) {
       return;
     }
@@ -61,52 +149,52 @@ final class Publisher {
       Channel channel = reader.getSubscriber().getChannel();
       if (channel != assignedChannel && isExpectedToRead(reader, update.batches.getFirst())) {
         assignedChannel = channel;
-        List<Inbox.Update> assigned =
-            updatesByChannel.computeIfAbsent(channel, _ -> new ArrayList<>());
-        if (assigned.isEmpty() || assigned.getLast() != update) {
-          assigned.add(update);
-        }
+        batchesByChannel
+            .computeIfAbsent(channel, _ -> new LinkedHashMap<>())
+            .put(update.feed, update.batches);
       }
     }
   }
 
   /** A backfill is typically so far behind that it will get the batch from history. */
   private boolean isExpectedToRead(BucketReader reader, ChangeBatch batch) {
-    if (reader.getNextOffset() >= batch.baseOffset()) {
-      return true;
-    }
     return reader.limitOffset(Long.MAX_VALUE) > batch.baseOffset()
         && (!reader.getSubscriber().getChannel().getKey().prefersHistory()
+            || !reader.isLagging()
             || cache.findBlock(reader) != null);
   }
 
-  private void publishToChannel(Channel channel, List<Inbox.Update> updates) {
-    List<ChangeBatch> batches = new ArrayList<>();
-    Map<Integer, BucketFeed> feeds = new HashMap<>();
-    for (Inbox.Update update : updates) {
-      batches.addAll(update.batches);
-      feeds.put(update.batches.getFirst().bucket(), update.feed);
-    }
-    Schema schema = BucketFeed.findNewestSchema(feeds.values());
-    List<Subscriber> subscribers = channel.listSubscribers();
-    BitSet columns = Channel.joinProjections(subscribers);
-    long timestampMicros = SharedBlock.findNewestTimestamp(batches);
-    for (ChangeBlock encoded : getEncoder(schema).encodeBlocks(batches, columns)) {
-      var block = new SharedBlock(encoded, schema, columns, feeds, timestampMicros);
-      channel.recordPublication(block);
-      cache.addBlock(channel, block);
-      subscribers.forEach(
-          subscriber -> subscriber.offerUnpacedBlock(block, (block.changeCount + 1) / 2));
-    }
+  private void encodeUpdates(Channel channel, Map<BucketFeed, List<ChangeBatch>> batchesByFeed) {
+    encodeBlocks(
+        batchesByFeed,
+        channel.getSubscribers(),
+        block -> {
+          channel.recordPublication(block);
+          cache.addBlock(channel, block);
+          for (Subscriber subscriber : channel.getSubscribers()) {
+            subscriber.offerBlock(block, (block.changeCount + 1) / 2);
+          }
+        });
   }
 
-  private BlockEncoder getEncoder(Schema schema) {
-    BlockEncoder encoder =
-        encoders.computeIfAbsent(schema, _ -> new BlockEncoder(schema, compression));
-    encoders.putLast(schema, encoder);
-    if (encoders.size() > MAX_ENCODER_COUNT) {
-      encoders.pollFirstEntry();
-    }
-    return encoder;
+  private void encodeBlocks(
+      Map<BucketFeed, List<ChangeBatch>> batchesByFeed,
+      Collection<Subscriber> subscribers,
+      Consumer<SharedBlock> consumer) {
+    List<ChangeBatch> batches = new ArrayList<>();
+    Map<Integer, BucketFeed> feeds = new HashMap<>();
+    batchesByFeed.forEach(
+        (feed, feedBatches) -> {
+          batches.addAll(feedBatches);
+          feeds.put(GroupIds.getBucket(feed.getGroupId()), feed);
+        });
+    Schema schema = BucketFeed.findNewestSchema(batchesByFeed.keySet());
+    BitSet columns = Channel.joinProjections(subscribers);
+    long timestampMicros = SharedBlock.findNewestTimestamp(batches);
+    encoders.encodeBlocks(
+        schema,
+        batches,
+        columns,
+        block -> consumer.accept(new SharedBlock(block, schema, columns, feeds, timestampMicros)));
   }
 }

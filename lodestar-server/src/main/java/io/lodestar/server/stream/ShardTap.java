@@ -10,7 +10,9 @@ import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.Epoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -27,15 +29,24 @@ final class ShardTap implements ChangelogListener {
   private record Watch(BucketFeed feed, Epoch epoch) {}
 
   // Only a hot bucket whose followers are slow to receive has both this backlog and this latency.
-  private static final long DELAYED_BACKLOG_BYTES = 1 << 20;
+  private static final long DELAYED_BACKLOG_BYTES = 256 << 10;
   private static final long DELAYED_COMMIT_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
+  // During an election, readers wait here for its result instead of polling all replicas.
+  private static final long ELECTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_ELECTION_CHECK_COUNT = 10;
+
+  private final int nodeId;
   private final EventLoop loop;
+  private final RecentChanges recentChanges;
   private final StreamEndpoint endpoint;
   private final Long2ObjectOpenHashMap<Changelog> changelogs = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
+  private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
 
-  ShardTap(EventLoop loop, StreamEndpoint endpoint) {
+  ShardTap(int nodeId, EventLoop loop, StreamEndpoint endpoint, long recentBytes) {
+    this.nodeId = nodeId;
+    recentChanges = new RecentChanges(recentBytes);
     this.loop = loop;
     this.endpoint = endpoint;
   }
@@ -62,15 +73,24 @@ final class ShardTap implements ChangelogListener {
 
   @Override
   public void onChanges(Changelog changelog, ChangeBatch batch) {
+    if (watches.isEmpty()) {
+      recentChanges.clear();
+      return;
+    }
+    recentChanges.addBatch(changelog, batch);
     Watch watch = watches.get(changelog.getGroupId());
     if (watch == null) {
       return;
     }
-    if (changelog.getBacklogBytes() >= DELAYED_BACKLOG_BYTES) {
-      reportReplicationDelay(watch.feed(), changelog.readTime().micros() - batch.timestampMicros());
+    if (changelog.getBacklogBytes() >= DELAYED_BACKLOG_BYTES
+        && changelog.readTime().micros() - batch.timestampMicros() > DELAYED_COMMIT_MICROS) {
+      endpoint.getBandwidthScheduler().recordCommitDelay(loop.getNanoTime());
     }
     if (watch.epoch().equals(changelog.getEpoch())) {
-      endpoint.getInbox().addBatch(watch.feed(), changelog.getTable().schema(), batch);
+      endpoint
+          .getPublisher()
+          .getInbox()
+          .addBatch(watch.feed(), changelog.getTable().schema(), batch);
     } else {
       // The readers attach again, and so learn the new epoch before any of its changes.
       endWatch(changelog, EventType.NOT_LEADER);
@@ -87,13 +107,27 @@ final class ShardTap implements ChangelogListener {
   @Override
   public void onClose(Changelog changelog) {
     changelogs.remove(changelog.getGroupId());
+    recentChanges.removeTail(changelog);
     endWatch(changelog, EventType.UNKNOWN_BUCKET);
   }
 
   void startWatch(BucketFeed feed) {
+    startWatch(feed, MAX_ELECTION_CHECK_COUNT);
+  }
+
+  private void startWatch(BucketFeed feed, int remainingCheckCount) {
     Changelog changelog = changelogs.get(feed.getGroupId());
     if (changelog == null) {
       closeFeed(feed, EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
+    } else if (isElecting(changelog) && remainingCheckCount > 0) {
+      feedsAwaitingElection.add(feed);
+      loop.schedule(
+          ELECTION_CHECK_NANOS,
+          () -> {
+            if (feedsAwaitingElection.remove(feed)) {
+              startWatch(feed, remainingCheckCount - 1);
+            }
+          });
     } else if (!changelog.isLeader()) {
       closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
     } else {
@@ -101,11 +135,18 @@ final class ShardTap implements ChangelogListener {
       Epoch epoch = changelog.getEpoch();
       long endOffset = changelog.getEndOffset();
       watches.put(feed.getGroupId(), new Watch(feed, epoch));
-      endpoint.getLoop().execute(() -> feed.open(table, epoch, endOffset));
+      RecentChanges.Tail tail = recentChanges.openTail(changelog, endOffset);
+      endpoint.getLoop().execute(() -> feed.open(table, epoch, endOffset, tail));
     }
   }
 
+  private boolean isElecting(Changelog changelog) {
+    int leaderId = changelog.getLeaderId();
+    return !changelog.isLeader() && (leaderId == NodeInfo.NO_NODE || leaderId == nodeId);
+  }
+
   void stopWatch(BucketFeed feed) {
+    feedsAwaitingElection.remove(feed);
     Watch watch = watches.get(feed.getGroupId());
     if (watch != null && watch.feed() == feed) {
       watches.remove(feed.getGroupId());
@@ -148,13 +189,6 @@ final class ShardTap implements ChangelogListener {
     return range.startOffset() < changelog.getTieredOffset()
         ? new ReadResult(batches, EventType.IN_HISTORY, changelog.getTieredOffset())
         : new ReadResult(batches, EventType.NOT_LEADER, changelog.getLeaderId());
-  }
-
-  private void reportReplicationDelay(BucketFeed feed, long commitLatencyMicros) {
-    if (commitLatencyMicros > DELAYED_COMMIT_MICROS) {
-      long latencyNanos = TimeUnit.MICROSECONDS.toNanos(commitLatencyMicros);
-      endpoint.getLoop().execute(() -> endpoint.recordReplicationDelay(feed, latencyNanos));
-    }
   }
 
   private void endWatch(Changelog changelog, EventType reason) {

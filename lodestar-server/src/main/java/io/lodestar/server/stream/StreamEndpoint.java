@@ -7,6 +7,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
+import io.lodestar.server.network.BandwidthScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,64 +15,56 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One stream loop: its subscribers, the feeds of their buckets, and the timing of publications. */
+/** One stream loop: its subscribers, and the feeds of their buckets. */
 final class StreamEndpoint {
-  /**
-   * A publication costs a system call and a wake-up per subscriber, and earns this pause for each.
-   * A change after a pause is published at once.
-   */
-  private static final long PAUSE_PER_SUBSCRIBER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-
-  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
   /** A shard that ignores a probe for this many heartbeats has probably lost its buckets. */
   private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
 
   private final EventLoop loop;
-  private final Inbox inbox;
   private final CatchUpCache cache;
   private final Publisher publisher;
-  private final FrameAssembler frameAssembler = new FrameAssembler();
+  private final FrameAssembler frameAssembler;
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
-  private final SubscriberThrottle throttle;
+  private final BandwidthScheduler bandwidthScheduler;
   private final @Nullable ShardTap[] taps;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private final Long2ObjectLinkedOpenHashMap<BucketFeed> feeds =
       new Long2ObjectLinkedOpenHashMap<>();
-  private EventLoop.Timer publicationTimer = () -> {};
-  private long lastPublicationNanos;
   private boolean heartbeatScheduled;
 
   StreamEndpoint(
       EventLoop loop,
-      Executor encodingExecutor,
+      Executor liveExecutor,
+      Executor catchUpExecutor,
+      BandwidthScheduler bandwidthScheduler,
       int shardCount,
       long cacheBytes,
       Compression compression) {
     this.loop = loop;
-    inbox =
-        new Inbox(() -> loop.execute(this::schedulePublication), () -> loop.execute(this::publish));
+    this.bandwidthScheduler = bandwidthScheduler;
     cache = new CatchUpCache(loop, cacheBytes);
-    publisher = new Publisher(cache.getPublishedBlocks(), compression);
-    catchUpScheduler = new CatchUpScheduler(loop, encodingExecutor, cache, compression);
-    throttle = new SubscriberThrottle(loop.getNanoTime());
+    publisher =
+        new Publisher(
+            loop,
+            cache.getPublishedBlocks(),
+            new EncoderPool(loop, liveExecutor, compression),
+            subscribers::size);
+    frameAssembler = new FrameAssembler(loop);
+    catchUpScheduler = new CatchUpScheduler(loop, catchUpExecutor, cache, compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
-    lastPublicationNanos = loop.getNanoTime();
   }
 
   EventLoop getLoop() {
     return loop;
   }
 
-  Inbox getInbox() {
-    return inbox;
+  Publisher getPublisher() {
+    return publisher;
   }
 
   CatchUpScheduler getCatchUpScheduler() {
@@ -86,14 +79,8 @@ final class StreamEndpoint {
     return frameAssembler;
   }
 
-  boolean isSuspended(Subscriber subscriber) {
-    return throttle.isSuspended(subscriber);
-  }
-
-  void recordReplicationDelay(BucketFeed feed, long commitLatencyNanos) {
-    if (feed.getReaders().size() > SubscriberThrottle.MIN_ACTIVE_COUNT) {
-      throttle.recordReplicationDelay(loop.getNanoTime(), commitLatencyNanos);
-    }
+  BandwidthScheduler getBandwidthScheduler() {
+    return bandwidthScheduler;
   }
 
   void addShard(int shardIndex, ShardTap tap) {
@@ -103,7 +90,6 @@ final class StreamEndpoint {
   ConnectionListener accept(Connection connection) {
     var subscriber = new Subscriber(this, connection);
     subscribers.add(subscriber);
-    throttle.addSubscriber(subscriber);
     scheduleHeartbeat();
     return subscriber;
   }
@@ -115,7 +101,6 @@ final class StreamEndpoint {
   /** {@code channel} is null if the connection closed before it subscribed. */
   void removeSubscriber(Subscriber subscriber, @Nullable Channel channel) {
     subscribers.remove(subscriber);
-    throttle.removeSubscriber(subscriber);
     if (channel != null) {
       channel.removeSubscriber(subscriber);
       if (channel.isEmpty()) {
@@ -139,25 +124,6 @@ final class StreamEndpoint {
     return feeds.get(groupId);
   }
 
-  private void schedulePublication() {
-    long pauseNanos =
-        Math.clamp(
-            subscribers.size() * PAUSE_PER_SUBSCRIBER_NANOS, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
-    long delayNanos = lastPublicationNanos + pauseNanos - loop.getNanoTime();
-    publicationTimer.cancel();
-    publicationTimer = loop.schedule(Math.max(0, delayNanos), this::publish);
-  }
-
-  /**
-   * A shard submits {@link BucketFeed#open} before it adds the feed's first batch, so deferring by
-   * one task makes sure that every feed of the updates is open.
-   */
-  private void publish() {
-    lastPublicationNanos = loop.getNanoTime();
-    List<Inbox.Update> updates = inbox.takeUpdates();
-    loop.execute(() -> publisher.publish(updates));
-  }
-
   private void scheduleHeartbeat() {
     if (!heartbeatScheduled && !(subscribers.isEmpty() && cache.isEmpty())) {
       heartbeatScheduled = true;
@@ -168,7 +134,6 @@ final class StreamEndpoint {
   private void sendHeartbeats() {
     heartbeatScheduled = false;
     cache.evictBlocks();
-    throttle.resumeIfDue(loop.getNanoTime());
     List.copyOf(subscribers).forEach(Subscriber::sendHeartbeat);
     for (int shardIndex = 0; shardIndex < taps.length; shardIndex++) {
       probeShard(shardIndex);

@@ -1,5 +1,6 @@
 package io.lodestar.server.stream;
 
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -9,8 +10,10 @@ import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.shard.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,20 @@ import org.jspecify.annotations.Nullable;
 public final class StreamService {
   private final Int2ObjectLinkedOpenHashMap<StreamEndpoint> endpoints =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final int nodeId;
+  private final long recentBytesPerShard;
 
-  /** {@code cacheBytes} is the node's memory for recently encoded blocks. */
+  /** {@code cacheBytes} is the node's memory for recent changes and encoded blocks. */
   public StreamService(
-      Environment environment, int shardCount, long cacheBytes, Compression compression) {
+      Environment environment,
+      NodeInfo node,
+      BandwidthScheduler bandwidthScheduler,
+      long cacheBytes,
+      Compression compression) {
+    nodeId = node.id();
+    int shardCount = node.shardCount();
+    recentBytesPerShard = cacheBytes / 8 / shardCount;
+    Executor liveExecutor = environment.newBlockingExecutor("stream-encoder", shardCount);
     int[] endpointIds =
         IntStream.range(0, shardCount).map(StreamFrames::getEndpoint).distinct().toArray();
     for (int i = 0; i < endpointIds.length; i++) {
@@ -29,9 +42,11 @@ public final class StreamService {
           endpointIds[i],
           new StreamEndpoint(
               environment.newEventLoop("stream-" + i),
+              liveExecutor,
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
+              bandwidthScheduler,
               shardCount,
-              cacheBytes / endpointIds.length,
+              (cacheBytes - cacheBytes / 8) / endpointIds.length,
               compression));
     }
   }
@@ -45,7 +60,7 @@ public final class StreamService {
   /** Returns the listener that the shard must notify. Called on {@code shardLoop}. */
   public ChangelogListener attachShard(int shardIndex, EventLoop shardLoop, RpcServer rpcServer) {
     StreamEndpoint endpoint = endpoints.get(StreamFrames.getEndpoint(shardIndex));
-    var tap = new ShardTap(shardLoop, endpoint);
+    var tap = new ShardTap(nodeId, shardLoop, endpoint, recentBytesPerShard);
     rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(tap::findChangelog));
     endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, tap));
     return tap;

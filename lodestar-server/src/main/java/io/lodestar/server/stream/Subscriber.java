@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.GroupIds;
@@ -12,9 +11,11 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.SharedFrame;
 import io.lodestar.core.security.Permission;
 import io.lodestar.core.stream.StreamFrames;
+import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,8 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection of one stream reader. It holds offsets and credit, and never any changes. */
 final class Subscriber implements ConnectionListener {
+  // A turn of a catch-up is short, so that publications and other subscribers get the loop.
+  private static final int MAX_BYTES_PER_TURN = 256 << 10;
+  private static final int MAX_BLOCKS_PER_TURN = 32;
+
+  /** Encoding this much with a publication delays the others by about 10 ms. */
+  private static final int MAX_JOIN_BYTES = 4 << 20;
+
   private final StreamEndpoint endpoint;
   private final Connection connection;
+  private final PacedFlow flow;
   private final Int2ObjectLinkedOpenHashMap<BucketReader> readers =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -40,12 +49,7 @@ final class Subscriber implements ConnectionListener {
   /** It goes negative by at most one block. */
   private long creditBytes;
 
-  private final CatchUpPacer pacer;
-  private EventLoop.Timer pacingTimer = () -> {};
-
-  /** The length of all blocks so far. */
-  private long sentByteCount;
-
+  private int joiningReaderCount;
   private int announcedColumnCount;
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
@@ -53,7 +57,12 @@ final class Subscriber implements ConnectionListener {
   Subscriber(StreamEndpoint endpoint, Connection connection) {
     this.endpoint = endpoint;
     this.connection = connection;
-    pacer = new CatchUpPacer(endpoint.getLoop().getNanoTime());
+    flow =
+        new PacedFlow(
+            endpoint.getBandwidthScheduler(),
+            endpoint.getLoop(),
+            connection,
+            () -> laggingReaders.isEmpty() ? TrafficClass.LIVE_STREAM : TrafficClass.CATCH_UP);
   }
 
   @Override
@@ -74,9 +83,6 @@ final class Subscriber implements ConnectionListener {
       case FrameType.STREAM_ADD_BUCKET -> addBucket(StreamFrames.decodeAddBucket(body));
       case FrameType.STREAM_CREDIT -> {
         creditBytes += body.readVarInt();
-        if (body.hasRemaining()) {
-          pacer.recordAcknowledgment(body.readVarLong(), endpoint.getLoop().getNanoTime());
-        }
         requestCatchUp();
       }
       default -> throw new MalformedDataException("unexpected frame type " + frameType);
@@ -90,7 +96,6 @@ final class Subscriber implements ConnectionListener {
 
   @Override
   public void onClose(Connection unused, @Nullable Throwable cause) {
-    pacingTimer.cancel();
     List.copyOf(readers.values()).forEach(BucketReader::remove);
     endpoint.removeSubscriber(this, channel);
   }
@@ -111,18 +116,12 @@ final class Subscriber implements ConnectionListener {
     return connection.getCaller().hasPermission(Permission.READ, tableName);
   }
 
-  boolean isRecoveringFromLoss() {
-    return connection.isRecoveringFromLoss();
-  }
-
   boolean canCatchUp() {
-    return !laggingReaders.isEmpty()
-        && canSend()
-        && pacer.getWaitNanos(endpoint.getLoop().getNanoTime()) == 0;
+    return !laggingReaders.isEmpty() && canSend();
   }
 
   private boolean canSend() {
-    return creditBytes > 0 && connection.isWritable() && !endpoint.isSuspended(this);
+    return creditBytes > 0 && connection.isWritable();
   }
 
   @Nullable BucketReader findReader(BucketFeed feed) {
@@ -134,40 +133,9 @@ final class Subscriber implements ConnectionListener {
    * Sends a block if it has {@code minChangeCount} changes that continue this subscriber's offsets.
    */
   @CanIgnoreReturnValue
-  boolean offerUnpacedBlock(SharedBlock block, long minChangeCount) {
-    return canSend() && sendIfNeeded(block, minChangeCount) > 0;
-  }
-
-  /** Like {@link #offerUnpacedBlock}, if the pacer allows it. */
-  @CanIgnoreReturnValue
   boolean offerBlock(SharedBlock block, long minChangeCount) {
-    return canCatchUp() && offerBlockAndChargePacer(block, minChangeCount);
-  }
-
-  /** Like {@link #offerBlock}, but the pacer may be overdrawn. */
-  @CanIgnoreReturnValue
-  boolean offerBlockAndChargePacer(SharedBlock block, long minChangeCount) {
-    long initialByteCount = sentByteCount;
-    long changeCount = canSend() ? sendIfNeeded(block, minChangeCount) : 0;
-    if (changeCount > 0) {
-      int byteCount = (int) (sentByteCount - initialByteCount);
-      pacer.recordBlock(changeCount, byteCount, sentByteCount, endpoint.getLoop().getNanoTime());
-    }
-    return changeCount > 0;
-  }
-
-  /** Called after {@code changeCount} changes of the reader's bucket were published. */
-  void recordPublication(BucketReader reader, long changeCount) {
-    if (reader.isLagging() && canSend()) {
-      pacer.recordPublication(changeCount);
-    }
-    updateLag(reader);
-  }
-
-  /** Returns the number of changes by which the block advanced this subscriber. */
-  private long sendIfNeeded(SharedBlock block, long minChangeCount) {
-    if (!block.hasColumns(getProjection())) {
-      return 0;
+    if (!canSend() || !block.hasColumns(getProjection())) {
+      return false;
     }
     List<OffsetRange> ranges = block.block.getRanges();
     @Nullable BucketReader[] continued = new BucketReader[ranges.size()];
@@ -180,7 +148,7 @@ final class Subscriber implements ConnectionListener {
       }
     }
     if (changeCount < minChangeCount) {
-      return 0;
+      return false;
     }
     if (changeCount < block.changeCount) {
       sendSelection(ranges, continued);
@@ -192,7 +160,7 @@ final class Subscriber implements ConnectionListener {
         reader.advance(reader.limitOffset(ranges.get(i).endOffset()), block.timestampMicros);
       }
     }
-    return changeCount;
+    return true;
   }
 
   void sendEvent(StreamFrames.BucketEvent event) {
@@ -241,30 +209,59 @@ final class Subscriber implements ConnectionListener {
 
   /** Deferred, so that it covers all the buckets that fall behind together. */
   void requestCatchUp() {
-    if (!catchUpPending && !laggingReaders.isEmpty() && canSend()) {
+    if (!catchUpPending && canCatchUp()) {
       catchUpPending = true;
       endpoint.getLoop().execute(this::catchUp);
     }
   }
 
+  void addJoiningReader(BucketReader reader) {
+    joiningReaderCount++;
+    updateLag(reader);
+    endpoint.getPublisher().addJoiningReader(reader);
+  }
+
+  void removeJoiningReader(BucketReader reader) {
+    joiningReaderCount--;
+    if (findReader(reader.getFeed()) == reader) {
+      updateLag(reader);
+    }
+    requestCatchUp();
+  }
+
   private void catchUp() {
+    long minCreditBytes = creditBytes - MAX_BYTES_PER_TURN;
     boolean hasSent = true;
-    boolean wasAllowed = false;
-    while (hasSent && !laggingReaders.isEmpty() && canSend()) {
-      wasAllowed = canCatchUp();
+    for (int blockCount = 0;
+        hasSent && blockCount < MAX_BLOCKS_PER_TURN && creditBytes > minCreditBytes && canCatchUp();
+        blockCount++) {
       hasSent = endpoint.getCache().offerNextBlock(this, laggingReaders.values());
     }
     catchUpPending = false;
-    pacingTimer.cancel();
-    if (laggingReaders.isEmpty() || !canSend()) {
+    if (hasSent) {
+      requestCatchUp();
       return;
     }
-    if (wasAllowed) {
+    if (joiningReaderCount == 0) {
+      joinNextPublication();
+    }
+    if (canCatchUp()) {
       getChannel().addWaitingSubscriber(this);
       endpoint.getCatchUpScheduler().enqueue(getChannel());
-    } else {
-      long waitNanos = pacer.getWaitNanos(endpoint.getLoop().getNanoTime());
-      pacingTimer = endpoint.getLoop().schedule(waitNanos, this::requestCatchUp);
+    }
+  }
+
+  private void joinNextPublication() {
+    long remainingBytes = MAX_JOIN_BYTES;
+    for (BucketReader reader : List.copyOf(laggingReaders.values())) {
+      long byteCount = reader.getFeed().estimateRecentBytes(reader.getNextOffset());
+      // The first read of the log sends such a reader to history, if its offset is tiered.
+      boolean mayNeedHistory =
+          getChannel().getKey().prefersHistory() && reader.getTimestampMicros() == 0;
+      if (byteCount >= 0 && byteCount <= remainingBytes && !mayNeedHistory) {
+        remainingBytes -= byteCount;
+        reader.startJoin();
+      }
     }
   }
 
@@ -284,9 +281,10 @@ final class Subscriber implements ConnectionListener {
       announcedColumnCount = block.schema.getColumnCount();
       connection.send(StreamFrames.encodeSchema(block.schema));
     }
-    ByteWriter frame = endpoint.getFrameAssembler().assembleFrame(block, getProjection());
+    SharedFrame frame =
+        endpoint.getFrameAssembler().assembleFrame(block, getProjection(), connection);
     creditBytes -= frame.getLength();
-    sentByteCount += frame.getLength();
+    flow.startSampling();
     sentSinceHeartbeat = true;
     connection.send(frame);
   }

@@ -10,6 +10,7 @@ import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.core.stream.StreamFrames;
+import io.lodestar.server.network.BandwidthScheduler;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,15 +26,16 @@ class SubscriberFuzzTest {
   @Test
   void mutatedFramesNeverRaiseAnotherException() {
     var random = new SplittableRandom(1);
-    var endpoint = new StreamEndpoint(loop, loop, 1, 1 << 20, Compression.LZ4);
-    endpoint.addShard(0, new ShardTap(loop, endpoint));
+    var endpoint =
+        new StreamEndpoint(loop, loop, loop, new BandwidthScheduler(), 1, 1 << 20, Compression.LZ4);
+    endpoint.addShard(0, new ShardTap(1, loop, endpoint, 1 << 20));
     var bits = BitSet.valueOf(new long[] {-1});
     List<ByteWriter> validFrames =
         List.of(
             new StreamFrames.Subscribe(1, new UUID(1, 2), bits, bits, false).encode(),
             StreamFrames.encodeAddBucket(new OffsetRange(1, 300, Long.MAX_VALUE)),
             StreamFrames.encodeAddBucket(new OffsetRange(2, 0, 5)),
-            StreamFrames.encodeCredit(1 << 20, 1000));
+            StreamFrames.encodeCredit(1 << 20));
     int rejectionCount = 0;
     int roundCount = 50_000;
     for (int round = 0; round < roundCount; round++) {

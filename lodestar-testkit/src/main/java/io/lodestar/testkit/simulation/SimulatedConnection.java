@@ -8,11 +8,13 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.runtime.SharedFrame;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +33,17 @@ final class SimulatedConnection implements Connection {
   private final SimulatedNetwork network;
   private final SimulatedProcess process;
   private final ArrayDeque<Packet> packets = new ArrayDeque<>();
+  private final SimulatedSender sender;
   private @Nullable ConnectionListener listener;
 
   /** Null until the connection is accepted. */
   private @Nullable SimulatedConnection peer;
 
   private long queuedBytes;
-  private long recoveryEndNanos;
+  private long sentByteCount;
+  private long sentFrameCount;
+  private long lostFrameCount;
+  private long receivedByteCount;
   private boolean writable = true;
   private boolean reading = true;
   private boolean deliveryPending;
@@ -51,6 +57,7 @@ final class SimulatedConnection implements Connection {
     this.simulation = simulation;
     this.process = process;
     network = simulation.getNetwork();
+    sender = new SimulatedSender(simulation, process.getHost(), this::reportProgress);
     network.onOpened(this);
   }
 
@@ -98,8 +105,29 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public boolean isRecoveringFromLoss() {
-    return simulation.getNanoTime() < recoveryEndNanos;
+  public SharedFrame newSharedFrame(List<byte[]> parts) {
+    return network.newSharedFrame(parts);
+  }
+
+  @Override
+  public @Nullable PathStatistics readPathStatistics() {
+    return closed
+        ? null
+        : new PathStatistics(
+            sender.getQueueingDelayNanos(),
+            sentByteCount + sender.getPartialByteCount(),
+            sentFrameCount + sentByteCount / SimulatedSender.SEGMENT_BYTES,
+            lostFrameCount);
+  }
+
+  @Override
+  public void setPacingRate(long bytesPerSecond) {
+    sender.setPacingRate(bytesPerSecond);
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return receivedByteCount;
   }
 
   @Override
@@ -179,16 +207,28 @@ final class SimulatedConnection implements Connection {
   }
 
   private void addPacket(byte @Nullable [] frame) {
-    long lostFrameCount = network.getLostFrameCount();
+    sender.transmit(frame == null ? 0 : frame.length, () -> addSentPacket(frame));
+  }
+
+  /** A part of a frame has left. */
+  private void reportProgress() {
+    if (peer != null && process.getHost().canReach(peer.process.getHost())) {
+      peer.receivedByteCount++;
+    }
+  }
+
+  private void addSentPacket(byte @Nullable [] frame) {
+    long initialLostCount = network.getLostFrameCount();
     long delayNanos = frame == null ? 0 : process.getHost().frameDelayNanos.applyAsLong(frame);
     packets.add(new Packet(network.drawArrivalNanos() + delayNanos, frame));
-    if (network.getLostFrameCount() > lostFrameCount) {
-      recoveryEndNanos = packets.getLast().arrivalNanos;
-    }
+    lostFrameCount += network.getLostFrameCount() - initialLostCount;
+    sentByteCount += frame == null ? 0 : frame.length;
+    sentFrameCount++;
     startDelivery();
   }
 
   private void dropPackets(int keptCount) {
+    queuedBytes -= sender.dropFrames();
     while (packets.size() > keptCount) {
       byte[] frame = packets.removeLast().frame;
       queuedBytes -= frame == null ? 0 : frame.length;
@@ -254,6 +294,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void receive(byte[] frame) {
+    receivedByteCount += frame.length;
     try {
       requireNonNull(listener).onFrame(this, frame);
     } catch (MalformedDataException e) {

@@ -20,6 +20,11 @@ public final class SimulatedHost {
   boolean powered;
   ToLongFunction<byte[]> frameDelayNanos = _ -> 0;
   long clockOffsetMicros;
+  long linkRate = Long.MAX_VALUE;
+
+  /** When the last queued byte will have left the link. */
+  long linkIdleNanos;
+
   private long maxIoNanos = DEFAULT_IO_LATENCY.toNanos();
 
   SimulatedHost(String name) {
@@ -42,6 +47,11 @@ public final class SimulatedHost {
    */
   public void setFrameDelay(ToLongFunction<byte[]> delayNanos) {
     frameDelayNanos = delayNanos;
+  }
+
+  /** Limits what all connections of this host send together; {@link Long#MAX_VALUE} does not. */
+  public void setLinkRate(long bytesPerSecond) {
+    linkRate = bytesPerSecond;
   }
 
   public void resetIoLatency() {

@@ -1,10 +1,13 @@
 package io.lodestar.testkit.simulation;
 
+import com.google.common.primitives.Bytes;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.runtime.HeapFrame;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.core.runtime.SharedFrame;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -50,6 +53,7 @@ public final class SimulatedNetwork {
   private double lossProbability;
   private long frameCount;
   private long lostFrameCount;
+  private int openSharedFrameCount;
   private FrameFilter frameFilter = FrameFilter.NONE;
 
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
@@ -128,6 +132,16 @@ public final class SimulatedNetwork {
   /** Returns the number of frames sent so far. */
   public long getFrameCount() {
     return frameCount;
+  }
+
+  /** Returns the number of shared frames that their creators have not closed. */
+  public int getOpenSharedFrameCount() {
+    return openSharedFrameCount;
+  }
+
+  SharedFrame newSharedFrame(List<byte[]> parts) {
+    openSharedFrameCount++;
+    return new HeapFrame(Bytes.concat(parts.toArray(byte[][]::new)), () -> openSharedFrameCount--);
   }
 
   Network attach(SimulatedProcess process) {

@@ -27,7 +27,6 @@ final class FakeChangelog implements Changelog {
   Epoch epoch = new Epoch(0, 0);
   boolean leading = true;
   long timestampMicros = 1;
-  long backlogBytes;
   int readCount;
   long readChangeCount;
   Executor readExecutor = Runnable::run;
@@ -164,7 +163,7 @@ final class FakeChangelog implements Changelog {
 
   @Override
   public long getBacklogBytes() {
-    return backlogBytes;
+    return 0;
   }
 
   @Override

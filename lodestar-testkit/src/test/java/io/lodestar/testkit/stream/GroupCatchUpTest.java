@@ -42,14 +42,12 @@ class GroupCatchUpTest extends StreamFixture {
   }
 
   @Test
-  void busiestBucketGainsWhileAcknowledgmentsAreLate() {
+  void readersCatchUpOverALongAndVariableRoundTrip() {
     openLateReaders();
     runSeconds(0.2);
     simulation.getNetwork().setLatency(Duration.ofMillis(150));
     runSeconds(10);
-    double initialLagSeconds = getMaxLagSeconds();
-    runSeconds(30);
-    assertThat(getMaxLagSeconds()).isLessThan(initialLagSeconds - 1);
+    assertThat(getMaxLagSeconds()).isLessThan(1);
   }
 
   /** Opens readers that are 19 to 30 s behind, and returns the sum of their offsets. */

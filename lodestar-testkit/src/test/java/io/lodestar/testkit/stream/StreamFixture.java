@@ -21,6 +21,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.Compression;
 import io.lodestar.server.bucket.ChangelogListener;
+import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.stream.StreamService;
 import io.lodestar.testkit.simulation.SimulatedProcess;
 import io.lodestar.testkit.simulation.Simulation;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Runs the stream client against one node's stream service, over a simulated network. */
@@ -92,7 +94,9 @@ abstract class StreamFixture {
     var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
     rpcServer.registerImmediate(
         AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(tableInfo, 1, replicas, nodes));
-    var service = new StreamService(node, 1, cacheBytes, Compression.LZ4);
+    var service =
+        new StreamService(
+            node, nodes.get(1), new BandwidthScheduler(), cacheBytes, Compression.LZ4);
     ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
     for (int bucket = 0; bucket < tableInfo.bucketCount(); bucket++) {
       replicas.put(bucket, List.of(1));
@@ -119,6 +123,14 @@ abstract class StreamFixture {
         Lodestar.connectToCluster(
             ClientConfig.of(List.of(ADDRESS)), clientProcess, clientProcess.newEventLoop("client"));
     table = await(client.openTableAsync("t"));
+  }
+
+  @AfterEach
+  void checkSharedFrames() {
+    simulation.runUntil(
+        "the release of all shared frames",
+        Duration.ofMillis(100),
+        () -> simulation.getNetwork().getOpenSharedFrameCount() == 0);
   }
 
   Reader openReader(StreamOptions options) {

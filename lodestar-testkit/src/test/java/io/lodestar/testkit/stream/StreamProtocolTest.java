@@ -80,9 +80,26 @@ class StreamProtocolTest extends StreamFixture {
   void singleLaggingBucketIsReadFromTheLogAndNotReplayedWithTheOthers() {
     openReader(StreamOptions.DEFAULT);
     commitRounds(200, 100);
-    var start = new StreamStart.AtOffsets(Map.of(0, 600L, 1, 0L, 2, 600L, 3, 600L));
+    // Displaces the shard's recent changes.
+    serverLoop.execute(() -> changelogs.get(0).commitChanges(3, 400_000));
+    simulation.runFor(Duration.ofMillis(100));
+    var start = new StreamStart.AtOffsets(Map.of(0, 603L, 1, 0L, 2, 600L, 3, 600L));
     awaitCaughtUp(openReader(StreamOptions.DEFAULT.withStart(start)));
     assertThat(changelogs.get(1).readChangeCount).isEqualTo(600);
+  }
+
+  @Test
+  void newLeaderContinuesAReaderWithoutReadingTheLog() {
+    Reader reader = openReader(StreamOptions.DEFAULT);
+    commitRounds(10, 100);
+    serverLoop.execute(() -> changelogs.get(1).setLeading(false));
+    commitRounds(50, 100);
+    serverLoop.execute(() -> changelogs.get(1).setLeading(true));
+    commitRounds(50, 100);
+    reader.drainChanges();
+    assertThat(reader.positions.get(1)).isGreaterThan(300);
+    awaitCaughtUp(reader);
+    assertThat(countLogReads()).isZero();
   }
 
   @Test

@@ -1,0 +1,44 @@
+# One owner for the network
+
+## Problem
+
+Three mechanisms limited sending, and none knew what the network could carry.
+
+| Mechanism | Fault |
+|---|---|
+| A [pacer](stream-catch-up.md) per reader, from the timing of its acknowledgments | It took a busy CPU for congestion, and then allowed 1.1 times the write rate: a lag of 7.7 s took 45 s to clear. |
+| [Suspending streams](hot-buckets.md) | It needed packet loss, so a link that only queues never triggered it. |
+| [Limits on socket writes](packet-rate.md) | They delayed lookups like any other frame. |
+
+## Options
+
+The first three were rejected on paper.
+
+| Option | Objection |
+|---|---|
+| `SO_PRIORITY` or DSCP | It orders only the sender's own queue. A cloud's limit is enforced beyond it. |
+| A window of unacknowledged blocks | It cannot go below one block of up to 1 MiB, and an acknowledgment's delay includes the reader's CPU and TCP's slow start. |
+| A controller per connection | At 20 packets per interval, a connection cannot tell 1% loss from none. |
+| **One controller per node, fed by `TCP_INFO`, acting through `SO_MAX_PACING_RATE`** | Chosen. It sees only the network, limits nothing until that is congested, and the kernel spaces the packets. Senders have no pacing code. |
+
+Each class has one rate per connection. Congestion lowers that of the least urgent class that sends; its absence raises that of the most urgent.
+The threshold of 50 ms is above the 40 ms that a delayed acknowledgment adds to TCP's round trip. So on a saturated link requests survive, but do not meet their limits.
+
+Two rules keep readers from starving for another sender's congestion. Live streams yield only if commits are late too, and congestion that
+outlasts a second at the lowest rate becomes the baseline.
+
+The rebuild's `Throttle` stays. It bounds disk reads and index writes, also of rebuilds from history that use no peer. Its transfers are the lowest class.
+
+## Simulated
+
+`NetworkPriorityTest`: one bucket with 0.5 MB/s of writes and 20 readers, so 1 MB/s of replication and 10 MB/s of streams. Single runs, in simulated time.
+
+| Version | Link of 4.5 MB/s: worst write, after the first 3 s | Link of 16 MB/s: readers that are 10 s behind are current after (ideal: 20 s) |
+|---|---|---|
+| Rates from the bytes handed to the connection | 3.1 s | |
+| From the bytes that TCP saw acknowledged; decreases of 25 or 50% | 0.22 s | Still 5 s behind after 30 s |
+| Decreases of 15 or 40%, and none in the interval after one | 0.27 s | 25 s |
+| Decreases that start at 15% and steepen (kept) | 0.36 s | 24 s |
+
+The first version failed because a backlogged connection accepts nothing for seconds, which looked like a class that needs no limit. The third took too long to
+find out that 3% of loss was not its own doing.

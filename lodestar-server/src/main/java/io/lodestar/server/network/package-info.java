@@ -1,0 +1,2 @@
+/** Divides the network between bulk traffic and requests. */
+package io.lodestar.server.network;

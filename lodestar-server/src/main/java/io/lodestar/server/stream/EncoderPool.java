@@ -1,0 +1,125 @@
+package io.lodestar.server.stream;
+
+import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.stream.BlockEncoder;
+import io.lodestar.core.stream.ChangeBlock;
+import io.lodestar.core.stream.Compression;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes blocks in parallel, and hands them to the loop in the order of their submission. */
+final class EncoderPool {
+  private static final int MAX_IDLE_ENCODER_COUNT = 8;
+
+  private static final class Job {
+    final long byteCount;
+
+    /** Null until the job is encoded. */
+    @Nullable Runnable completion;
+
+    Job(long byteCount) {
+      this.byteCount = byteCount;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Executor executor;
+  private final Compression compression;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+
+  /** They keep their buffers. The most recently used is first. Guarded by itself. */
+  private final ArrayDeque<BlockEncoder> idleEncoders = new ArrayDeque<>();
+
+  private long pendingByteCount;
+
+  EncoderPool(EventLoop loop, Executor executor, Compression compression) {
+    this.loop = loop;
+    this.executor = executor;
+    this.compression = compression;
+  }
+
+  /** Returns the size of the batches whose blocks have not been handed over yet. */
+  long getPendingByteCount() {
+    return pendingByteCount;
+  }
+
+  /** Each job has about one block, so that the first is sent while the others are encoded. */
+  void encodeBlocks(
+      Schema schema, List<ChangeBatch> batches, BitSet columns, Consumer<ChangeBlock> consumer) {
+    long totalBytes = batches.stream().mapToLong(ChangeBatch::byteCount).sum();
+    long jobBytes =
+        totalBytes / Math.max(1, Math.ceilDiv(totalBytes, BlockEncoder.TARGET_BLOCK_BYTES * 7 / 8));
+    int startIndex = 0;
+    long byteCount = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      byteCount += batches.get(index).byteCount();
+      if (byteCount >= jobBytes || index == batches.size() - 1) {
+        submitJob(
+            new Job(byteCount), schema, batches.subList(startIndex, index + 1), columns, consumer);
+        startIndex = index + 1;
+        byteCount = 0;
+      }
+    }
+  }
+
+  /** Runs {@code action} once the blocks of all earlier calls have been handed over. */
+  void runAfterPendingJobs(Runnable action) {
+    var job = new Job(0);
+    jobs.add(job);
+    completeJob(job, action);
+  }
+
+  private void submitJob(
+      Job job,
+      Schema schema,
+      List<ChangeBatch> batches,
+      BitSet columns,
+      Consumer<ChangeBlock> consumer) {
+    jobs.add(job);
+    pendingByteCount += job.byteCount;
+    executor.execute(
+        () -> {
+          BlockEncoder encoder = takeEncoder(schema);
+          List<ChangeBlock> blocks = encoder.encodeBlocks(batches, columns);
+          returnEncoder(encoder);
+          loop.execute(() -> completeJob(job, () -> blocks.forEach(consumer)));
+        });
+  }
+
+  private void completeJob(Job job, Runnable completion) {
+    job.completion = completion;
+    for (Job first; (first = jobs.peek()) != null && first.completion != null; ) {
+      jobs.remove();
+      pendingByteCount -= first.byteCount;
+      first.completion.run();
+    }
+  }
+
+  private BlockEncoder takeEncoder(Schema schema) {
+    synchronized (idleEncoders) {
+      for (var iterator = idleEncoders.iterator(); iterator.hasNext(); ) {
+        BlockEncoder encoder = iterator.next();
+        if (encoder.getSchema().equals(schema)) {
+          iterator.remove();
+          return encoder;
+        }
+      }
+    }
+    return new BlockEncoder(schema, compression);
+  }
+
+  private void returnEncoder(BlockEncoder encoder) {
+    synchronized (idleEncoders) {
+      idleEncoders.addFirst(encoder);
+      if (idleEncoders.size() > MAX_IDLE_ENCODER_COUNT) {
+        idleEncoders.removeLast();
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.lodestar.server.network;
+
+import static io.lodestar.server.network.BandwidthScheduler.MIN_RATE;
+import static io.lodestar.server.network.BandwidthScheduler.UNLIMITED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** One flow per class, each of which would send 10 MB/s, on a link that drops the excess. */
+class BandwidthSchedulerTest {
+  private static final long DEMAND = 10_000_000;
+
+  private final BandwidthScheduler scheduler = new BandwidthScheduler();
+  private final long[] pacingRates = {UNLIMITED, UNLIMITED, UNLIMITED};
+  private long nowNanos;
+  private boolean commitsDelayed;
+  private double foreignLossRatio;
+
+  @Test
+  void lateCommitsWithoutCongestionLimitNothing() {
+    commitsDelayed = true;
+    assertThat(measureRates(4 * DEMAND)).containsOnly(DEMAND);
+  }
+
+  @Test
+  void classesYieldInOrderAndRecover() {
+    long[] rates = measureRates(25_000_000);
+    assertThat(rates).startsWith(DEMAND, DEMAND);
+    assertThat(rates[2]).isBetween(3_500_000L, 5_500_000L);
+
+    rates = measureRates(15_000_000);
+    assertThat(rates[0]).isEqualTo(DEMAND);
+    assertThat(rates[1]).isBetween(3_500_000L, 5_500_000L);
+    assertThat(rates[2]).isEqualTo(MIN_RATE);
+
+    measureRates(4 * DEMAND);
+    assertThat(pacingRates).containsOnly(UNLIMITED);
+  }
+
+  @Test
+  void liveStreamsYieldOnlyToLateCommits() {
+    assertThat(measureRates(5_000_000)[0]).isEqualTo(DEMAND);
+    commitsDelayed = true;
+    assertThat(measureRates(5_000_000)[0]).isBetween(3_500_000L, 5_500_000L);
+  }
+
+  @Test
+  void lossesThatPacingDoesNotEndAreTolerated() {
+    foreignLossRatio = 0.03;
+    assertThat(measureRates(4 * DEMAND)).containsOnly(DEMAND);
+  }
+
+  /** Returns the mean rates of the second of two periods of 30 s. */
+  private long[] measureRates(long linkRate) {
+    long[] rateSums = new long[pacingRates.length];
+    for (int step = -300; step < 300; step++) {
+      nowNanos += PacedFlow.SAMPLE_INTERVAL_NANOS;
+      if (commitsDelayed) {
+        scheduler.recordCommitDelay(nowNanos);
+      }
+      long[] rates = Arrays.stream(pacingRates).map(rate -> Math.min(rate, DEMAND)).toArray();
+      double lossRatio =
+          foreignLossRatio + Math.max(0, 1 - (double) linkRate / Arrays.stream(rates).sum());
+      for (TrafficClass trafficClass : TrafficClass.values()) {
+        int index = trafficClass.ordinal();
+        long segmentCount = rates[index] / 15_000;
+        var sample =
+            new PacedFlow.Sample(
+                trafficClass, rates[index], 0, segmentCount, (long) (lossRatio * segmentCount));
+        pacingRates[index] = scheduler.addSample(sample, nowNanos);
+        rateSums[index] += step < 0 ? 0 : rates[index];
+      }
+    }
+    return Arrays.stream(rateSums).map(sum -> sum / 300).toArray();
+  }
+}
