@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.collect.Lists;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.CommitConflictException;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.maintenance.BaseTask;
+import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.ExpiryPolicy;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.metadata.ChangelogFile;
@@ -77,7 +77,6 @@ class HistoryLifecycleTest {
       table.tierChanges();
     }
     HistoryUpdate.ReplaceSegments compaction = table.prepareCompaction();
-    table.pinnedIndexes = Set.copyOf(Lists.transform(compaction.segments(), Segment::index));
     RangeIndex before = table.openIndex();
     for (int round = 0; round < 70; round++) {
       table.tierChanges();
@@ -91,6 +90,67 @@ class HistoryLifecycleTest {
     table.verifyHistory(table.openIndex());
     assertThatThrownBy(() -> table.commitUpdate(compaction))
         .isInstanceOf(CommitConflictException.class);
+  }
+
+  @Test
+  void levelsCoalesceSmallFiles() throws IOException {
+    var table = new TestTable(io.openStore(), 3, 1, Map.of());
+    table.options =
+        new HistoryOptions(
+            Duration.ofHours(1), Duration.ofMinutes(10), 1 << 20, Duration.ofDays(9), 10_000);
+    Set<Integer> levels = new HashSet<>();
+    for (int round = 0; round < 120; round++) {
+      table.tierChanges();
+      table.nowMicros += TimeUnit.MINUTES.toMicros(15);
+      table.runMaintenance();
+      table.getHead().segments().forEach(segment -> levels.add(segment.compactionLevel()));
+    }
+    for (int round = 0; round < 3; round++) {
+      table.nowMicros += TimeUnit.DAYS.toMicros(2);
+      table.runMaintenance();
+    }
+    table.collectGarbage();
+
+    assertThat(levels).contains(1, 2);
+    assertThat(table.getHead().segments())
+        .hasSizeLessThan(4)
+        .allMatch(Segment::isFinal)
+        .allMatch(segment -> segment.manifest().countFiles() <= 3);
+    table.verifyHistory(table.openIndex());
+    verifyIcebergTables(table);
+  }
+
+  @Test
+  void repeatedCompactionReusesFinishedFiles() throws IOException {
+    var table = new TestTable(io.openStore(), 3, 1, Map.of());
+    for (int round = 0; round < 70; round++) {
+      table.tierChanges();
+    }
+    HistoryUpdate.ReplaceSegments first = table.prepareCompaction();
+    io.setFaultInjector((_, location) -> location.endsWith(".parquet"));
+
+    assertThat(table.runCompaction(table.openIndex().getHead().compactions().getFirst()))
+        .isEqualTo(first);
+  }
+
+  @Test
+  void expiredSegmentsStayUntilTheirCompactionEnds() throws IOException {
+    var table = new TestTable(io.openStore(), 3, 1, Map.of(Retention.OPTION, "1h"));
+    table.tierChanges();
+    table.nowMicros += TimeUnit.HOURS.toMicros(2);
+    table.commitUpdate(
+        new HistoryUpdate.StartCompactions(
+            CompactionPolicy.selectCompactions(table.getHead(), table.options, table.nowMicros)));
+    table.runMaintenance();
+    table.nowMicros += TimeUnit.HOURS.toMicros(2);
+    table.expireHistory();
+    table.collectGarbage();
+
+    assertThat(table.getHead().earliestOffsets()).isEqualTo(table.getHead().tiered().offsets());
+    table.commitUpdate(table.runCompaction(table.getHead().compactions().getFirst()));
+    assertThat(table.getHead().segments()).isEmpty();
+    assertThat(table.getHead().compactions()).isEmpty();
+    table.verifyHistory(table.openIndex());
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.maintenance.BasePolicy;
 import io.lodestar.history.maintenance.BaseTask;
 import io.lodestar.history.maintenance.CollectionTask;
+import io.lodestar.history.maintenance.CompactionLayout;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
 import io.lodestar.history.maintenance.CopyTask;
@@ -30,6 +31,7 @@ import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.MarkerTracker;
@@ -47,7 +49,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -81,7 +82,6 @@ public final class TestTable {
   public TableInfo info;
   public Commit commit;
   public long nowMicros = START_MICROS;
-  public Set<String> pinnedIndexes = Set.of();
 
   private final List<Map<Integer, Change>> liveRows = new ArrayList<>();
 
@@ -142,26 +142,28 @@ public final class TestTable {
   public void commitUpdate(HistoryUpdate update) {
     var context =
         new Commit.Context(
-            store,
-            options.baseMinChanges(),
-            info,
-            pinnedIndexes,
-            nowMicros,
-            nowMicros,
-            random.nextLong());
+            store, options.baseMinChanges(), info, nowMicros, nowMicros, random.nextLong());
     commit = Commit.write(getHead(), update, context);
     store.writeMarker(commit.createMarker());
   }
 
-  /** Runs the compaction that is due without committing it, or returns null. */
+  /** Starts and runs the oldest due compaction without committing its result, or returns null. */
   public HistoryUpdate.ReplaceSegments prepareCompaction() throws IOException {
-    List<Segment> segments = CompactionPolicy.selectSegments(getHead(), options, nowMicros);
-    List<ChangelogFile> files = new ArrayList<>();
-    for (var ranges : CompactionPolicy.planFiles(store, segments, options.targetFileBytes())) {
-      files.addAll(
-          runTask(new CompactionTask(info, getHead().sequence(), ranges, 1L << 30)).files());
+    List<Compaction> due = CompactionPolicy.selectCompactions(getHead(), options, nowMicros);
+    if (due.isEmpty()) {
+      return null;
     }
-    return segments.isEmpty() ? null : new HistoryUpdate.ReplaceSegments(segments, files);
+    commitUpdate(new HistoryUpdate.StartCompactions(due.subList(0, 1)));
+    return runCompaction(getHead().compactions().getLast());
+  }
+
+  public HistoryUpdate.ReplaceSegments runCompaction(Compaction compaction) throws IOException {
+    List<Segment> segments = compaction.segments();
+    List<ChangelogFile> files = new ArrayList<>();
+    for (var ranges : CompactionLayout.planFiles(store, segments, options.targetFileBytes())) {
+      files.addAll(runTask(new CompactionTask(info, compaction.stamp(), ranges, 1L << 30)).files());
+    }
+    return new HistoryUpdate.ReplaceSegments(segments, files);
   }
 
   /** Runs and commits the compaction, the bases and the retention that are due. */

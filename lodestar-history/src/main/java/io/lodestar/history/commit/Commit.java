@@ -9,7 +9,6 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
-import java.util.Set;
 import org.apache.iceberg.DataOperations;
 
 /**
@@ -22,7 +21,6 @@ public record Commit(String headName, Head head) {
    *
    * @param baseMinChanges see {@link HistoryOptions}
    * @param table the current definition
-   * @param pinnedIndexes the segments that a compaction is rewriting, which must not be merged
    * @param clusterAgeMicros the monotonic age that the controller accumulates
    * @param seed a random number, for object names
    */
@@ -30,7 +28,6 @@ public record Commit(String headName, Head head) {
       TableStore store,
       long baseMinChanges,
       TableInfo table,
-      Set<String> pinnedIndexes,
       long nowMicros,
       long clusterAgeMicros,
       long seed) {}
@@ -50,11 +47,25 @@ public record Commit(String headName, Head head) {
     String operation =
         switch (update) {
           case HistoryUpdate.AppendFiles append -> {
-            segments.appendFiles(append.files(), append.compacted());
+            segments.appendFiles(append.files());
             yield DataOperations.APPEND;
+          }
+          case HistoryUpdate.AppendSegment append -> {
+            segments.appendSegment(append.original(), append.files());
+            yield DataOperations.APPEND;
+          }
+          case HistoryUpdate.StartCompactions start -> {
+            start.compactions().forEach(segments::startCompaction);
+            yield DataOperations.REPLACE;
+          }
+          case HistoryUpdate.AbortCompaction abort -> {
+            segments.abortCompaction(abort.compaction());
+            segments.removeSegmentsBelow(bases.getEarliestOffsets());
+            yield DataOperations.DELETE;
           }
           case HistoryUpdate.ReplaceSegments replace -> {
             segments.replaceSegments(replace.segments(), replace.files());
+            segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.REPLACE;
           }
           case HistoryUpdate.AddBases add -> {
@@ -88,7 +99,8 @@ public record Commit(String headName, Head head) {
             parent.changelogTable(),
             parent.snapshotTable(),
             parent.basesTable(),
-            epochs);
+            epochs,
+            segments.getCompactions());
     CommitInvariants.checkSuccessor(parent, draft);
     Head head =
         draft.withIcebergTables(

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import java.util.List;
@@ -16,25 +17,36 @@ public sealed interface HistoryUpdate {
     List<String> fileNames =
         switch (this) {
           case AppendFiles append -> Lists.transform(append.files(), ChangelogFile::name);
+          case AppendSegment append -> Lists.transform(append.files(), ChangelogFile::name);
           case ReplaceSegments replace -> Lists.transform(replace.files(), ChangelogFile::name);
           case AddBases add -> listFileNames(add.bases());
           case ReplaceBases replace -> listFileNames(replace.bases());
-          case ExpireHistory _, StartEpochs _ -> List.of();
+          case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> List.of();
         };
     return fileNames.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
   }
 
   /**
    * Publishes {@code files}, in the order of their acceptance. With no files, the commit only
-   * records the table's definition. Only a restore appends {@code compacted} files.
+   * records the table's definition.
    */
-  record AppendFiles(List<ChangelogFile> files, boolean compacted) implements HistoryUpdate {
-    public AppendFiles(List<ChangelogFile> files) {
-      this(files, false);
-    }
-  }
+  record AppendFiles(List<ChangelogFile> files) implements HistoryUpdate {}
 
-  /** Replaces adjacent {@code segments} by compacted {@code files} with the same changes. */
+  /**
+   * Appends {@code files} with the levels and the age of another table's segment, for a restore.
+   */
+  record AppendSegment(Segment original, List<ChangelogFile> files) implements HistoryUpdate {}
+
+  /** Records those of {@code compactions} whose segments are in the head and not pinned. */
+  record StartCompactions(List<Compaction> compactions) implements HistoryUpdate {}
+
+  /** Ends {@code compaction} without a result, unless it has ended. */
+  record AbortCompaction(Compaction compaction) implements HistoryUpdate {}
+
+  /**
+   * Replaces adjacent {@code segments} by compacted {@code files} with the same changes, and ends
+   * their compaction.
+   */
   record ReplaceSegments(List<Segment> segments, List<ChangelogFile> files)
       implements HistoryUpdate {}
 

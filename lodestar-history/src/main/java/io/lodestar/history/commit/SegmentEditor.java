@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.lodestar.history.Retention;
 import io.lodestar.history.iceberg.IcebergWriter;
 import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
@@ -15,18 +16,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/**
- * Derives the segments of a commit from its parent's.
- *
- * <p>Eight adjacent segments of one level are merged into one of the next level. A merge joins
- * range indexes and manifests, and rewrites no data. It keeps the segment count logarithmic in the
- * number of commits, plus one segment for each {@link #MAX_FILE_COUNT} files or so.
- */
+/** Derives the segments and compactions of a commit from its parent's. */
 final class SegmentEditor {
-  private static final int MERGE_FAN_IN = 8;
-  private static final int MAX_FILE_COUNT = 25_000;
-  private static final int MAX_RANGE_COUNT = 300_000;
+  /** The fields of a {@link Segment} that do not follow from its files. */
+  private record Attributes(boolean compacted, int level, int compactionLevel, long createdMicros) {
+    static Attributes of(Segment segment) {
+      return new Attributes(
+          segment.compacted(), segment.level(), segment.compactionLevel(), segment.createdMicros());
+    }
+  }
 
   private final Commit.Context context;
   private final TableStore store;
@@ -34,6 +35,7 @@ final class SegmentEditor {
   private final IcebergWriter iceberg;
   private final long sequence;
   private final List<Segment> segments;
+  private final List<Compaction> compactions;
   private Frontier tiered;
 
   SegmentEditor(Head parent, Commit.Context context, ObjectNames names, IcebergWriter iceberg) {
@@ -43,6 +45,7 @@ final class SegmentEditor {
     store = context.store();
     sequence = parent.sequence() + 1;
     segments = new ArrayList<>(parent.segments());
+    compactions = new ArrayList<>(parent.compactions());
     tiered = parent.tiered();
   }
 
@@ -50,111 +53,108 @@ final class SegmentEditor {
     return List.copyOf(segments);
   }
 
+  List<Compaction> getCompactions() {
+    return List.copyOf(compactions);
+  }
+
   Frontier getTiered() {
     return tiered;
   }
 
-  void appendFiles(List<ChangelogFile> files, boolean compacted) {
+  void appendFiles(List<ChangelogFile> files) {
+    appendSegment(files, new Attributes(/* compacted= */ false, 0, 0, context.nowMicros()));
+  }
+
+  void appendSegment(Segment original, List<ChangelogFile> files) {
+    appendSegment(files, Attributes.of(original));
+  }
+
+  private void appendSegment(List<ChangelogFile> files, Attributes attributes) {
     if (!files.isEmpty()) {
       tiered = tiered.advance(files);
-      segments.add(writeSegment(assignSequence(files), tiered, compacted, 0, context.nowMicros()));
+      segments.add(writeSegment(assignSequence(files), tiered, attributes));
       mergeSegments();
     }
   }
 
+  /** A commit since the selection may have merged the segments; they are then selected again. */
+  void startCompaction(Compaction selected) {
+    int start = findStart(selected.segments());
+    if (start >= 0
+        && Collections.disjoint(
+            Compaction.listPinnedIndexes(compactions), listIndexes(selected.segments()))) {
+      compactions.add(new Compaction(sequence, selected.segments(), selected.outputLevel()));
+    }
+  }
+
+  void abortCompaction(Compaction aborted) {
+    compactions.removeIf(aborted::equals);
+  }
+
   void replaceSegments(List<Segment> inputs, List<ChangelogFile> files) {
-    int start =
-        Collections.indexOfSubList(
-            Lists.transform(segments, Segment::index), Lists.transform(inputs, Segment::index));
+    int start = findStart(inputs);
     if (start < 0) {
       throw new CommitConflictException(
           "the segments from " + inputs.getFirst().index() + " on are no longer in the head");
     }
     // With equal counts and the contiguity that the index checks, the offsets are the same.
-    if (!Arrays.equals(countChangesByBucket(readFiles(inputs)), countChangesByBucket(files))) {
+    if (!Arrays.equals(
+        countChangesByBucket(streamFiles(inputs)), countChangesByBucket(files.stream()))) {
       throw new CommitConflictException(
           "the compacted files hold other changes than the segments from "
               + inputs.getFirst().index());
     }
+    Optional<Compaction> compaction =
+        compactions.stream().filter(started -> started.segments().equals(inputs)).findAny();
+    compaction.ifPresent(compactions::remove);
     Segment first = segments.get(start);
     Segment replacement =
         writeSegment(
             assignSequence(files),
             store.readFrontier(inputs.getLast()),
-            true,
-            first.compacted() ? first.level() : 0,
-            first.createdMicros());
+            new Attributes(
+                /* compacted= */ true,
+                first.compacted() ? first.level() : 0,
+                compaction.map(Compaction::outputLevel).orElse(0),
+                first.createdMicros()));
     segments.subList(start, start + inputs.size()).clear();
     segments.add(start, replacement);
     mergeSegments();
   }
 
-  /** Removes the segments whose changes are all below {@code earliestOffsets}. */
+  /** Removes the oldest segments that are wholly below {@code earliestOffsets} and not pinned. */
   void removeSegmentsBelow(long[] earliestOffsets) {
-    segments
-        .subList(0, segments.size() - store.findSegmentsAbove(segments, earliestOffsets).size())
-        .clear();
+    if (Arrays.stream(earliestOffsets).allMatch(offset -> offset == 0)) {
+      return;
+    }
+    int count = segments.size() - store.findSegmentsAbove(segments, earliestOffsets).size();
+    for (Compaction compaction : compactions) {
+      count = Math.min(count, findStart(compaction.segments()));
+    }
+    segments.subList(0, count).clear();
+  }
+
+  private int findStart(List<Segment> run) {
+    return Collections.indexOfSubList(listIndexes(segments), listIndexes(run));
+  }
+
+  private static List<String> listIndexes(List<Segment> run) {
+    return Lists.transform(run, Segment::index);
   }
 
   private void mergeSegments() {
-    for (int start = findMergeableRun(); start >= 0; start = findMergeableRun()) {
-      List<Segment> inputs = segments.subList(start, start + countWithinLimits(start));
-      Segment first = inputs.getFirst();
-      Segment merged =
-          inputs.size() == 1
-              ? first.withLevel(first.level() + 1)
-              : writeSegment(
-                  readFiles(inputs),
-                  store.readFrontier(inputs.getLast()),
-                  first.compacted(),
-                  first.level() + 1,
-                  first.createdMicros());
-      inputs.clear();
-      segments.add(start, merged);
-    }
+    SegmentMergePolicy.mergeSegments(
+        segments,
+        compactions,
+        Retention.of(context.table()),
+        inputs ->
+            writeSegment(
+                streamFiles(inputs).toList(),
+                store.readFrontier(inputs.getLast()),
+                Attributes.of(inputs.getFirst())));
   }
 
-  /** Returns the start of the oldest run of {@link #MERGE_FAN_IN} like segments, or -1. */
-  private int findMergeableRun() {
-    int start = 0;
-    for (int index = 0; index < segments.size(); index++) {
-      Segment segment = segments.get(index);
-      Segment first = segments.get(start);
-      if (context.pinnedIndexes().contains(segment.index()) || isFull(segment)) {
-        start = index + 1;
-      } else if (segment.level() != first.level() || segment.compacted() != first.compacted()) {
-        start = index;
-      } else if (index - start + 1 == MERGE_FAN_IN) {
-        return start;
-      }
-    }
-    return -1;
-  }
-
-  private static boolean isFull(Segment segment) {
-    return segment.manifest().countFiles() > MAX_FILE_COUNT / 2
-        || segment.rangeCount() > MAX_RANGE_COUNT / 2;
-  }
-
-  private int countWithinLimits(int start) {
-    long maxSpanMicros = Retention.of(context.table()).getGranularityMicros();
-    int fileCount = 0;
-    int rangeCount = 0;
-    for (int count = 0; count < MERGE_FAN_IN; count++) {
-      Segment segment = segments.get(start + count);
-      fileCount += segment.manifest().countFiles();
-      rangeCount += segment.rangeCount();
-      if (fileCount > MAX_FILE_COUNT
-          || rangeCount > MAX_RANGE_COUNT
-          || segment.maxTimestamp() - segments.get(start).minTimestamp() > maxSpanMicros) {
-        return Math.max(count, 1);
-      }
-    }
-    return MERGE_FAN_IN;
-  }
-
-  private Segment writeSegment(
-      List<ChangelogFile> files, Frontier end, boolean compacted, int level, long createdMicros) {
+  private Segment writeSegment(List<ChangelogFile> files, Frontier end, Attributes attributes) {
     SegmentIndex.Encoded index = SegmentIndex.encode(files, end);
     String indexName = names.newMetadataName("index");
     store.getBlobStore().write(store.getBlobName(indexName), index.bytes());
@@ -163,28 +163,29 @@ final class SegmentEditor {
         indexName,
         index.frontierLength(),
         iceberg.writeChangelogManifest(files),
-        compacted,
-        level,
-        createdMicros,
+        attributes.compacted(),
+        attributes.level(),
+        attributes.createdMicros(),
         files.stream().mapToLong(ChangelogFile::length).sum(),
         ranges.size(),
         ranges.stream().mapToLong(FileRange::minTimestamp).min().orElseThrow(),
-        ranges.stream().mapToLong(FileRange::maxTimestamp).max().orElseThrow());
+        ranges.stream().mapToLong(FileRange::maxTimestamp).max().orElseThrow(),
+        attributes.compactionLevel());
   }
 
-  private List<ChangelogFile> readFiles(List<Segment> inputs) {
-    return inputs.stream().flatMap(input -> store.readIndex(input).getFiles().stream()).toList();
+  private Stream<ChangelogFile> streamFiles(List<Segment> inputs) {
+    return inputs.stream().flatMap(input -> store.readIndex(input).getFiles().stream());
   }
 
   private List<ChangelogFile> assignSequence(List<ChangelogFile> files) {
     return files.stream().map(file -> file.withSequence(sequence)).toList();
   }
 
-  private long[] countChangesByBucket(List<ChangelogFile> files) {
+  private long[] countChangesByBucket(Stream<ChangelogFile> files) {
     long[] counts = new long[tiered.offsets().length];
-    for (ChangelogFile file : files) {
-      file.ranges().forEach(range -> counts[range.bucket()] += range.countChanges());
-    }
+    files
+        .flatMap(file -> file.ranges().stream())
+        .forEach(range -> counts[range.bucket()] += range.countChanges());
     return counts;
   }
 }

@@ -1,25 +1,30 @@
 package io.lodestar.history.maintenance;
 
-import io.lodestar.core.history.OffsetRange;
 import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.Retention;
-import io.lodestar.history.metadata.ChangelogFile;
-import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.Segment;
-import io.lodestar.history.metadata.TableStore;
-import io.lodestar.history.plan.BucketChunks;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses what to compact. Tiered files are rewritten once, a window of commits at a time, into
- * files of contiguous buckets. Only the small files of slow tables are rewritten again.
+ * Chooses what to compact. Does no I/O.
+ *
+ * <p>A compaction rewrites a window of adjacent segments as one, with about one range per bucket.
+ * Tiered segments become level 1, and up to {@link #FAN_IN} segments of a level become one of the
+ * next, until the result is <em>final</em>: its ranges are large, or there are few of them per day.
+ * Each level has at most one compaction in progress, so a long one does not delay the others.
  */
 public final class CompactionPolicy {
+  /** A task keeps the range indexes of its inputs in memory: 48 MB at 65,536 buckets. */
+  private static final int FAN_IN = 16;
+
   /** A window that gives each bucket this much is read efficiently one bucket at a time. */
   private static final long WINDOW_BYTES_PER_BUCKET = 32L << 20;
 
@@ -34,56 +39,67 @@ public final class CompactionPolicy {
 
   private static final int MAX_SMALL_RANGE_FILE_COUNT = 256;
 
-  /** Compacted files are rewritten if that reduces their number by at least this factor. */
-  private static final int MIN_FILE_REDUCTION = 4;
+  /** Ranges of this size are final if a day has at most {@link #MAX_RANGES_PER_DAY} of them. */
+  private static final long MIN_FINAL_RANGE_BYTES = 1L << 20;
+
+  /** Fills one segment every day or two. */
+  private static final long MAX_RANGES_PER_DAY = 200_000;
+
+  /** A file holds one day, so a longer window saves neither files nor ranges. */
+  private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /** A final segment is rewritten if that divides its files or small ranges by this factor. */
+  private static final int MIN_REDUCTION_FACTOR = 4;
 
   private static final long MIN_BYTES_PER_SECOND = 64L << 20;
 
   /** Compaction may write this many times as fast as its input was tiered. */
   private static final int RATE_HEADROOM_FACTOR = 3;
 
-  private record SizedRange(int day, FileRange range, long byteCount) {}
+  private static final int TIERED_LEVEL = -1;
 
-  private CompactionPolicy() {}
+  private final List<Segment> segments;
+  private final Set<String> pinnedIndexes;
+  private final int bucketCount;
+  private final long nowMicros;
+  private final long targetFileBytes;
+  private final long windowBytes;
+  private final long maxTieredAgeMicros;
+  private final long maxSpanMicros;
 
-  /** Returns the adjacent segments to compact next, or none. Does no I/O. */
-  public static List<Segment> selectSegments(Head head, HistoryOptions options, long nowMicros) {
-    long windowBytes =
-        Math.max(options.targetFileBytes(), head.table().bucketCount() * WINDOW_BYTES_PER_BUCKET);
-    List<Segment> window = new ArrayList<>();
-    long byteCount = 0;
-    int fileCount = 0;
-    int rangeCount = 0;
-    for (Segment segment : head.segments()) {
-      if (!segment.compacted()) {
-        window.add(segment);
-        byteCount += segment.byteCount();
-        fileCount += segment.manifest().countFiles();
-        rangeCount += segment.rangeCount();
-        int maxFileCount =
-            byteCount / rangeCount < SMALL_RANGE_BYTES
-                ? MAX_SMALL_RANGE_FILE_COUNT
-                : MAX_WINDOW_FILE_COUNT;
-        if (byteCount >= windowBytes
-            || fileCount >= maxFileCount
-            || rangeCount >= MAX_WINDOW_RANGE_COUNT) {
-          return window;
-        }
+  private CompactionPolicy(Head head, HistoryOptions options, long nowMicros) {
+    this.nowMicros = nowMicros;
+    segments = head.segments();
+    pinnedIndexes = new HashSet<>(Compaction.listPinnedIndexes(head.compactions()));
+    bucketCount = head.table().bucketCount();
+    targetFileBytes = options.targetFileBytes();
+    windowBytes = Math.max(targetFileBytes, bucketCount * WINDOW_BYTES_PER_BUCKET);
+    long granularityMicros = Retention.of(head.table()).getGranularityMicros();
+    maxTieredAgeMicros =
+        Math.min(TimeUnit.MICROSECONDS.convert(options.compactionInterval()), granularityMicros);
+    maxSpanMicros = Math.min(DAY_MICROS, granularityMicros / 2);
+  }
+
+  /** Returns the compactions to start, at most one for each input level that has none. */
+  public static List<Compaction> selectCompactions(
+      Head head, HistoryOptions options, long nowMicros) {
+    var policy = new CompactionPolicy(head, options, nowMicros);
+    List<Compaction> compactions = new ArrayList<>(head.compactions());
+    for (int start = 0; start < head.segments().size(); start++) {
+      Compaction due = policy.findCompaction(start);
+      if (due != null
+          && compactions.stream().noneMatch(other -> getInputLevel(other) == getInputLevel(due))) {
+        compactions.add(due);
+        policy.pinnedIndexes.addAll(Compaction.listPinnedIndexes(List.of(due)));
       }
     }
-    long maxAgeMicros =
-        Math.min(
-            TimeUnit.MICROSECONDS.convert(options.compactionInterval()),
-            Retention.of(head.table()).getGranularityMicros());
-    // A segment from a time when the clocks were ahead must not delay compaction.
-    if (!window.isEmpty()
-        && Math.abs(nowMicros - window.getFirst().createdMicros()) >= maxAgeMicros) {
-      return window;
-    }
-    return head.segments().stream()
-        .filter(segment -> isFragmented(segment, options))
-        .limit(1)
-        .toList();
+    return compactions.subList(head.compactions().size(), compactions.size());
+  }
+
+  /** Returns the level that {@code compaction} occupies: negative if tiered, 0 if final. */
+  public static int getInputLevel(Compaction compaction) {
+    Segment first = compaction.segments().getFirst();
+    return first.compacted() ? first.compactionLevel() : TIERED_LEVEL;
   }
 
   /**
@@ -99,50 +115,111 @@ public final class CompactionPolicy {
         MIN_BYTES_PER_SECOND, RATE_HEADROOM_FACTOR * byteCount / Math.max(1, seconds) / taskCount);
   }
 
-  /** Divides the changes of {@code segments} into output files. Blocks. */
-  public static List<List<OffsetRange>> planFiles(
-      TableStore store, List<Segment> segments, long targetFileBytes) {
-    List<SizedRange> ranges = new ArrayList<>();
-    for (Segment segment : segments) {
-      for (ChangelogFile file : store.readIndex(segment).getFiles()) {
-        double bytesPerChange = (double) file.length() / file.countChanges();
-        for (FileRange range : file.ranges()) {
-          ranges.add(
-              new SizedRange(
-                  ChangelogFile.getDay(range.minTimestamp()),
-                  range,
-                  (long) (range.countChanges() * bytesPerChange)));
-        }
-      }
+  /** Returns the due compaction whose first segment has the index {@code start}, or null. */
+  private @Nullable Compaction findCompaction(int start) {
+    Segment first = segments.get(start);
+    if (first.isFinal()) {
+      return isFragmented(first) && !isPinned(start) ? new Compaction(0, List.of(first), 0) : null;
     }
-    ranges.sort(
-        Comparator.comparingInt(SizedRange::day)
-            .thenComparingInt(sized -> sized.range().bucket())
-            .thenComparingLong(sized -> sized.range().startOffset()));
-
-    List<List<OffsetRange>> files = new ArrayList<>();
-    long byteCount = 0;
-    int day = 0;
-    for (SizedRange sized : ranges) {
-      if (files.isEmpty() || sized.day() != day || byteCount >= targetFileBytes) {
-        files.add(new ArrayList<>());
-        byteCount = 0;
-        day = sized.day();
-      }
-      List<OffsetRange> file = files.getLast();
-      FileRange range = sized.range();
-      boolean continuesBucket = !file.isEmpty() && file.getLast().bucket() == range.bucket();
-      long startOffset = continuesBucket ? file.removeLast().startOffset() : range.startOffset();
-      file.add(new OffsetRange(range.bucket(), startOffset, range.endOffset()));
-      byteCount += sized.byteCount();
+    if (isPinned(start)) {
+      return null;
     }
-    return files;
+    return first.compacted() ? findLevelCompaction(start) : findTieredCompaction(start);
   }
 
-  private static boolean isFragmented(Segment segment, HistoryOptions options) {
+  private @Nullable Compaction findTieredCompaction(int start) {
+    long byteCount = 0;
+    int fileCount = 0;
+    int rangeCount = 0;
+    int end = start;
+    while (end < segments.size() && !segments.get(end).compacted() && !isPinned(end)) {
+      Segment segment = segments.get(end++);
+      byteCount += segment.byteCount();
+      fileCount += segment.manifest().countFiles();
+      rangeCount += segment.rangeCount();
+      int maxFileCount =
+          byteCount / rangeCount < SMALL_RANGE_BYTES
+              ? MAX_SMALL_RANGE_FILE_COUNT
+              : MAX_WINDOW_FILE_COUNT;
+      if (byteCount >= windowBytes
+          || fileCount >= maxFileCount
+          || rangeCount >= MAX_WINDOW_RANGE_COUNT) {
+        return createCompaction(start, end);
+      }
+    }
+    return getSpanMicros(start, segments.size()) >= maxTieredAgeMicros
+        ? createCompaction(start, end)
+        : null;
+  }
+
+  private @Nullable Compaction findLevelCompaction(int start) {
+    boolean isAbandoned = isAbandoned(start);
+    int level = segments.get(start).compactionLevel();
+    long byteCount = 0;
+    int end = start;
+    boolean isFull = false;
+    while (!isFull && end < segments.size() && !isPinned(end)) {
+      Segment segment = segments.get(end);
+      if (isAbandoned ? segment.compactionLevel() == 0 : segment.compactionLevel() != level) {
+        break;
+      }
+      end++;
+      byteCount += segment.byteCount();
+      isFull =
+          end - start == FAN_IN
+              || byteCount >= windowBytes
+              || (end - start > 1 && getSpanMicros(start, end) >= maxSpanMicros);
+    }
+    if (isAbandoned) {
+      return new Compaction(0, List.copyOf(segments.subList(start, end)), 0);
+    }
+    return isFull ? createCompaction(start, end) : null;
+  }
+
+  /**
+   * Returns whether a window will not fill, because the table is idle or a final segment follows.
+   */
+  private boolean isAbandoned(int start) {
+    int end = start;
+    while (end < segments.size() && segments.get(end).compactionLevel() > 0) {
+      end++;
+    }
+    return (end < segments.size() && segments.get(end).isFinal())
+        || getSpanMicros(start, segments.size()) >= 2 * maxSpanMicros;
+  }
+
+  private Compaction createCompaction(int start, int end) {
+    List<Segment> window = List.copyOf(segments.subList(start, end));
+    long byteCount = window.stream().mapToLong(Segment::byteCount).sum();
+    long rangeCount = Math.min(bucketCount, window.stream().mapToLong(Segment::rangeCount).sum());
+    long spanMicros = getSpanMicros(start, end);
+    boolean hasFewRanges = rangeCount * DAY_MICROS / MAX_RANGES_PER_DAY <= spanMicros;
+    long minRangeBytes = hasFewRanges ? MIN_FINAL_RANGE_BYTES : WINDOW_BYTES_PER_BUCKET / 2;
+    boolean isFinal =
+        spanMicros >= maxSpanMicros / 2
+            || byteCount >= Math.max(targetFileBytes / 2, rangeCount * minRangeBytes);
+    return new Compaction(0, window, isFinal ? 0 : window.getFirst().compactionLevel() + 1);
+  }
+
+  /** Uses the times of commits, which one bucket with a wrong clock does not distort. */
+  private long getSpanMicros(int start, int end) {
+    long endMicros = end < segments.size() ? segments.get(end).createdMicros() : nowMicros;
+    // A segment from a time when the clocks were ahead must not delay compaction.
+    return Math.abs(endMicros - segments.get(start).createdMicros());
+  }
+
+  /** Earlier releases compacted once and left such segments, and a burst of writes can too. */
+  private boolean isFragmented(Segment segment) {
     Manifest manifest = segment.manifest();
     long dayCount = manifest.maxPartition() - manifest.minPartition() + 1L;
-    long neededFileCount = dayCount + segment.byteCount() / options.targetFileBytes();
-    return segment.compacted() && manifest.countFiles() >= MIN_FILE_REDUCTION * neededFileCount;
+    long neededFileCount = dayCount + segment.byteCount() / targetFileBytes;
+    long neededRangeCount = dayCount * bucketCount + neededFileCount;
+    return manifest.countFiles() >= MIN_REDUCTION_FACTOR * neededFileCount
+        || (segment.rangeCount() >= MIN_REDUCTION_FACTOR * neededRangeCount
+            && segment.byteCount() < segment.rangeCount() * MIN_FINAL_RANGE_BYTES / 2);
+  }
+
+  private boolean isPinned(int index) {
+    return pinnedIndexes.contains(segments.get(index).index());
   }
 }

@@ -5,6 +5,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
 import java.io.IOException;
 import java.util.List;
@@ -17,14 +18,25 @@ import java.util.List;
 public record CompactionTask(
     TableInfo table, long stamp, List<OffsetRange> ranges, long maxBytesPerSecond)
     implements MaintenanceTask {
+  /** Holds the indexes of any window. A task reads all of them for each bucket. */
+  private static final long MAX_CACHE_BYTES = 96L << 20;
+
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
-    RangeIndex index = reader.openIndex(table);
-    String name = new ObjectNames(stamp, seed).newChangelogName();
-    return new Result(
-        List.of(
-            ChangelogFileWriter.copyRanges(
-                index, ranges, index.getStore(), name, maxBytesPerSecond)),
-        List.of());
+    TableStore store = reader.getStore().getTable(table.uuid());
+    return TaskCheckpoint.runOnce(
+        store,
+        stamp,
+        ranges,
+        () -> {
+          var index =
+              new RangeIndex(
+                  store.withPrivateCache(MAX_CACHE_BYTES), reader.openIndex(table).getHead());
+          String name = new ObjectNames(stamp, seed).newChangelogName();
+          return new Result(
+              List.of(
+                  ChangelogFileWriter.copyRanges(index, ranges, store, name, maxBytesPerSecond)),
+              List.of());
+        });
   }
 }

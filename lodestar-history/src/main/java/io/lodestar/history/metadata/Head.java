@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseSummaries by bucket
  * @param basesTable absent in a head of release 0.2.0
  * @param epochs null until the first commit of epochs, if release 0.2.0 started this history
+ * @param compactions those in progress; absent before format version 3
  */
 public record Head(
     long sequence,
@@ -32,9 +33,11 @@ public record Head(
     IcebergState changelogTable,
     IcebergState snapshotTable,
     IcebergState basesTable,
-    @Nullable EpochHistory epochs) {
+    @Nullable EpochHistory epochs,
+    List<Compaction> compactions) {
   public Head {
     basesTable = Objects.requireNonNullElse(basesTable, IcebergState.EMPTY);
+    compactions = Objects.requireNonNullElse(compactions, List.of());
   }
 
   /** Returns the history of a table before its first commit. */
@@ -57,7 +60,8 @@ public record Head(
         IcebergState.EMPTY,
         IcebergState.EMPTY,
         IcebergState.EMPTY,
-        EpochHistory.EMPTY);
+        EpochHistory.EMPTY,
+        List.of());
   }
 
   /** Returns {@link #epochs}, or none. */
@@ -86,6 +90,7 @@ public record Head(
         newChangelogTable,
         newSnapshotTable,
         newBasesTable,
-        epochs);
+        epochs,
+        compactions);
   }
 }

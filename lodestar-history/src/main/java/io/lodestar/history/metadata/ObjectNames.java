@@ -48,6 +48,11 @@ public final class ObjectNames {
     return String.format(Locale.ROOT, "%s/%012d", MARKER_DIRECTORY, sequence);
   }
 
+  /** Returns the name of the result of the task whose input has the digest {@code hexDigest}. */
+  public static String getResultName(long stamp, String hexDigest) {
+    return String.format(Locale.ROOT, "metadata/%012d-%s.result", stamp, hexDigest);
+  }
+
   public static long parseStamp(String name) {
     Matcher matcher = NAME_SYNTAX.matcher(name);
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : NO_STAMP;

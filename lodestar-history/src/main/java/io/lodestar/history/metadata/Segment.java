@@ -1,6 +1,7 @@
 package io.lodestar.history.metadata;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 
 /**
  * The changelog files between two frontiers: one range index and one Iceberg manifest.
@@ -11,6 +12,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * @param level how many rounds of merging produced it
  * @param createdMicros when its oldest part was committed
  * @param byteCount the total length of its files
+ * @param compactionLevel how often its changes were compacted, if they are to be compacted again; 0
+ *     for a tiered or a final segment
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Segment(
@@ -23,7 +26,14 @@ public record Segment(
     long byteCount,
     int rangeCount,
     long minTimestamp,
-    long maxTimestamp) {
+    long maxTimestamp,
+    int compactionLevel) {
+  /** Returns whether it is compacted, and no further level of compaction awaits it. */
+  @JsonIgnore
+  public boolean isFinal() {
+    return compacted && compactionLevel == 0;
+  }
+
   public Segment withLevel(int newLevel) {
     return new Segment(
         index,
@@ -35,6 +45,7 @@ public record Segment(
         byteCount,
         rangeCount,
         minTimestamp,
-        maxTimestamp);
+        maxTimestamp,
+        compactionLevel);
   }
 }

@@ -36,7 +36,7 @@ public final class TableStore {
   /** A decoded object and its approximate size in memory. */
   record CachedObject(Object value, int memoryBytes) {}
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
@@ -54,6 +54,11 @@ public final class TableStore {
     this.blobs = blobs;
     this.cache = cache;
     directory = "tables/" + tableUuid;
+  }
+
+  /** Returns this store with an empty cache of its own, which holds up to {@code cacheBytes}. */
+  public TableStore withPrivateCache(long cacheBytes) {
+    return new HistoryStore(blobs, cacheBytes, damageListener).getTable(tableUuid);
   }
 
   public BlobStore getBlobStore() {
@@ -295,7 +300,7 @@ public final class TableStore {
   }
 
   /** A document is a version byte, then JSON in gzip, which adds a checksum. */
-  private void writeDocument(String name, Object document) {
+  public void writeDocument(String name, Object document) {
     var bytes = new ByteArrayOutputStream();
     bytes.write(FORMAT_VERSION);
     try (var gzip = new GZIPOutputStream(bytes)) {
@@ -306,7 +311,7 @@ public final class TableStore {
     blobs.write(getBlobName(name), bytes.toByteArray());
   }
 
-  private <T> T readDocument(String name, Class<T> type) {
+  public <T> T readDocument(String name, Class<T> type) {
     var bytes = new ByteArrayInputStream(blobs.read(getBlobName(name)));
     int version = bytes.read();
     if (version < 1 || version > FORMAT_VERSION) {

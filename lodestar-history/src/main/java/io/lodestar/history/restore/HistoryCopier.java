@@ -22,7 +22,6 @@ import io.lodestar.history.plan.RangeIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -88,13 +87,7 @@ public final class HistoryCopier {
     contexts =
         nameSeed ->
             new Commit.Context(
-                target,
-                options.baseMinChanges(),
-                table,
-                Set.of(),
-                nowMicros,
-                clusterAgeMicros,
-                nameSeed);
+                target, options.baseMinChanges(), table, nowMicros, clusterAgeMicros, nameSeed);
     head = Head.createEmpty(table, earliestOffsets, findStart(), nowMicros);
     commitUpdate(new HistoryUpdate.AppendFiles(List.of()));
   }
@@ -141,7 +134,7 @@ public final class HistoryCopier {
         results.stream().flatMap(result -> result.files().stream()).toList();
     List<Base> bases = results.stream().flatMap(result -> result.bases().stream()).toList();
     if (!files.isEmpty()) {
-      commitUpdate(new HistoryUpdate.AppendFiles(files, segments.get(step).compacted()));
+      commitUpdate(new HistoryUpdate.AppendSegment(segments.get(step), files));
     } else if (!bases.isEmpty()) {
       commitUpdate(new HistoryUpdate.AddBases(bases));
     }

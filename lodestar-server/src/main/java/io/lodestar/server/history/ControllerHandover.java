@@ -27,7 +27,7 @@ final class ControllerHandover {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerHandover.class);
 
-  /** An election restarts the maintenance in progress, so single failures are tolerated. */
+  /** An election repeats the tasks in progress, so single failures are tolerated. */
   private static final int MIN_FAILURE_COUNT = 3;
 
   private final LeaderContext context;

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The history work of the controller's leader. None of its state is replicated: a successor starts
- * over from the published heads, and the collector removes what was in progress.
+ * The history work of the controller's leader. None of its state is replicated: a successor
+ * continues from the published heads, and the collector removes the files of abandoned work.
  */
 final class HistoryLeader {
   private record TableWork(
@@ -82,7 +82,7 @@ final class HistoryLeader {
     for (TableMetadata table : metadata.tables().values()) {
       TableWork work = getWork(table.info());
       work.publisher().setTable(table.info());
-      // Maintenance comes before the publisher, because it acts only between commits.
+      // Maintenance comes first, so that the publisher commits its updates in the same tick.
       work.collection().poll();
       work.maintenance().poll();
       work.publisher().poll();

@@ -1,19 +1,15 @@
 package io.lodestar.server.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.TreeMultiset;
-import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.history.ChangelogFileWriter;
 import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.BasePolicy;
 import io.lodestar.history.maintenance.BaseTask;
-import io.lodestar.history.maintenance.CompactionPolicy;
-import io.lodestar.history.maintenance.CompactionTask;
-import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Head;
-import io.lodestar.history.metadata.Segment;
 import io.lodestar.server.concurrent.Backoff;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -26,26 +22,24 @@ final class TableMaintenance {
   private final LeaderContext context;
   private final TablePublisher publisher;
   private final TaskDispatcher dispatcher;
-  private final Backoff compactionBackoff;
+  private final TableCompactor compactor;
   private final Backoff baseBackoff;
   private final TreeMultiset<Long> jobStamps = TreeMultiset.create();
   private final BitSet busyBuckets = new BitSet();
   private final BaseRepairer repairer;
   private final ExpiryPreparer expiry;
   private int baseJobCount;
-  private boolean compacting;
   private boolean expiring;
-  private boolean expiredLast;
 
   TableMaintenance(LeaderContext context, TablePublisher publisher, TaskDispatcher dispatcher) {
     this.context = context;
     this.publisher = publisher;
     this.dispatcher = dispatcher;
+    compactor = new TableCompactor(context, publisher, dispatcher);
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
-    compactionBackoff = new Backoff(context.getLoop(), "Compaction" + suffix, tickNanos);
     baseBackoff = new Backoff(context.getLoop(), "Writing bases" + suffix, tickNanos);
   }
 
@@ -55,19 +49,21 @@ final class TableMaintenance {
 
   /** Returns whether a job is in progress that started before commit {@code sequence}. */
   boolean hasJobBefore(long sequence) {
-    return !jobStamps.isEmpty() && jobStamps.elementSet().first() < sequence;
+    return (!jobStamps.isEmpty() && jobStamps.elementSet().first() < sequence)
+        || requireNonNull(publisher.findLastMarkedHead()).compactions().stream()
+            .anyMatch(compaction -> compaction.stamp() < sequence);
   }
 
   void poll() {
     Commit commit = publisher.findMarkedCommit();
-    // A commit in progress could merge the segments that are about to be pinned.
-    if (commit == null || !publisher.isIdle()) {
+    if (commit == null) {
       return;
     }
     Head head = commit.head();
     long nowMicros = context.getTimeMicros();
-    if (!compacting && !expiring) {
-      startCompactionOrExpiry(head, nowMicros);
+    compactor.poll(head);
+    if (!expiring) {
+      pollExpiry(head, nowMicros);
     }
     repairer.poll(head);
     if (!baseBackoff.isWaiting()) {
@@ -78,64 +74,16 @@ final class TableMaintenance {
     }
   }
 
-  /** Expiry would drop the segments that a compaction reads, so the two take turns. */
-  private void startCompactionOrExpiry(Head head, long nowMicros) {
-    List<Segment> segments =
-        compactionBackoff.isWaiting()
-            ? List.of()
-            : CompactionPolicy.selectSegments(head, context.getOptions(), nowMicros);
+  private void pollExpiry(Head head, long nowMicros) {
     // The head's definition can be older, and with it a retention that was since extended.
     Retention.Cutoff cutoff =
         Retention.of(publisher.getTable())
             .getCutoff(nowMicros, context.getController().getAgeMicros());
     expiry.poll(head, cutoff, Math.ceilDiv(dispatcher.countWorkers(), 4));
-    if (expiry.hasUpdate() && (segments.isEmpty() || !expiredLast)) {
+    if (expiry.hasUpdate()) {
       expiring = true;
-      expiredLast = true;
       publisher.submitUpdate(expiry.takeUpdate()).whenComplete((_, _) -> expiring = false);
-    } else if (!segments.isEmpty()) {
-      expiredLast = false;
-      startCompaction(head, segments);
     }
-  }
-
-  private void startCompaction(Head head, List<Segment> segments) {
-    long stamp = head.sequence();
-    long targetFileBytes = context.getOptions().targetFileBytes();
-    compacting = true;
-    jobStamps.add(stamp);
-    publisher.pinSegments(segments);
-    context
-        .runBlocking(
-            () -> CompactionPolicy.planFiles(publisher.getStore(), segments, targetFileBytes))
-        .thenCompose(plannedFiles -> runCompactionTasks(head, segments, plannedFiles))
-        .thenCompose(
-            files -> publisher.submitUpdate(new HistoryUpdate.ReplaceSegments(segments, files)))
-        .whenComplete(
-            (_, failure) -> {
-              compacting = false;
-              jobStamps.remove(stamp);
-              publisher.pinSegments(List.of());
-              compactionBackoff.recordOutcome(failure);
-            });
-  }
-
-  private CompletableFuture<List<ChangelogFile>> runCompactionTasks(
-      Head head, List<Segment> segments, List<List<OffsetRange>> plannedFiles) {
-    int concurrentCount = Math.max(1, Math.min(plannedFiles.size(), dispatcher.countWorkers()));
-    long maxBytesPerSecond =
-        dispatcher.hasDedicatedWorkers()
-            ? ChangelogFileWriter.NO_RATE_LIMIT
-            : CompactionPolicy.getMaxBytesPerSecond(segments, concurrentCount);
-    return dispatcher
-        .submitTasks(
-            plannedFiles.stream()
-                .map(
-                    ranges ->
-                        new CompactionTask(
-                            head.table(), head.sequence(), ranges, maxBytesPerSecond))
-                .toList())
-        .thenApply(results -> results.stream().flatMap(result -> result.files().stream()).toList());
   }
 
   private void startBaseJob(Head head, List<Integer> buckets) {

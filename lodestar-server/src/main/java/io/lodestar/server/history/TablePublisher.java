@@ -15,16 +15,13 @@ import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Marker;
-import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.concurrent.Backoff;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +45,6 @@ final class TablePublisher {
   private final TableStore store;
   private final Backoff backoff;
   private final ArrayDeque<QueuedUpdate> queue = new ArrayDeque<>();
-  private final Set<String> pinnedIndexes = new HashSet<>();
   private final EpochRecorder epochs = new EpochRecorder();
   private TableInfo table;
 
@@ -95,16 +91,6 @@ final class TablePublisher {
   /** Returns the newest head with a marker, also during a commit, or null before the recovery. */
   @Nullable Head findLastMarkedHead() {
     return marked == null ? null : marked.head();
-  }
-
-  boolean isIdle() {
-    return !busy;
-  }
-
-  /** Keeps later commits from merging {@code segments}, and releases those pinned before. */
-  void pinSegments(List<Segment> segments) {
-    pinnedIndexes.clear();
-    segments.forEach(segment -> pinnedIndexes.add(segment.index()));
   }
 
   /** Commits {@code update} with one of the next polls. It fails only if it cannot apply. */
@@ -324,7 +310,6 @@ final class TablePublisher {
             store,
             context.getOptions().baseMinChanges(),
             table,
-            Set.copyOf(pinnedIndexes),
             context.getTimeMicros(),
             context.getController().getAgeMicros(),
             context.getLoop().getRandom().nextLong());

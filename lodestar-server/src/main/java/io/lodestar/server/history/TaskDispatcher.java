@@ -13,6 +13,7 @@ import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
 import java.net.ConnectException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,31 @@ final class TaskDispatcher {
   CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
       List<? extends MaintenanceTask> tasks) {
     return Futures.collectAll(tasks.stream().map(this::submitTask).toList());
+  }
+
+  /**
+   * Like {@link #submitTasks(List)}, with at most {@code maxQueuedCount} of them queued or running,
+   * so that other work does not wait for all. After a failure, no further task starts.
+   */
+  CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
+      List<? extends MaintenanceTask> tasks, int maxQueuedCount) {
+    List<CompletableFuture<MaintenanceTask.Result>> results = new ArrayList<>();
+    List<CompletableFuture<Empty>> loops = new ArrayList<>();
+    Supplier<CompletableFuture<?>> submitNextTask =
+        () -> {
+          results.add(submitTask(tasks.get(results.size())));
+          return results.getLast();
+        };
+    for (int count = Math.min(maxQueuedCount, tasks.size()); count > 0; count--) {
+      loops.add(
+          Futures.repeatWhile(
+              context.getLoop(),
+              () ->
+                  results.size() < tasks.size()
+                      && loops.stream().noneMatch(CompletableFuture::isCompletedExceptionally),
+              submitNextTask));
+    }
+    return Futures.collectAll(loops).thenCompose(_ -> Futures.collectAll(results));
   }
 
   void poll() {

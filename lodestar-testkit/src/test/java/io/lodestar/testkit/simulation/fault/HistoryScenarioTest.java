@@ -14,6 +14,9 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.metadata.Compaction;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
@@ -39,7 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,9 +236,9 @@ class HistoryScenarioTest {
     verifyScenario();
   }
 
-  /** Expiry would drop the segments that the compaction is about to replace. */
+  /** Expiry must not drop the segments that the compaction is about to replace. */
   @Test
-  void expiryWaitsForRunningCompaction() {
+  void expirySparesTheSegmentsOfRunningCompaction() {
     var simulation = new Simulation(SEED);
     var cluster = new SimulatedCluster(simulation, 4, SETTINGS);
     var workload = Workload.createOnHealthyCluster(cluster, 1, 3);
@@ -255,27 +258,59 @@ class HistoryScenarioTest {
                         Long.MAX_VALUE,
                         Map.of("retention", "2s"))));
     writePeriodically(simulation, workload.addClient(SimulatedCluster.TIMEOUT));
-    LongSupplier earliestOffset =
-        () ->
-            new BlobChecker(cluster, table)
-                .getReader()
-                .openIndex(table)
-                .getHead()
-                .earliestOffsets()[0];
+    Supplier<Head> head =
+        () -> new BlobChecker(cluster, table).getReader().openIndex(table).getHead();
     SimulatedProcess controller =
         cluster.findLeader(GroupIds.CONTROLLER).orElseThrow().getProcess();
 
     for (int round = 0; round < 5; round++) {
       SimulatedProcess paused =
           pauseCompaction(cluster, () -> !controller.equals(simulation.getCurrentProcess()));
-      long offset = earliestOffset.getAsLong();
+      long offset = head.get().earliestOffsets()[0];
+      Compaction compaction = head.get().compactions().getFirst();
       // After a longer pause the task would move to another node.
       simulation.runFor(Duration.ofMillis(1800));
 
-      assertThat(earliestOffset.getAsLong()).isEqualTo(offset);
+      assertThat(head.get().segments()).containsSequence(compaction.segments());
       paused.resume();
-      cluster.pollUntil("changes expire", () -> earliestOffset.getAsLong() > offset);
+      cluster.pollUntil("changes expire", () -> head.get().earliestOffsets()[0] > offset);
+      cluster.pollUntil(
+          "the compaction ends", () -> !head.get().compactions().contains(compaction));
     }
+  }
+
+  @Test
+  void compactionKeepsItsFinishedFilesThroughElection() {
+    startScenario(3, Map.of("history.file-size", "4KiB", "history.plan-lifetime", "1h"));
+    TableInfo table = scenario.workload.getTable();
+    List<String> results = new ArrayList<>();
+    List<SimulatedNode> killed = new ArrayList<>();
+    setFault(
+        (operation, location) -> {
+          if (operation == Operation.WRITE_RESPONSE
+              && location.endsWith(".result")
+              && killed.isEmpty()) {
+            results.add(location.substring(location.indexOf("metadata/")));
+            killed.add(scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow());
+            scenario.simulation.schedule(Duration.ZERO, () -> killed.getFirst().cutPower(true));
+          }
+          return false;
+        });
+    scenario.cluster.pollUntil("the leader is killed after a task", () -> !killed.isEmpty());
+    RangeIndex before = openReader().openIndex(table);
+    Compaction compaction = before.getHead().compactions().getFirst();
+    MaintenanceTask.Result finished =
+        before.getStore().readDocument(results.getFirst(), MaintenanceTask.Result.class);
+    scenario.cluster.pollUntil(
+        "the compaction ends",
+        () -> !openReader().openIndex(table).getHead().compactions().contains(compaction));
+
+    RangeIndex after = openReader().openIndex(table);
+    assertThat(after.getStore().readIndex(after.getHead().segments().getFirst()).getFileNames())
+        .hasSizeGreaterThan(1)
+        .contains(finished.files().getFirst().name());
+    killed.getFirst().start();
+    verifyScenario();
   }
 
   @Test
