@@ -152,6 +152,7 @@ public final class TieringService {
     ClusterMetadata metadata = node.metadata().get();
     tables.keySet().retainAll(metadata.tables().keySet());
     List<Backlog> stalledBacklogs = new ArrayList<>();
+    List<TableTiering> polledTables = new ArrayList<>();
     backlogsByTable.forEach(
         (tableId, backlogs) -> {
           TableMetadata table = metadata.tables().get(tableId);
@@ -163,17 +164,13 @@ public final class TieringService {
                 tables.computeIfAbsent(
                     tableId, _ -> new TableTiering(context, history, shards, table.info()));
             tiering.poll(backlogs, bucketsByTable.get(tableId));
+            polledTables.add(tiering);
             if (tiering.isStalled()) {
               stalledBacklogs.addAll(backlogs);
             }
           }
         });
-    maxBacklog =
-        backlogsByTable.keySet().stream()
-            .filter(tables::containsKey)
-            .mapToDouble(tableId -> requireNonNull(tables.get(tableId)).getBacklog())
-            .max()
-            .orElse(0);
+    maxBacklog = polledTables.stream().mapToDouble(TableTiering::getBacklog).max().orElse(0);
     delegator.poll(stalledBacklogs);
     node.controlLoop().schedule(tickNanos, this::collectBacklogs);
   }

@@ -1,13 +1,16 @@
 package io.lodestar.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +49,7 @@ public final class DiskScheduler {
   private final Disk disk;
   private final EventLoop loop;
   private final FileDeleter deleter;
-  private final List<Activity> activities = new ArrayList<>();
+  private final Map<IoClass, Activity> activities = new EnumMap<>(IoClass.class);
 
   /** The queues with a running or a waiting request. */
   private final List<Queue> busyQueues = new ArrayList<>();
@@ -59,7 +62,7 @@ public final class DiskScheduler {
     this.disk = disk;
     loop = environment.newEventLoop("disk-scheduler");
     for (IoClass ioClass : IoClass.values()) {
-      activities.add(new Activity(ioClass, loop.getNanoTime() - ACTIVITY_TIMEOUT_NANOS));
+      activities.put(ioClass, new Activity(ioClass, loop.getNanoTime() - ACTIVITY_TIMEOUT_NANOS));
     }
     deleter = new FileDeleter(disk, this);
   }
@@ -75,7 +78,7 @@ public final class DiskScheduler {
   /** Returns an executor that passes its tasks to {@code threads} at once. */
   public Executor newForegroundQueue(IoClass ioClass, Executor threads) {
     checkArgument(ioClass.isForeground, "ioClass=%s is not a foreground class", ioClass);
-    Activity activity = activities.get(ioClass.ordinal());
+    Activity activity = requireNonNull(activities.get(ioClass));
     return task -> {
       activity.pendingCount.incrementAndGet();
       threads.execute(
@@ -167,7 +170,7 @@ public final class DiskScheduler {
   private void dispatchRequests() {
     long nowNanos = loop.getNanoTime();
     int foregroundShares = 0;
-    for (Activity activity : activities) {
+    for (Activity activity : activities.values()) {
       foregroundShares += activity.isActive(nowNanos) ? activity.ioClass.shares : 0;
     }
     // Requests overlap only as far as the queues' fractions of the time add up to more than 1.

@@ -48,7 +48,9 @@ public final class IndexFactory {
         scheduler.newForegroundQueue(
             IoClass.WRITE_READ,
             environment.newBlockingExecutor("index-read-write", READ_THREAD_COUNT));
-    scanExecutor = environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT);
+    scanExecutor =
+        scheduler.newForegroundQueue(
+            IoClass.LOOKUP_READ, environment.newBlockingExecutor("index-scan", SCAN_THREAD_COUNT));
   }
 
   /**
