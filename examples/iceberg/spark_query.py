@@ -2,7 +2,7 @@
 
 The result of a query that fails is one row with the field _error.
 
-Usage: python spark_query.py CATALOG_URI ICEBERG_SPARK_RUNTIME_JAR
+Usage: python spark_query.py CATALOG_URI ICEBERG_CLASS_PATH
 """
 
 import sys
@@ -12,21 +12,15 @@ from py4j.protocol import Py4JJavaError  # type: ignore[import-untyped]
 from pyspark.errors import PySparkException
 from pyspark.sql import SparkSession
 
-uri, iceberg_jar = sys.argv[1:]
+from lodestar_iceberg.spark import create_spark_settings
+
+uri, class_path = sys.argv[1:]
 spark = (
     SparkSession.builder.master("local[2]")
     .config("spark.driver.host", "127.0.0.1")
     .config("spark.ui.enabled", "false")
-    .config("spark.driver.extraClassPath", iceberg_jar)
-    .config(
-        "spark.sql.extensions",
-        "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
-    )
-    .config("spark.sql.catalog.lodestar", "org.apache.iceberg.spark.SparkCatalog")
-    .config("spark.sql.catalog.lodestar.type", "rest")
-    .config("spark.sql.catalog.lodestar.uri", uri)
-    # Without this, repeated queries of a table keep seeing one snapshot.
-    .config("spark.sql.catalog.lodestar.cache-enabled", "false")
+    .config("spark.driver.extraClassPath", class_path)
+    .config(map=create_spark_settings(uri))
     .getOrCreate()
 )
 exit_code = 0

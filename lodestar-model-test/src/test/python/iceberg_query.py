@@ -3,8 +3,9 @@
 Usage: python iceberg_query.py CATALOG_URI [ICEBERG_SPARK_RUNTIME_JAR]
 
 With the jar, a request is {"query"} for Spark. Without it, it is {"table", "columns", "filter"}
-for PyIceberg. Python's dates end in the year 9999, so dates are epoch days and timestamps are epoch
-microseconds. Every other value is a string, spelled as the lodestar command spells it.
+for PyIceberg, which reads a view through lodestar_iceberg if "is_view" is set too.
+Python's dates end in the year 9999, so dates are epoch days and timestamps are epoch microseconds.
+Every other value is a string, spelled as the lodestar command spells it.
 """
 
 import base64
@@ -15,34 +16,37 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-import pyarrow  # type: ignore[import-untyped]
-from pyiceberg.catalog import load_catalog
+import pyarrow
 from pyspark.sql import SparkSession
+
+from lodestar_iceberg import load_catalog
+from lodestar_iceberg.spark import create_spark_settings
 
 Engine = Callable[[dict[str, Any]], pyarrow.Table]
 
 
 def open_pyiceberg(uri: str) -> Engine:
-    catalog = load_catalog("lodestar", type="rest", uri=uri)
-    return lambda request: (
-        catalog.load_table(("default", request["table"]))
-        .scan(request["filter"], tuple(request["columns"]))
-        .to_arrow()
-    )
+    catalog = load_catalog(uri)
+
+    def read_relation(request: dict[str, Any]) -> pyarrow.Table:
+        name, columns, row_filter = request["table"], request["columns"], request["filter"]
+        if request["is_view"]:
+            table, _, time = name.partition("@")
+            return catalog.scan_rows(
+                table, as_of=time or None, columns=columns, row_filter=row_filter
+            ).read_all()
+        return catalog.load_table(("default", name)).scan(row_filter, tuple(columns)).to_arrow()
+
+    return read_relation
 
 
 def open_spark(uri: str, iceberg_jar: str) -> Engine:
-    settings: dict[str, Any] = {
+    settings = create_spark_settings(uri) | {
         "spark.driver.host": "127.0.0.1",
         "spark.driver.extraClassPath": iceberg_jar,
         "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
         "spark.ui.enabled": "false",
         "spark.sql.shuffle.partitions": "2",
-        "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
-        "spark.sql.catalog.lodestar": "org.apache.iceberg.spark.SparkCatalog",
-        "spark.sql.catalog.lodestar.type": "rest",
-        "spark.sql.catalog.lodestar.uri": uri,
-        "spark.sql.catalog.lodestar.cache-enabled": "false",
     }
     spark = SparkSession.builder.master("local[2]").config(map=settings).getOrCreate()
     return lambda request: spark.sql(request["query"]).toArrow()

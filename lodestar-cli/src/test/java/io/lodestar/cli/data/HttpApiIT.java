@@ -78,6 +78,20 @@ class HttpApiIT {
   }
 
   @Test
+  void findsTheBucketsOfBucketKeys() {
+    Schema schema = Schema.parse("shop STRING, id INT", "shop", "id").withBucketKey("shop");
+    Table table = client.createTable(TableSpec.of("shops", schema).withBucketCount(7));
+    List<Integer> buckets =
+        Stream.of("a", "b", "c")
+            .map(shop -> table.upsertRow(Row.of("shop", shop).withValue("id", 1)).bucket())
+            .toList();
+    assertThat(getJson(post(2, "shops/buckets", "[{`shop`:`a`},{`shop`:`b`},{`shop`:`c`}]")))
+        .isEqualTo(parse("{`buckets`:" + buckets + "}"));
+    assertError(post(2, "shops/buckets", "[{}]"), 400, "shop");
+    assertError(post(2, "shops/buckets", "[{`shop`:`a`,`id`:1}]"), 400, "not in the key [shop]");
+  }
+
+  @Test
   void idempotencyKeyAppliesOnceOnAnyNodeAndAcrossFailover() {
     Table table = createTable("once");
     List<CompletableFuture<HttpResponse<String>>> racing =

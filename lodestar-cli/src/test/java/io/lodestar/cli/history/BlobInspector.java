@@ -40,14 +40,19 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
     return new HistoryStore(blobs, 0).getTable(table.uuid());
   }
 
+  RangeIndex openIndex() {
+    TableStore store = openStore();
+    return new RangeIndex(
+        store, store.readHead(store.readMarker(store.findLatestSequence()).head()));
+  }
+
   /**
    * Deletes, truncates and corrupts the newest bases of buckets 0, 1 and 2, and returns their
    * names.
    */
   List<String> damageNewestBases() {
     TableStore store = openStore();
-    var index =
-        new RangeIndex(store, store.readHead(store.readMarker(store.findLatestSequence()).head()));
+    RangeIndex index = openIndex();
     List<String> names =
         IntStream.range(0, 3)
             .mapToObj(bucket -> index.findBase(bucket, Long.MAX_VALUE).files().getFirst().name())

@@ -192,6 +192,12 @@ class HistoryMaintenanceIT {
                   "NoSuchNamespaceException",
                   "DELETE default/tables/open_changelog",
                   "read-only"));
+      expectedBodies.put("GET default/tables/open_snapshot", "does not hold the current rows");
+      expectedBodies.put("GET default/tables/open_snapshot@1", "does not hold the current rows");
+      expectedBodies.put("GET default/views/open@tiered@bucket=2,0", "_bucket IN (0,2)");
+      expectedBodies.put("GET default/views/open@bucket=x", "invalid bucket 'x'");
+      expectedBodies.put("GET default/views/open@2020-01-01..2020-01-02", "_valid_to");
+      expectedBodies.put("GET default/views/open@2020-01-01..", "invalid time ''");
       expectedBodies.put("GET default/views/open@tiered", "LEFT ANTI JOIN");
       expectedBodies.put("GET default/tables/open_changelog@tiered", "lodestar.end-offsets");
       for (Map.Entry<String, String> expected : expectedBodies.entrySet()) {

@@ -23,20 +23,15 @@ import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.iceberg.TableKind;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
-import io.lodestar.history.metadata.TableStore;
 import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.IcebergTools;
 import io.lodestar.testkit.process.ProcessCluster;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -57,8 +52,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reads through the REST catalog with Spark and PyIceberg, which share no code with the project.
- * {@code .ci/install-iceberg-readers} installs them.
+ * Reads from S3 through the REST catalog with Spark and PyIceberg, which share no code with the
+ * project. {@code .ci/install-tools} installs them.
  */
 @Tag("integration")
 @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -75,7 +70,7 @@ class IcebergReadersIT {
   @TempDir Path directory;
 
   private final RandomGenerator random = new SplittableRandom(1);
-  private ProcessCluster cluster;
+  private S3Scripts scripts;
   private Table table;
   private long changeCount;
 
@@ -88,76 +83,67 @@ class IcebergReadersIT {
             .withSetting("tiering.size", "64KiB")
             .withSetting("history.compaction-interval", "5s")
             .withSetting("history.base-min-changes", "400");
-    try (ProcessCluster started = ProcessCluster.start(directory.resolve("cluster"), spec);
-        Lodestar client = Lodestar.connectToCluster(started.getServers())) {
-      cluster = started;
+    try (var started = new S3Scripts(directory, spec);
+        Lodestar client = Lodestar.connectToCluster(started.getCluster().getServers())) {
+      scripts = started;
       table = client.createTable(TableSpec.of("stock", SCHEMA).withBucketCount(3));
-      var inspector =
-          new BlobInspector(
-              BlobStore.openDirectory(cluster.getDirectory().resolve("blob")), table.getInfo());
-      Process spark = startScript("spark_query.py", IcebergTools.SPARK_RUNTIME_JAR.toString());
-      try {
-        awaitTiering(inspector);
-        verifyView(spark);
+      var inspector = new BlobInspector(scripts.getBlobs(), table.getInfo());
+      Process spark = startScript("spark_query.py", IcebergTools.S3_CLASS_PATH);
+      awaitTiering(inspector);
+      verifyView(spark);
 
-        writeRandomRows(300, inspector);
-        verifyView(spark);
-        Instant beforeBases = Instant.now();
+      writeRandomRows(300, inspector);
+      verifyView(spark);
+      Instant beforeBases = Instant.now();
 
-        writeRandomRows(2000, inspector);
-        verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
-        inspector.awaitHead(
-            "every bucket has a base",
-            head -> head.baseSummaries().stream().allMatch(base -> base.endOffset() > 0));
-        verifyView(spark);
+      writeRandomRows(2000, inspector);
+      verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
+      inspector.awaitHead(
+          "every bucket has a base",
+          head -> head.baseSummaries().stream().allMatch(base -> base.endOffset() > 0));
+      verifyView(spark);
 
-        writeRandomRows(50, inspector);
-        Instant afterBases = Instant.now();
-        client.getAdmin().addColumn("stock", Column.parse("note STRING"));
-        table.refreshInfo();
-        writeRandomRows(200, inspector);
-        verifyView(spark);
+      writeRandomRows(50, inspector);
+      Instant afterBases = Instant.now();
+      client.getAdmin().addColumn("stock", Column.parse("note STRING"));
+      table.refreshInfo();
+      writeRandomRows(200, inspector);
+      verifyView(spark);
 
-        inspector.awaitHead(
-            "all changes are compacted",
-            head -> head.segments().stream().allMatch(Segment::compacted));
-        verifyView(spark);
-        verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
-        verifyChangelog(scanWithPyIceberg("stock_changelog"));
-        verifySnapshot(
-            querySpark(spark, "SELECT * FROM lodestar.default.stock_snapshot"), inspector);
-        verifySnapshot(scanWithPyIceberg("stock_snapshot"), inspector);
-        assertThat(scanWithPyIceberg("stock_changelog", "_bucket == 1 and _offset < 10"))
-            .hasSize(10);
-        assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(1);
-        verifyAggregates(spark, "stock_snapshot");
-        verifyAggregates(spark, "stock_changelog");
-        verifyOlderRows(spark, beforeBases);
-        verifyOlderRows(spark, afterBases);
-        assertSparkFails(
-            spark,
-            "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'",
-            "stock");
+      inspector.awaitHead(
+          "all changes are compacted",
+          head -> head.segments().stream().allMatch(Segment::compacted));
+      verifyView(spark);
+      verifyChangelog(querySpark(spark, "SELECT * FROM lodestar.default.stock_changelog"));
+      verifyChangelog(scanWithPyIceberg("stock_changelog"));
+      Head compacted = inspector.openIndex().getHead();
+      String snapshot = "stock_snapshot@" + compacted.sequence() + "@" + table.getInfo().uuid();
+      verifySnapshot(
+          querySpark(spark, "SELECT * FROM lodestar.default.`" + snapshot + "`"), compacted);
+      verifySnapshot(scanWithPyIceberg(snapshot), compacted);
+      assertThat(scanWithPyIceberg("stock_changelog", "_bucket == 1 and _offset < 10")).hasSize(10);
+      assertThat(querySpark(spark, "SHOW TABLES IN lodestar.default")).hasSize(1);
+      verifyAggregates(spark, "`" + snapshot + "`");
+      verifyAggregates(spark, "stock_changelog");
+      verifyOlderRows(spark, beforeBases);
+      verifyOlderRows(spark, afterBases);
+      scripts.assertFails(
+          spark,
+          "SELECT * FROM lodestar.default.stock TIMESTAMP AS OF '" + beforeBases + "'",
+          "stock");
 
-        client.getAdmin().setTableOptionsAndExpireHistory("stock", Map.of("retention", "1s"));
-        inspector.awaitHead("all changes have expired", head -> head.segments().isEmpty());
-        client.getAdmin().setTableOptions("stock", Map.of("retention", "forever"));
-        writeRandomRows(20, inspector);
-        Instant afterExpiry = Instant.now();
-        writeRandomRows(2500, inspector);
-        inspector.awaitHead(
-            "a bucket has a newer base",
-            head -> head.baseSummaries().getFirst().endOffset() > head.earliestOffsets()[0]);
-        verifyOlderRows(spark, afterExpiry);
-        verifyRows(
-            readRows(startScript("pyiceberg_rows.py", "stock@" + afterExpiry)),
-            table.newScan().asOfTime(afterExpiry));
-        verifyRows(readRows(startScript("pyiceberg_rows.py", "stock")), table.newScan());
-        assertSparkFails(spark, formatAsOfQuery(beforeBases), "retention has removed");
-      } finally {
-        spark.descendants().forEach(ProcessHandle::destroyForcibly);
-        spark.destroyForcibly().waitFor();
-      }
+      client.getAdmin().setTableOptionsAndExpireHistory("stock", Map.of("retention", "1s"));
+      inspector.awaitHead("all changes have expired", head -> head.segments().isEmpty());
+      client.getAdmin().setTableOptions("stock", Map.of("retention", "forever"));
+      writeRandomRows(20, inspector);
+      Instant afterExpiry = Instant.now();
+      writeRandomRows(2500, inspector);
+      inspector.awaitHead(
+          "a bucket has a newer base",
+          head -> head.baseSummaries().getFirst().endOffset() > head.earliestOffsets()[0]);
+      verifyOlderRows(spark, afterExpiry);
+      verifyView(spark);
+      scripts.assertFails(spark, formatAsOfQuery(beforeBases), "retention has removed");
     }
   }
 
@@ -204,10 +190,14 @@ class IcebergReadersIT {
 
   private void verifyView(Process spark) throws IOException {
     verifyRows(querySpark(spark, "SELECT * FROM lodestar.default.stock"), table.newScan());
+    verifyRows(scripts.readRows(startScript("pyiceberg_rows.py", "stock")), table.newScan());
   }
 
   private void verifyOlderRows(Process spark, Instant time) throws IOException {
     verifyRows(querySpark(spark, formatAsOfQuery(time)), table.newScan().asOfTime(time));
+    verifyRows(
+        scripts.readRows(startScript("pyiceberg_rows.py", "stock", "--as-of", time.toString())),
+        table.newScan().asOfTime(time));
   }
 
   private static String formatAsOfQuery(Instant time) {
@@ -225,15 +215,7 @@ class IcebergReadersIT {
     }
   }
 
-  private void assertSparkFails(Process spark, String query, String message) throws IOException {
-    assertThat(submitQuery(spark, query))
-        .singleElement()
-        .satisfies(row -> assertThat(row.path("_error").asText()).contains(message));
-  }
-
-  private void verifySnapshot(List<JsonNode> rows, BlobInspector inspector) {
-    TableStore store = inspector.openStore();
-    Head head = store.readHead(store.readMarker(store.findLatestSequence()).head());
+  private void verifySnapshot(List<JsonNode> rows, Head head) {
     long[] offsets = TableKind.SNAPSHOT.getEndOffsets(head);
     verifyRows(
         rows, table.newScan().asOfEndOffsets(Map.of(0, offsets[0], 1, offsets[1], 2, offsets[2])));
@@ -282,40 +264,14 @@ class IcebergReadersIT {
   }
 
   private List<JsonNode> querySpark(Process spark, String query) throws IOException {
-    List<JsonNode> rows = submitQuery(spark, query);
-    assertThat(rows).noneMatch(row -> row.has("_error"));
-    return rows;
-  }
-
-  private List<JsonNode> submitQuery(Process spark, String query) throws IOException {
-    spark.outputWriter(StandardCharsets.UTF_8).append(query).append('\n').flush();
-    return readRows(spark);
+    return scripts.fetchRows(spark, query);
   }
 
   private List<JsonNode> scanWithPyIceberg(String... arguments) throws IOException {
-    return readRows(startScript("pyiceberg_scan.py", arguments));
-  }
-
-  /** Reads up to an empty line or a successful exit. */
-  private List<JsonNode> readRows(Process process) throws IOException {
-    BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
-    List<JsonNode> rows = new ArrayList<>();
-    String line = output.readLine();
-    for (; line != null && !line.isEmpty(); line = output.readLine()) {
-      rows.add(Json.decode(line.getBytes(StandardCharsets.UTF_8), JsonNode.class));
-    }
-    if (line == null) {
-      int exitCode = process.onExit().join().exitValue();
-      assertThat(exitCode)
-          .withFailMessage(Files.readString(IcebergTools.getErrorLog(directory)))
-          .isZero();
-    }
-    return rows;
+    return scripts.readRows(startScript("pyiceberg_scan.py", arguments));
   }
 
   private Process startScript(String script, String... arguments) throws IOException {
-    String catalogUri = "http://" + cluster.getNode(2).getHttpAddress() + "/iceberg";
-    return IcebergTools.startScript(
-        directory, "examples/iceberg/" + script, Lists.asList(catalogUri, arguments));
+    return scripts.startScript("examples/iceberg/" + script, arguments);
   }
 }

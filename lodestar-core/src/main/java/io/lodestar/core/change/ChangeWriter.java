@@ -50,7 +50,13 @@ public final class ChangeWriter {
     for (int slot = 0; slot < slotCount; slot++) {
       int column = schema.getValueColumn(slot);
       if (!before.hasSameCell(column, after)) {
-        addUndoCell(output, undoOffset, slotCount, slot, before.getArray(column), before.getCellOffset(column),
+        addUndoCell(
+            output,
+            undoOffset,
+            slotCount,
+            slot,
+            before.getArray(column),
+            before.getCellOffset(column),
             before.isNull(column) ? 0 : before.getCellLength(column));
       }
     }
@@ -64,7 +70,13 @@ public final class ChangeWriter {
 
   /** Adds the old cell of a changed slot, in slot order. {@code length} is 0 if it was null. */
   public static void addUndoCell(
-      ByteWriter output, int undoOffset, int slotCount, int slot, byte[] array, int offset, int length) {
+      ByteWriter output,
+      int undoOffset,
+      int slotCount,
+      int slot,
+      byte[] array,
+      int offset,
+      int length) {
     Bytes.setBit(output.getArray(), undoOffset + 1, slot);
     if (length == 0) {
       Bytes.setBit(output.getArray(), undoOffset + 1 + Bytes.getBitmapLength(slotCount), slot);

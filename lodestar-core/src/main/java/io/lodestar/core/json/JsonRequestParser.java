@@ -90,6 +90,15 @@ public final class JsonRequestParser {
 
   /** Returns the encoded primary keys of a JSON array of at most {@code maxCount} objects. */
   public List<byte[]> parseKeys(byte[] json, int maxCount) {
+    return parseKeys(json, maxCount, Scope.KEY);
+  }
+
+  /** Like {@link #parseKeys(byte[], int)}, for bucket keys. */
+  public List<byte[]> parseBucketKeys(byte[] json, int maxCount) {
+    return parseKeys(json, maxCount, Scope.BUCKET_KEY);
+  }
+
+  private List<byte[]> parseKeys(byte[] json, int maxCount, Scope scope) {
     List<byte[]> keys = new ArrayList<>();
     parseDocument(
         json,
@@ -100,8 +109,8 @@ public final class JsonRequestParser {
               parser.currentToken() == JsonToken.START_ARRAY, "the keys must be a JSON array");
           while (parser.nextToken() != JsonToken.END_ARRAY) {
             checkArgument(keys.size() < maxCount, "there are more than %s keys", maxCount);
-            readColumns(parser, "a key", Scope.KEY, row.clear());
-            keys.add(row.toKey());
+            readColumns(parser, "a key", scope, row.clear());
+            keys.add(scope == Scope.KEY ? row.toKey() : row.toBucketKey());
           }
         });
     return keys;

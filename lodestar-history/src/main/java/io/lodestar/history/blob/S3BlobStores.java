@@ -124,7 +124,7 @@ final class S3BlobStores {
     }
     return options.endpoint().isEmpty()
         ? new DefaultAwsRegionProviderChain().getRegion()
-        : Region.US_EAST_1;
+        : Region.of(S3Options.DEFAULT_ENDPOINT_REGION);
   }
 
   @CanIgnoreReturnValue

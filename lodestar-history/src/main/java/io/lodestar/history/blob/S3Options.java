@@ -12,6 +12,9 @@ import java.util.List;
  * @param endpoint one URL, or the comma-separated URLs of the machines of one service
  */
 public record S3Options(String endpoint, String region, String accessKey, String secretKey) {
+  /** The region of a service that has an endpoint and no region. */
+  public static final String DEFAULT_ENDPOINT_REGION = "us-east-1";
+
   public static final S3Options DEFAULT = new S3Options("", "", "", "");
 
   public S3Options {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
@@ -23,9 +24,10 @@ import org.apache.iceberg.types.Types;
 
 /**
  * The Iceberg view of a table's rows as of an offset in each bucket: the rows of one base and of
- * the later changes that no later change names as its previous offset. The SQL is generated anew
- * for each request. It pins both tables to one commit by the names {@code TABLE@SEQUENCE@UUID},
- * because Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view.
+ * the later changes that no later change names as its previous offset. A view of versions keeps the
+ * replaced rows too, each with the interval in which it was current. The SQL is generated anew for
+ * each request. It pins both tables to one commit by the names {@code TABLE@SEQUENCE@UUID}, because
+ * Spark cannot resolve an unqualified name with {@code VERSION AS OF} in a view.
  */
 public final class RowsView {
   /** The end of the base from which a bucket is replayed; zeros if there is none. */
@@ -37,12 +39,38 @@ public final class RowsView {
   private final long[] endOffsets;
   private final long maxTimestamp;
 
+  /** Present in a view of versions. */
+  private final OptionalLong validFromTimestamp;
+
+  private final int[] buckets;
+
   private RowsView(
       RangeIndex index,
       TableKind baseKind,
       List<Start> starts,
       long[] endOffsets,
-      long maxTimestamp) {
+      long maxTimestamp,
+      OptionalLong validFromTimestamp) {
+    this(
+        index,
+        baseKind,
+        starts,
+        endOffsets,
+        maxTimestamp,
+        validFromTimestamp,
+        IntStream.range(0, endOffsets.length).toArray());
+  }
+
+  private RowsView(
+      RangeIndex index,
+      TableKind baseKind,
+      List<Start> starts,
+      long[] endOffsets,
+      long maxTimestamp,
+      OptionalLong validFromTimestamp,
+      int[] buckets) {
+    this.validFromTimestamp = validFromTimestamp;
+    this.buckets = buckets;
     this.index = index;
     this.baseKind = baseKind;
     this.starts = starts;
@@ -60,7 +88,8 @@ public final class RowsView {
             .map(base -> new Start(base.endOffset(), base.timestamp()))
             .toList(),
         tiered.offsets(),
-        Longs.max(tiered.timestamps()));
+        Longs.max(tiered.timestamps()),
+        OptionalLong.empty());
   }
 
   /**
@@ -71,13 +100,61 @@ public final class RowsView {
    *     expired
    */
   public static RowsView ofOlderRows(RangeIndex index, long[] endOffsets, long maxTimestamp) {
-    List<Start> starts = new ArrayList<>();
+    checkTiered(index, endOffsets, maxTimestamp);
+    return new RowsView(
+        index,
+        TableKind.BASES,
+        findStarts(index, endOffsets, maxTimestamp),
+        endOffsets,
+        maxTimestamp,
+        OptionalLong.empty());
+  }
+
+  /**
+   * Returns the view of the versions that were current at some time from {@code minTimestamp} to
+   * {@code maxTimestamp}. The offsets are the ends of the changes up to those times. Blocks, and
+   * throws like {@link #ofOlderRows}.
+   */
+  public static RowsView ofVersions(
+      RangeIndex index,
+      long[] startOffsets,
+      long minTimestamp,
+      long[] endOffsets,
+      long maxTimestamp) {
+    checkArgument(
+        minTimestamp <= maxTimestamp,
+        "the start %s is after the end %s",
+        Timestamps.toInstant(minTimestamp),
+        Timestamps.toInstant(maxTimestamp));
+    checkTiered(index, endOffsets, maxTimestamp);
+    return new RowsView(
+        index,
+        TableKind.BASES,
+        findStarts(index, startOffsets, minTimestamp),
+        endOffsets,
+        maxTimestamp,
+        OptionalLong.of(minTimestamp));
+  }
+
+  /** Returns the view of only {@code newBuckets}, which are distinct. */
+  public RowsView selectBuckets(int[] newBuckets) {
+    return new RowsView(
+        index, baseKind, starts, endOffsets, maxTimestamp, validFromTimestamp, newBuckets);
+  }
+
+  private static void checkTiered(RangeIndex index, long[] endOffsets, long maxTimestamp) {
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
       checkArgument(
           endOffsets[bucket] <= index.getHead().tiered().offsets()[bucket],
           "the changes of bucket %s up to %s are not tiered yet; repeat the query later",
           bucket,
           Timestamps.toInstant(maxTimestamp));
+    }
+  }
+
+  private static List<Start> findStarts(RangeIndex index, long[] endOffsets, long maxTimestamp) {
+    List<Start> starts = new ArrayList<>();
+    for (int bucket = 0; bucket < endOffsets.length; bucket++) {
       checkArgument(
           endOffsets[bucket] >= index.getHead().earliestOffsets()[bucket],
           "retention has removed the history of bucket %s at %s",
@@ -86,7 +163,7 @@ public final class RowsView {
       Base base = index.findBase(bucket, endOffsets[bucket]);
       starts.add(base == null ? new Start(0, 0) : new Start(base.endOffset(), base.timestamp()));
     }
-    return new RowsView(index, TableKind.BASES, starts, endOffsets, maxTimestamp);
+    return starts;
   }
 
   /** Returns the view metadata. Its properties describe the query for engines without Spark SQL. */
@@ -113,12 +190,26 @@ public final class RowsView {
         .addObject()
         .put("version-id", 1)
         .put("timestamp-ms", nowMillis);
-    metadata
-        .putObject("properties")
+    ObjectNode properties = metadata.putObject("properties");
+    properties
         .put("lodestar.base-table", getPinnedName(table, baseKind))
         .put("lodestar.changelog-table", getPinnedName(table, TableKind.CHANGELOG))
         .put("lodestar.base-offsets", Longs.join(",", getBaseOffsets()))
         .put(IcebergTables.END_OFFSETS_PROPERTY, Longs.join(",", endOffsets));
+    findMinTimestamp()
+        .ifPresent(
+            minTimestamp ->
+                properties
+                    .put("lodestar.min-timestamp", formatTime(minTimestamp))
+                    .put("lodestar.max-timestamp", formatTime(maxTimestamp)));
+    validFromTimestamp.ifPresent(
+        validFrom ->
+            properties
+                .put("lodestar.valid-from", formatTime(validFrom))
+                .put("lodestar.valid-to", formatTime(maxTimestamp + 1)));
+    if (buckets.length < endOffsets.length) {
+      properties.put("lodestar.buckets", Ints.join(",", buckets));
+    }
     return metadata;
   }
 
@@ -129,23 +220,47 @@ public final class RowsView {
             .map(column -> "`" + column.name() + "`")
             .collect(Collectors.joining(", "));
     String changes = formatTable(table, TableKind.CHANGELOG, formatChangesCondition());
-    return """
-        SELECT %1$s
-        FROM (
-          SELECT _bucket, _offset, %1$s FROM %2$s
-          UNION ALL
-          SELECT _bucket, _offset, %1$s FROM %3$s AND _op <> 'delete'
-        ) versions
-        LEFT ANTI JOIN (
-          SELECT _bucket, _previous_offset FROM %3$s AND _previous_offset IS NOT NULL
+    String versions =
+        """
+        SELECT _bucket, _offset, _timestamp, %1$s FROM %2$s
+        UNION ALL
+        SELECT _bucket, _offset, _timestamp, %1$s FROM %3$s AND _op <> 'delete'
+        """
+            .formatted(columns, formatTable(table, baseKind, formatBaseCondition()), changes);
+    String join =
+        """
+        JOIN (
+          SELECT _bucket, _previous_offset, _timestamp FROM %s AND _previous_offset IS NOT NULL
         ) superseded
         ON versions._bucket = superseded._bucket AND versions._offset = superseded._previous_offset
         """
-        .formatted(columns, formatTable(table, baseKind, formatBaseCondition()), changes);
+            .formatted(changes);
+    if (validFromTimestamp.isEmpty()) {
+      return "SELECT %s FROM (%s) versions LEFT ANTI %s".formatted(columns, versions, join);
+    }
+    // Of the changes of one key that share a timestamp, all but the last get an empty interval.
+    return """
+        SELECT * FROM (
+          SELECT %s,
+            greatest(versions._timestamp, TIMESTAMP '%s') AS _valid_from,
+            coalesce(superseded._timestamp, TIMESTAMP '%s') AS _valid_to
+          FROM (%s) versions LEFT %s
+        ) WHERE _valid_from < _valid_to
+        """
+        .formatted(
+            columns,
+            formatTime(validFromTimestamp.getAsLong()),
+            formatTime(maxTimestamp + 1),
+            versions,
+            join);
   }
 
   private String formatTable(TableInfo table, TableKind kind, String condition) {
-    return "`%s` WHERE %s".formatted(getPinnedName(table, kind), condition);
+    String bucketCondition =
+        buckets.length < endOffsets.length
+            ? " AND _bucket IN (" + Ints.join(",", buckets) + ")"
+            : "";
+    return "`%s` WHERE %s%s".formatted(getPinnedName(table, kind), condition, bucketCondition);
   }
 
   private String getPinnedName(TableInfo table, TableKind kind) {
@@ -162,20 +277,28 @@ public final class RowsView {
 
   /** The offsets select the changes. The timestamps only prune files. */
   private String formatChangesCondition() {
-    OptionalLong minTimestamp =
-        IntStream.range(0, starts.size())
-            .filter(bucket -> endOffsets[bucket] > starts.get(bucket).offset())
-            .mapToLong(bucket -> starts.get(bucket).timestamp())
-            .min();
+    OptionalLong minTimestamp = findMinTimestamp();
     if (minTimestamp.isEmpty()) {
       return "false";
     }
     return "_timestamp >= TIMESTAMP '%s' AND _timestamp <= TIMESTAMP '%s' AND _offset >= %s AND _offset < %s"
         .formatted(
-            Timestamps.toInstant(minTimestamp.getAsLong()),
-            Timestamps.toInstant(maxTimestamp),
+            formatTime(minTimestamp.getAsLong()),
+            formatTime(maxTimestamp),
             formatBucketOffset(getBaseOffsets()),
             formatBucketOffset(endOffsets));
+  }
+
+  /** Returns a lower bound of the timestamps of the changes to replay, if there are any. */
+  private OptionalLong findMinTimestamp() {
+    return IntStream.of(buckets)
+        .filter(bucket -> endOffsets[bucket] > starts.get(bucket).offset())
+        .mapToLong(bucket -> starts.get(bucket).timestamp())
+        .min();
+  }
+
+  private static String formatTime(long timestamp) {
+    return Timestamps.toInstant(timestamp).toString();
   }
 
   private long[] getBaseOffsets() {
@@ -186,12 +309,18 @@ public final class RowsView {
     return "element_at(array(" + Longs.join("L,", offsets) + "L), _bucket + 1)";
   }
 
-  private static String createSchema(Schema schema) {
+  private String createSchema(Schema schema) {
     List<Types.NestedField> fields = new ArrayList<>();
     for (Column column : schema.getColumns()) {
       fields.add(
           Types.NestedField.optional(
               fields.size() + 1, column.name(), TableKind.convertType(column.type())));
+    }
+    if (validFromTimestamp.isPresent()) {
+      for (String name : List.of("_valid_from", "_valid_to")) {
+        fields.add(
+            Types.NestedField.optional(fields.size() + 1, name, Types.TimestampType.withZone()));
+      }
     }
     return SchemaParser.toJson(new org.apache.iceberg.Schema(fields));
   }

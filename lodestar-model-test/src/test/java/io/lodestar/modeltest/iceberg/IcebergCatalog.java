@@ -1,6 +1,7 @@
 package io.lodestar.modeltest.iceberg;
 
 import com.google.common.base.Splitter;
+import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.Relation;
@@ -8,8 +9,11 @@ import io.lodestar.modeltest.model.TableModel;
 import io.lodestar.testkit.process.Polling;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -32,23 +36,54 @@ public final class IcebergCatalog implements Closeable {
   /** Returns the changelog and the snapshot of {@code table}, once they have its newest column. */
   List<IcebergRelation> awaitRelations(RandomTable table) {
     TableModel model = table.model();
-    String snapshotName = table.name() + "_snapshot";
     String lastColumn = table.getColumns().getLast().name();
     Polling.waitUntil(
-        snapshotName + " has column " + lastColumn,
+        table.name() + " has column " + lastColumn,
         ModelCluster.TIMEOUT,
-        () -> loadTable(snapshotName).schema().findField(lastColumn) != null);
+        () -> loadTable(findSnapshotName(table)).schema().findField(lastColumn) != null);
+    String snapshotName = findSnapshotName(table);
     return List.of(
         new IcebergRelation(
             table.name() + "_changelog",
-            Relation.ofChangelog(model, model.getEarliestOffsets(), model.getTieredOffsets())),
+            Relation.ofChangelog(model, model.getEarliestOffsets(), model.getTieredOffsets()),
+            /* isView= */ false),
         new IcebergRelation(
-            snapshotName, Relation.ofSnapshot(model, fetchEndOffsets(snapshotName))));
+            snapshotName,
+            Relation.ofSnapshot(model, fetchEndOffsets(snapshotName)),
+            /* isView= */ false));
+  }
+
+  /** Also returns the view of the current rows, and that of a random time if that is tiered. */
+  List<IcebergRelation> awaitRelationsAndViews(RandomTable table, Random random) {
+    List<IcebergRelation> relations = new ArrayList<>(awaitRelations(table));
+    relations.add(
+        new IcebergRelation(
+            table.name(),
+            Relation.ofRows(table.model(), table.model().getTieredOffsets()),
+            /* isView= */ true));
+    Instant time = QueryGenerator.drawTime(random, table.model());
+    Map<Integer, Long> offsets = table.model().findOffsetsAfter(time);
+    if (offsets.keySet().stream()
+        .allMatch(bucket -> offsets.get(bucket) <= table.model().getTieredOffsets().get(bucket))) {
+      relations.add(
+          new IcebergRelation(
+              table.name() + "@" + time,
+              Relation.ofRows(table.model(), offsets),
+              /* isView= */ true));
+    }
+    return relations;
   }
 
   @Override
   public void close() throws IOException {
     catalog.close();
+  }
+
+  private String findSnapshotName(RandomTable table) {
+    return catalog
+        .loadView(TableIdentifier.of("default", table.name()))
+        .properties()
+        .get("lodestar.base-table");
   }
 
   private Map<Integer, Long> fetchEndOffsets(String name) {

@@ -2,5 +2,5 @@ package io.lodestar.modeltest.iceberg;
 
 import io.lodestar.modeltest.model.Relation;
 
-/** A table of the Iceberg catalog, with its expected content. */
-record IcebergRelation(String name, Relation expected) {}
+/** A table or view of the Iceberg catalog, with its expected content. */
+record IcebergRelation(String name, Relation expected, boolean isView) {}

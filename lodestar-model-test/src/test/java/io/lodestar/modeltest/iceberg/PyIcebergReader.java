@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
-/** Reads the Iceberg tables with PyIceberg, and so with Arrow's Parquet reader. */
+/** Reads the Iceberg tables and views with PyIceberg, and so with Arrow's Parquet reader. */
 public final class PyIcebergReader implements Closeable {
   private final IcebergCatalog catalog;
   private final PythonProcess process;
@@ -29,7 +29,7 @@ public final class PyIcebergReader implements Closeable {
   }
 
   public void checkTables(RandomTable table, Random random) {
-    for (IcebergRelation relation : catalog.awaitRelations(table)) {
+    for (IcebergRelation relation : catalog.awaitRelationsAndViews(table, random)) {
       Selection selection =
           QueryGenerator.drawSelection(random, relation.expected())
               .retainTerms(PyIcebergReader::hasLiteralSyntax)
@@ -46,6 +46,8 @@ public final class PyIcebergReader implements Closeable {
               Map.of(
                   "table",
                   relation.name(),
+                  "is_view",
+                  relation.isView(),
                   "columns",
                   ModelColumn.getNames(selection.columns()),
                   "filter",

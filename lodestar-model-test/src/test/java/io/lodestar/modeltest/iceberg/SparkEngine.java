@@ -3,13 +3,11 @@ package io.lodestar.modeltest.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lodestar.modeltest.format.TextFormat;
-import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.ModelValues;
-import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.sql.RelationChecks;
 import io.lodestar.modeltest.sql.SqlEngine;
 import io.lodestar.testkit.process.IcebergTools;
@@ -17,7 +15,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,24 +34,15 @@ public final class SparkEngine implements SqlEngine, Closeable {
   }
 
   public void checkRelations(RandomTable table, Random random) {
-    List<IcebergRelation> relations = new ArrayList<>(catalog.awaitRelations(table));
-    relations.add(
-        new IcebergRelation(
-            table.name(), Relation.ofRows(table.model(), table.model().getTieredOffsets())));
-    Instant time = QueryGenerator.drawTime(random, table.model());
-    Map<Integer, Long> offsets = table.model().findOffsetsAfter(time);
-    if (offsets.keySet().stream()
-        .allMatch(bucket -> offsets.get(bucket) <= table.model().getTieredOffsets().get(bucket))) {
-      relations.add(
-          new IcebergRelation(table.name() + "@" + time, Relation.ofRows(table.model(), offsets)));
-    }
-    relations.forEach(
-        relation ->
-            RelationChecks.checkRandomQuery(
-                this,
-                random,
-                "lodestar.default." + quoteName(relation.name()),
-                relation.expected()));
+    catalog
+        .awaitRelationsAndViews(table, random)
+        .forEach(
+            relation ->
+                RelationChecks.checkRandomQuery(
+                    this,
+                    random,
+                    "lodestar.default." + quoteName(relation.name()),
+                    relation.expected()));
   }
 
   @Override

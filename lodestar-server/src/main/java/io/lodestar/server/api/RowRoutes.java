@@ -11,8 +11,10 @@ import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.api.ByteBudget.Reservation;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
@@ -97,6 +99,23 @@ final class RowRoutes {
               new JsonRequestParser(table.getSchema()).parseKeys(body, MAX_KEY_COUNT);
           return Map.of("results", lookUpKeys(table, keys, results));
         });
+  }
+
+  void findBuckets(HttpCall call, Table table) throws IOException {
+    // No leader is asked, so nothing else would notice that the name refers to another table.
+    TableInfo info = table.refreshInfo();
+    serveBody(
+        call,
+        (body, _) ->
+            Map.of(
+                "buckets",
+                new JsonRequestParser(info.schema())
+                    .parseBucketKeys(body, MAX_KEY_COUNT).stream()
+                        .map(
+                            key ->
+                                Schema.getBucket(
+                                    Schema.hashKey(key, 0, key.length), info.bucketCount()))
+                        .toList()));
   }
 
   private static List<Object> lookUpKeys(Table table, List<byte[]> keys, Reservation results) {

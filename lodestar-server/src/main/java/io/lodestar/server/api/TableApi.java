@@ -101,6 +101,7 @@ public final class TableApi {
       case "write" -> serve(call, "POST", Permission.WRITE, name, rows::write);
       case "lookup" -> serve(call, "POST", Permission.READ, name, rows::lookUp);
       case "multi-get" -> serve(call, "POST", Permission.READ, name, rows::lookUpMany);
+      case "buckets" -> serve(call, "POST", Permission.READ, name, rows::findBuckets);
       case "scan" -> serve(call, "GET", Permission.READ, name, queries::scan);
       case "changes" -> serve(call, "GET", Permission.READ, name, queries::readChanges);
       default ->
@@ -108,7 +109,7 @@ public final class TableApi {
               404,
               "unknown action '"
                   + action
-                  + "'; expected write, lookup, multi-get, scan or changes");
+                  + "'; expected write, lookup, multi-get, buckets, scan or changes");
     }
   }
 

@@ -10,6 +10,7 @@ import io.lodestar.core.row.Timestamps;
 import io.lodestar.history.iceberg.RowsView;
 import io.lodestar.history.plan.RangeIndex;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /** The end offsets, by bucket, of the changes up to and including {@code timestampMicros}. */
@@ -37,12 +38,18 @@ record AsOfPosition(long timestampMicros, long[] endOffsets) {
     }
   }
 
-  RowsView createView(RangeIndex index) {
+  /** Returns the view of the rows at one position, or of the versions between two. */
+  static RowsView createView(RangeIndex index, List<AsOfPosition> positions) {
+    AsOfPosition start = positions.getFirst();
+    AsOfPosition end = positions.getLast();
     if (index.getHead().needsIcebergUpgrade()) {
       throw CatalogException.newUnavailable("the table's Iceberg metadata is not upgraded yet");
     }
     try {
-      return RowsView.ofOlderRows(index, endOffsets, timestampMicros);
+      return positions.size() == 1
+          ? RowsView.ofOlderRows(index, end.endOffsets, end.timestampMicros)
+          : RowsView.ofVersions(
+              index, start.endOffsets, start.timestampMicros, end.endOffsets, end.timestampMicros);
     } catch (IllegalArgumentException e) {
       throw CatalogException.newBadRequest(e.getMessage());
     } catch (RuntimeException e) {

@@ -37,20 +37,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
- * each table NAME, the tables {@code NAME_changelog} and {@code NAME_snapshot} and the view {@code
- * NAME}. The suffix {@code @SEQUENCE} gives a table as of that commit, and {@code @TIME} the view
- * as of that time. Without a suffix, both are refused while history lags; {@code @tiered} skips
- * that check. A caller sees only the tables that it may read.
+ * each table NAME, the table {@code NAME_changelog} and the views of {@link ViewName}. The suffix
+ * {@code @SEQUENCE} gives the changelog as of that commit. Without a position, both are refused
+ * while history lags; {@code @tiered} skips that check. A caller sees only the tables that it may
+ * read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
-  private static final String TIERED_SUFFIX = "@tiered";
   private static final Pattern TABLE_SYNTAX =
       Pattern.compile(
           "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12})(?:@([-0-9a-f]{36}))?)?");
-  private static final Pattern VIEW_SYNTAX = Pattern.compile("(\\w+)(?:@([^@]+))?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -111,7 +109,6 @@ public final class IcebergCatalog implements HttpHandler {
         return Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
       }
       if (rest.size() <= 2 && rest.getFirst().equals("tables")) {
-        // Listed, the table of bases would be mistaken for the current rows.
         return rest.size() == 1
             ? listIdentifiers(call, TableKind.CHANGELOG.getSuffix())
             : loadTable(call, rest.getLast());
@@ -132,6 +129,11 @@ public final class IcebergCatalog implements HttpHandler {
       defaults.put("s3.endpoint", urls.get(node.self().id() % urls.size()));
       defaults.put("s3.path-style-access", "true");
     }
+    // Without a region, PyIceberg asks Amazon for that of the bucket, whatever the endpoint is.
+    String region = node.config().get(Settings.S3_REGION);
+    if (!region.isEmpty() || !urls.isEmpty()) {
+      defaults.put("client.region", region.isEmpty() ? S3Options.DEFAULT_ENDPOINT_REGION : region);
+    }
     return defaults;
   }
 
@@ -149,7 +151,9 @@ public final class IcebergCatalog implements HttpHandler {
   private Object loadTable(HttpCall call, String name) {
     Matcher parts = TABLE_SYNTAX.matcher(name);
     TableInfo table = parts.matches() ? findTable(call, parts.group(1)) : null;
-    if (table != null && matchesUuid(parts, table)) {
+    if (table != null
+        && (parts.group(4) == null || parts.group(4).equals(table.uuid().toString()))) {
+      checkPinned(table, name, parts);
       TableKind kind = TableKind.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
       String sequence = parts.group(3);
       RangeIndex index =
@@ -159,7 +163,7 @@ public final class IcebergCatalog implements HttpHandler {
                       ? reader.openIndex(table)
                       : reader.findIndex(table, Long.parseLong(sequence)));
       if (index != null) {
-        if (kind == TableKind.CHANGELOG) {
+        if (!name.contains("@")) {
           checkLag(name, table, index);
         }
         long oldestMillis = getNowMillis() - history.getOptions().planLifetime().toMillis();
@@ -170,38 +174,66 @@ public final class IcebergCatalog implements HttpHandler {
                 index.getStore(), index.getHead(), kind, getSchema(table, index), oldestMillis));
       }
     }
-    throw new CatalogException(404, "NoSuchTableException", "Table does not exist: " + name);
+    throw new CatalogException(
+        404,
+        "NoSuchTableException",
+        "Table does not exist: " + name + (isView(call, name) ? "; " + describeView(name) : ""));
   }
 
-  /** The table of all bases has a row once per base, so only a view's pinned name reaches it. */
-  private static boolean matchesUuid(Matcher parts, TableInfo table) {
-    String uuid = parts.group(4);
-    return uuid == null ? !parts.group(2).equals("bases") : uuid.equals(table.uuid().toString());
+  private boolean isView(HttpCall call, String name) {
+    ViewName parts = ViewName.parse(name);
+    return parts != null && isVisible(call, parts.table());
+  }
+
+  private boolean isVisible(HttpCall call, String tableName) {
+    return node.metadata().get().findTable(tableName) != null
+        && call.getCaller().hasPermission(Permission.READ, tableName);
+  }
+
+  /**
+   * Bases look like the current rows, but are hours old. Only a view's pinned name reaches them.
+   */
+  private static void checkPinned(TableInfo table, String name, Matcher parts) {
+    if (parts.group(4) == null && !parts.group(2).equals("changelog")) {
+      throw new CatalogException(
+          404,
+          "NoSuchTableException",
+          "'%s' does not hold the current rows; %s".formatted(name, describeView(table.name())));
+    }
+  }
+
+  private static String describeView(String name) {
+    return "read the view '%s' with Spark SQL or the Python package lodestar_iceberg"
+        .formatted(name);
   }
 
   private Object loadView(HttpCall call, String name) {
-    Matcher parts = VIEW_SYNTAX.matcher(name);
-    TableInfo table = parts.matches() ? findTable(call, parts.group(1)) : null;
-    if (table == null) {
+    ViewName parts = ViewName.parse(name);
+    TableInfo table = parts == null ? null : findTable(call, parts.table());
+    if (parts == null || table == null) {
       throw new CatalogException(404, "NoSuchViewException", "View does not exist: " + name);
     }
-    AsOfPosition position =
-        parts.group(2) == null || name.endsWith(TIERED_SUFFIX)
-            ? null
-            : AsOfPosition.resolve(client.get(), table, parts.group(2));
+    int[] buckets = parts.listBuckets(table.bucketCount());
+    List<AsOfPosition> positions =
+        parts.listTimes().stream()
+            .map(time -> AsOfPosition.resolve(client.get(), table, time))
+            .toList();
     RangeIndex index = requireNonNull(readHistory(reader -> reader.openIndex(table)));
-    checkLag(name, table, index);
-    RowsView view = position == null ? RowsView.ofTieredRows(index) : position.createView(index);
+    if (parts.position() == null) {
+      checkLag(table.name(), table, index);
+    }
+    RowsView view =
+        positions.isEmpty()
+            ? RowsView.ofTieredRows(index)
+            : AsOfPosition.createView(index, positions);
     return createResponse(
         index,
         TableKind.CHANGELOG,
-        view.createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis()));
+        view.selectBuckets(buckets)
+            .createMetadata(table.withSchema(getSchema(table, index)), NAMESPACE, getNowMillis()));
   }
 
   private void checkLag(String name, TableInfo table, RangeIndex index) {
-    if (name.contains("@")) {
-      return;
-    }
     try {
       TableContext context = client.get().openTable(table.name()).getContext();
       if (!context.getInfo().uuid().equals(table.uuid())) {
@@ -219,7 +251,7 @@ public final class IcebergCatalog implements HttpHandler {
     } catch (LodestarException e) {
       throw CatalogException.newUnavailable(
           "'%s' may be stale: %s; '%s' has what is tiered"
-              .formatted(name, e.getMessage(), name + TIERED_SUFFIX));
+              .formatted(name, e.getMessage(), name + "@" + ViewName.TIERED));
     }
   }
 
@@ -237,8 +269,7 @@ public final class IcebergCatalog implements HttpHandler {
   }
 
   private @Nullable TableInfo findTable(HttpCall call, String name) {
-    if (node.metadata().get().findTable(name) == null
-        || !call.getCaller().hasPermission(Permission.READ, name)) {
+    if (!isVisible(call, name)) {
       return null;
     }
     try {

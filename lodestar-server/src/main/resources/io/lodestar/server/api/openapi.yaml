@@ -112,6 +112,27 @@ paths:
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/buckets:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: findBuckets
+      summary: Returns the buckets of many bucket keys, whether or not they have rows. Needs the read permission.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Row"}}
+      responses:
+        "200":
+          description: One bucket per key, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [buckets]
+                properties:
+                  buckets: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/scan:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.process;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,10 +16,21 @@ public final class IcebergTools {
 
   public static final Path SPARK_RUNTIME_JAR = TOOLS.resolve("iceberg-spark-runtime-4.1_2.13.jar");
 
+  /** Also has what Spark needs for S3. */
+  public static final String S3_CLASS_PATH =
+      SPARK_RUNTIME_JAR + File.pathSeparator + TOOLS.resolve("iceberg-aws-bundle.jar");
+
   private IcebergTools() {}
 
   /** Starts {@code script}, a path relative to the project's root, in {@code directory}. */
   public static Process startScript(Path directory, String script, List<String> arguments)
+      throws IOException {
+    return startScript(directory, script, arguments, Map.of());
+  }
+
+  /** Like {@link #startScript(Path, String, List)}, with more environment variables. */
+  public static Process startScript(
+      Path directory, String script, List<String> arguments, Map<String, String> variables)
       throws IOException {
     List<String> command = new ArrayList<>();
     command.add(TOOLS.resolve("iceberg/bin/python").toString());
@@ -26,6 +38,12 @@ public final class IcebergTools {
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).directory(directory.toFile());
     Map<String, String> environment = builder.environment();
+    environment.putAll(variables);
+    environment.put(
+        "PYTHONPATH",
+        PROJECT_ROOT.resolve("python")
+            + File.pathSeparator
+            + PROJECT_ROOT.resolve("examples/iceberg"));
     environment.put("JAVA_HOME", TOOLS.resolve("iceberg/lib/jvm").toString());
     // Spark's JVM shares the script's standard output, and would print warnings there.
     environment.put("JAVA_TOOL_OPTIONS", "-Xlog:disable -Xlog:all=warning:stderr");

@@ -1,0 +1,57 @@
+package io.lodestar.server.catalog;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of {@code TABLE[@tiered|@TIME|@START..END][@bucket=B,...]}.
+ *
+ * @param position the text after the first {@code @}, unless that selects buckets
+ */
+record ViewName(String table, @Nullable String position, @Nullable String buckets) {
+  static final String TIERED = "tiered";
+
+  private static final Pattern SYNTAX =
+      Pattern.compile("(\\w+)(?:@(?!bucket=)([^@]+))?(?:@bucket=([^@]*))?");
+
+  /** Returns null if no view can have that name. */
+  static @Nullable ViewName parse(String name) {
+    Matcher parts = SYNTAX.matcher(name);
+    return parts.matches() ? new ViewName(parts.group(1), parts.group(2), parts.group(3)) : null;
+  }
+
+  /** Returns no time for the tiered rows, one for older rows, and two for versions. */
+  List<String> listTimes() {
+    return position == null || position.equals(TIERED)
+        ? List.of()
+        : Splitter.on("..").limit(2).splitToList(position);
+  }
+
+  /** Returns the selected buckets in ascending order. */
+  int[] listBuckets(int bucketCount) {
+    if (buckets == null) {
+      return IntStream.range(0, bucketCount).toArray();
+    }
+    return Splitter.on(',')
+        .splitToStream(buckets)
+        .mapToInt(text -> parseBucket(text, bucketCount))
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  private static int parseBucket(String text, int bucketCount) {
+    int bucket = Objects.requireNonNullElse(Ints.tryParse(text), -1);
+    if (bucket < 0 || bucket >= bucketCount) {
+      throw CatalogException.newBadRequest(
+          "invalid bucket '%s'; expected 0 to %d".formatted(text, bucketCount - 1));
+    }
+    return bucket;
+  }
+}
