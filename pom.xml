@@ -199,11 +199,6 @@
         <artifactId>jspecify</artifactId>
         <version>1.0.1</version>
       </dependency>
-      <dependency>
-        <groupId>org.roaringbitmap</groupId>
-        <artifactId>RoaringBitmap</artifactId>
-        <version>1.6.30</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

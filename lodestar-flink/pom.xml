@@ -121,10 +121,6 @@
                   <shadedPattern>io.lodestar.shaded.org.apache.parquet</shadedPattern>
                 </relocation>
                 <relocation>
-                  <pattern>org.roaringbitmap</pattern>
-                  <shadedPattern>io.lodestar.shaded.org.roaringbitmap</shadedPattern>
-                </relocation>
-                <relocation>
                   <pattern>shaded.parquet</pattern>
                   <shadedPattern>io.lodestar.shaded.shaded.parquet</shadedPattern>
                 </relocation>

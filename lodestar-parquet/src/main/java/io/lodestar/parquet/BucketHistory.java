@@ -2,6 +2,7 @@ package io.lodestar.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.history.VersionRange;
 import java.util.List;
 
 /**
@@ -11,16 +12,9 @@ import java.util.List;
  *     there were none
  * @param changes contiguous changelog slices from {@code baseEndOffset}. If they end before {@code
  *     endOffset}, the rest is read from the hot log.
- * @param startVersion rows with lower versions are left out, which lets a reader resume with
- *     another plan
  */
 public record BucketHistory(
-    int bucket,
-    List<FileSlice> base,
-    long baseEndOffset,
-    List<FileSlice> changes,
-    long endOffset,
-    long startVersion) {
+    int bucket, List<FileSlice> base, long baseEndOffset, List<FileSlice> changes, long endOffset) {
   public BucketHistory {
     SliceOrder.checkContiguous(base);
     SliceOrder.checkContiguous(changes);
@@ -41,17 +35,8 @@ public record BucketHistory(
         endOffset);
   }
 
-  public BucketHistory(
-      int bucket,
-      List<FileSlice> base,
-      long baseEndOffset,
-      List<FileSlice> changes,
-      long endOffset) {
-    this(bucket, base, baseEndOffset, changes, endOffset, 0);
-  }
-
-  public BucketHistory withStartVersion(long newStartVersion) {
-    return new BucketHistory(bucket, base, baseEndOffset, changes, endOffset, newStartVersion);
+  public VersionRange getAllRows() {
+    return VersionRange.ofAllRows(bucket, endOffset);
   }
 
   /** Returns where the files end, and the changes from the hot log begin. */

@@ -6,7 +6,6 @@ import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.row.Projection;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.ColumnVector;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -20,11 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private final RowSelection selection;
   private final Projection projection;
-  private final IntFunction<SupersededVersions> buckets;
+  private final IntFunction<BucketProgress> buckets;
   private final PageScanner scanner;
   private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
   private byte[] encodedRow = new byte[0];
-  private final Int2LongOpenHashMap examinedEndOffsets = new Int2LongOpenHashMap();
   private List<ColumnFilter> filters = List.of();
   private boolean isBase;
   private @Nullable RowAssembler assembler;
@@ -33,32 +31,32 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private int selectedCount;
   private int nextIndex;
   private int bucket;
+  private long runEndVersion;
   private int row;
   private int keyLength;
   private int valueLength;
 
   ColdRowCursor(
       FooterCache footers,
+      FetchBudget budget,
       List<FileSlice> slices,
       RowSelection selection,
-      IntFunction<SupersededVersions> buckets) {
+      IntFunction<BucketProgress> buckets) {
     this.selection = selection;
     this.buckets = buckets;
     projection = new Projection(selection.columns());
-    scanner = new PageScanner(footers, slices, this);
+    scanner = new PageScanner(footers, budget, slices, this);
+  }
+
+  PageScanner getScanner() {
+    return scanner;
   }
 
   @Override
   public BitSet selectFields(FileLayout layout) {
     isBase = layout.isBase();
     assembler = new RowAssembler(layout, projection);
-    filters =
-        selection.filter().stream()
-            .map(
-                comparison ->
-                    new ColumnFilter(
-                        comparison, selection.schema().getType(comparison.column()), layout))
-            .toList();
+    filters = selection.createFilters(layout, column -> true);
     BitSet fields = new BitSet();
     fields.set(FileLayout.TIMESTAMP_INDEX);
     fields.set(FileLayout.OPERATION_INDEX, !isBase);
@@ -73,8 +71,16 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   }
 
   @Override
+  public void onSliceEnd(FileSlice slice) {
+    buckets.apply(slice.bucket()).recordExamined(slice.endOffset());
+  }
+
+  @Override
   public boolean next() throws IOException {
     while (nextIndex == selectedCount) {
+      if (runEndVersion > 0) {
+        buckets.apply(bucket).recordExamined(runEndVersion);
+      }
       if (!scanner.next()) {
         return false;
       }
@@ -88,10 +94,6 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
     keyLength = rows.writeKey(row, encodedRow, 0);
     valueLength = rows.writeValue(row, encodedRow, keyLength) - keyLength;
     return true;
-  }
-
-  long getExaminedEndOffset(int examinedBucket) {
-    return examinedEndOffsets.get(examinedBucket);
   }
 
   @Override
@@ -148,7 +150,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private void selectRows() throws IOException {
     FileSlice slice = scanner.getSlice();
     bucket = slice.bucket();
-    SupersededVersions superseded = buckets.apply(bucket);
+    SupersededVersions superseded = buckets.apply(bucket).getSuperseded();
     ColumnVector offsets = scanner.readField(FileLayout.OFFSET_INDEX);
     ColumnVector operations = isBase ? null : scanner.readField(FileLayout.OPERATION_INDEX);
     int count = 0;
@@ -171,9 +173,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
       timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
       requireNonNull(assembler).loadRows(scanner);
     }
-    // Every row before this run has been returned or rejected.
-    examinedEndOffsets.put(
-        bucket, Math.min(offsets.getLong(scanner.getStartRow()), slice.endOffset()));
+    runEndVersion = scanner.getRunEndOffset();
     selectedCount = count;
     nextIndex = 0;
   }

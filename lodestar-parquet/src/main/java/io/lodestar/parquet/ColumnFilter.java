@@ -1,36 +1,55 @@
 package io.lodestar.parquet;
 
 import io.lodestar.core.row.Cells;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.InList;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.ColumnVector;
 import io.lodestar.parquet.column.PhysicalTypes;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Evaluates one comparison on the statistics and the decoded pages of files with one layout. */
+/** Evaluates one predicate on the statistics and the decoded pages of files with one layout. */
 final class ColumnFilter {
-  private final Comparison comparison;
+  private final @Nullable InList list;
+
+  /** For a list, {@code EQUAL}. */
   private final Comparison.Operator operator;
+
+  private final List<byte[]> operands;
   private final DataType type;
-  private final boolean comparesIntegers;
-  private final long constant;
+
+  /** The ascending operands if they are integers, else null. */
+  private final long @Nullable [] constants;
 
   /** The column's field, or -1 if the file predates the column. */
   private final int field;
 
   private byte[] cell = new byte[0];
 
-  ColumnFilter(Comparison comparison, DataType type, FileLayout layout) {
-    this.comparison = comparison;
+  ColumnFilter(ColumnPredicate predicate, DataType type, FileLayout layout) {
     this.type = type;
-    operator = comparison.operator();
-    comparesIntegers = operator.hasOperand() && PhysicalTypes.isInteger(type);
-    constant = comparesIntegers ? ChunkInfo.decodeBound(comparison.cell()) : 0;
+    if (predicate instanceof Comparison comparison) {
+      list = null;
+      operator = comparison.operator();
+      operands = List.of(comparison.cell());
+    } else {
+      list = (InList) predicate;
+      operator = Comparison.Operator.EQUAL;
+      operands = list.cells();
+    }
+    constants =
+        operator.hasOperand() && PhysicalTypes.isInteger(type)
+            ? operands.stream().mapToLong(ChunkInfo::decodeBound).toArray()
+            : null;
     field =
-        comparison.column() < layout.getSchema().getColumnCount()
-            ? layout.getColumnField(comparison.column())
+        predicate.column() < layout.getSchema().getColumnCount()
+            ? layout.getColumnField(predicate.column())
             : -1;
   }
 
@@ -49,10 +68,15 @@ final class ColumnFilter {
     if (nullCount == group.rowCount()) {
       return false;
     }
-    if (!comparesIntegers) {
+    if (constants == null) {
       return true;
     }
     ChunkInfo chunk = group.chunks().get(field);
+    if (list != null) {
+      int index = Arrays.binarySearch(constants, chunk.minValue());
+      return index >= 0 || (~index < constants.length && constants[~index] <= chunk.maxValue());
+    }
+    long constant = constants[0];
     for (int order = Long.signum(Long.compare(chunk.minValue(), constant));
         order <= Long.compare(chunk.maxValue(), constant);
         order++) {
@@ -88,13 +112,17 @@ final class ColumnFilter {
     if (column.isNull(row)) {
       return operator == Comparison.Operator.IS_NULL;
     }
-    if (comparesIntegers) {
-      return operator.accepts(Long.compare(column.getLong(row), constant));
+    if (constants != null) {
+      return list != null
+          ? Arrays.binarySearch(constants, column.getLong(row)) >= 0
+          : operator.accepts(Long.compare(column.getLong(row), constants[0]));
     }
     if (!operator.hasOperand()) {
       return operator == Comparison.Operator.IS_NOT_NULL;
     }
     column.copyCell(row, cell, 0);
-    return operator.accepts(Cells.compare(type, cell, 0, comparison.cell(), 0));
+    return list != null
+        ? list.containsCell(type, cell, 0)
+        : operator.accepts(Cells.compare(type, cell, 0, operands.get(0), 0));
   }
 }

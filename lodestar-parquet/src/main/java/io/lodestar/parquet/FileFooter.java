@@ -169,11 +169,11 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     return range;
   }
 
-  /** The versions of a base are sparse, so its slices are widened to their whole range. */
+  /** The versions of a base are sparse, so its slices are widened to whole row groups. */
   Rows findRows(FileSlice slice) throws CorruptFileException {
     BucketRange range = getRange(slice);
     if (layout.isBase()) {
-      return new Rows(range.firstRow(), range.firstRow() + range.rowCount());
+      return findBaseRows(slice, range.firstRow(), range.firstRow() + range.rowCount());
     }
     long startRow = range.firstRow() + slice.startOffset() - range.startOffset();
     return new Rows(startRow, startRow + slice.endOffset() - slice.startOffset());
@@ -198,6 +198,24 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
               : new Group(group.firstRow(), group.rowCount(), List.of()));
     }
     return new FileFooter(equalLayout, retainedRanges, newGroups, length);
+  }
+
+  /**
+   * Removes the row groups at both ends of {@code [startRow, endRow)} that are outside the slice.
+   */
+  private Rows findBaseRows(FileSlice slice, long startRow, long endRow) {
+    while (startRow < endRow) {
+      Group first = groups.get(findGroup(startRow));
+      Group last = groups.get(findGroup(endRow - 1));
+      if (first.chunks().get(FileLayout.OFFSET_INDEX).maxValue() < slice.startOffset()) {
+        startRow = Math.min(endRow, first.getEndRow());
+      } else if (last.chunks().get(FileLayout.OFFSET_INDEX).minValue() >= slice.endOffset()) {
+        endRow = Math.max(startRow, last.firstRow());
+      } else {
+        break;
+      }
+    }
+    return new Rows(startRow, endRow);
   }
 
   /** Returns the range of {@code bucket} that holds {@code offset}, or null. */

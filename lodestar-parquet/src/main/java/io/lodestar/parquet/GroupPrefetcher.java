@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the footers and row groups that a list of slices needs, in list order. If reads are
- * asynchronous, it runs ahead of its consumer within fixed budgets, across files. A failed read is
+ * asynchronous, it runs ahead of its consumer within a budget, across files. A failed read is
  * reported only when the consumer needs its result.
  */
 final class GroupPrefetcher implements Closeable {
-  private static final int MAX_BUFFERED_BYTES = 16 << 20;
-  private static final int MAX_REQUEST_COUNT = 32;
-  private static final int MAX_FOOTER_REQUEST_COUNT = 32;
+  /** Starts the requests of what the consumer reads after these slices. */
+  interface Successor {
+    /** Does not block. Returns the footer that further requests wait for, or null. */
+    @Nullable CompletableFuture<?> prefetch() throws IOException;
+  }
 
   /** Consecutive slices of one file. {@code file} is null if it could not be opened. */
   private record Visit(
@@ -30,8 +32,11 @@ final class GroupPrefetcher implements Closeable {
   private record Fetch(GroupBatch batch, CompletableFuture<?> completion) {}
 
   private final FooterCache footers;
+  private final FetchBudget budget;
   private final List<FileSlice> slices;
+  private Successor successor = () -> null;
   private int openedSliceCount;
+  private boolean hasCurrentFile;
   private boolean isAsynchronous;
 
   /** The open visits. The first is the consumer's. */
@@ -51,22 +56,32 @@ final class GroupPrefetcher implements Closeable {
   private int nextListedIndex;
 
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
-  private long bufferedBytes;
-  private int requestCount;
   private byte[] spareBuffer = new byte[0];
 
   // The consumer's row group.
   private @Nullable GroupBatch batch;
   private int batchIndex;
 
-  GroupPrefetcher(FooterCache footers, List<FileSlice> slices) {
+  GroupPrefetcher(FooterCache footers, FetchBudget budget, List<FileSlice> slices) {
     this.footers = footers;
+    this.budget = budget;
     this.slices = slices;
+  }
+
+  void setSuccessor(Successor newSuccessor) {
+    successor = newSuccessor;
+  }
+
+  /** Before the first {@link #nextFile}, returns the first footer if reads are asynchronous. */
+  @Nullable CompletableFuture<FileFooter> requestFirstFooter() {
+    openVisits();
+    return isAsynchronous ? visits.element().footer() : null;
   }
 
   /** Advances to the next run of consecutive slices of one file, and returns the file's footer. */
   FileFooter nextFile() throws IOException {
-    Visit finished = visits.poll();
+    Visit finished = hasCurrentFile ? visits.poll() : null;
+    hasCurrentFile = true;
     if (finished != null) {
       if (unlistedVisits.size() > visits.size()) {
         unlistedVisits.remove();
@@ -116,6 +131,7 @@ final class GroupPrefetcher implements Closeable {
 
   @Override
   public void close() throws IOException {
+    fetches.forEach(fetch -> budget.release(fetch.batch()));
     fetches.clear();
     unlistedVisits.clear();
     while (!visits.isEmpty()) {
@@ -124,32 +140,35 @@ final class GroupPrefetcher implements Closeable {
   }
 
   private GroupBatch takeBatch() throws IOException {
-    CompletableFuture<?> missingFooter = startFetches();
+    CompletableFuture<?> missingFooter = startFetches(/* isBatchNeeded= */ true);
     Fetch fetch = fetches.element();
     // A footer that arrives during the wait allows further requests.
     while (missingFooter != null && !fetch.completion().isDone()) {
       OpenFile.awaitResult(
           CompletableFuture.anyOf(missingFooter, fetch.completion()).exceptionally(e -> fetch));
-      missingFooter = startFetches();
+      missingFooter = startFetches(/* isBatchNeeded= */ true);
     }
     fetches.remove();
     fetch.batch().awaitChunks();
-    bufferedBytes -= fetch.batch().getBuffer().length;
-    requestCount -= fetch.batch().getRequestCount();
+    budget.release(fetch.batch());
     return fetch.batch();
   }
 
-  /** Starts what the budgets allow. Returns the footer that further requests wait for, or null. */
-  private @Nullable CompletableFuture<?> startFetches() throws IOException {
-    while (fetches.isEmpty()
-        || (isAsynchronous
-            && bufferedBytes < MAX_BUFFERED_BYTES
-            && requestCount < MAX_REQUEST_COUNT)) {
+  /**
+   * Starts what the budget allows, and with {@code isBatchNeeded} at least one batch. Returns the
+   * footer that further requests wait for, or null.
+   */
+  @Nullable CompletableFuture<?> startFetches(boolean isBatchNeeded) throws IOException {
+    while ((isBatchNeeded && fetches.isEmpty())
+        || ((isAsynchronous || slices.isEmpty()) && budget.hasCapacity())) {
       if (nextListedIndex < listedGroups.size()) {
         startFetch(requireNonNull(listedVisit));
         continue;
       }
       Visit visit = unlistedVisits.peek();
+      if (visit == null && openedSliceCount == slices.size()) {
+        return successor.prefetch();
+      }
       if (visit != null && !visit.footer().isDone()) {
         return visit.footer();
       }
@@ -177,8 +196,7 @@ final class GroupPrefetcher implements Closeable {
       buffer = new byte[length + length / 8];
     }
     fetches.add(new Fetch(next, next.startRequests(buffer)));
-    bufferedBytes += buffer.length;
-    requestCount += next.getRequestCount();
+    budget.acquire(next);
   }
 
   private void listGroups(Visit visit, FileFooter footer) throws CorruptFileException {
@@ -203,8 +221,8 @@ final class GroupPrefetcher implements Closeable {
     while (openedSliceCount < slices.size()
         && (visits.isEmpty()
             || (isAsynchronous
-                && unlistedVisits.size() < MAX_FOOTER_REQUEST_COUNT
-                && visits.size() < MAX_FOOTER_REQUEST_COUNT + MAX_REQUEST_COUNT))) {
+                && unlistedVisits.size() < budget.getMaxRequestCount()
+                && visits.size() < 2 * budget.getMaxRequestCount()))) {
       int start = openedSliceCount;
       String location = slices.get(start).location();
       while (openedSliceCount < slices.size()

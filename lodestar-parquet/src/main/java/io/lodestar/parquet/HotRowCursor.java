@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
-import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Projection;
 import io.lodestar.core.row.RowReader;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of encoded changes that are neither deletes nor superseded, and that match a filter. */
 final class HotRowCursor implements RowCursor {
   private final ChangeSource source;
-  private final Comparison[] filter;
+  private final ColumnPredicate[] filter;
   private final IntFunction<SupersededVersions> buckets;
   private final ChangeReader change = new ChangeReader();
   private final RowReader row;
@@ -27,7 +27,7 @@ final class HotRowCursor implements RowCursor {
       ChangeSource source, RowSelection selection, IntFunction<SupersededVersions> buckets) {
     this.source = source;
     this.buckets = buckets;
-    filter = selection.filter().toArray(Comparison[]::new);
+    filter = selection.filter().toArray(ColumnPredicate[]::new);
     row = new RowReader(selection.schema());
   }
 
@@ -106,8 +106,8 @@ final class HotRowCursor implements RowCursor {
     if (filter.length > 0) {
       change.readRow(row);
     }
-    for (Comparison comparison : filter) {
-      if (!comparison.test(row)) {
+    for (ColumnPredicate predicate : filter) {
+      if (!predicate.test(row)) {
         return false;
       }
     }

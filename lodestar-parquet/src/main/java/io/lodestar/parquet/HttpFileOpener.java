@@ -30,7 +30,7 @@ public final class HttpFileOpener implements FileOpener {
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /** Further requests wait in a queue, where no timeout runs. */
-  private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
+  private static final int MAX_CONCURRENT_REQUEST_COUNT = 256;
 
   private final Executor executor = RangeSource.newReadExecutor(MAX_CONCURRENT_REQUEST_COUNT);
   private final Duration requestTimeout;

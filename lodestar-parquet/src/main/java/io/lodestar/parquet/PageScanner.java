@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ final class PageScanner implements Closeable {
     default boolean isGroupSelected(FileFooter.Group group) {
       return true;
     }
+
+    /** Called once the consumer has advanced past {@code slice}. */
+    default void onSliceEnd(FileSlice slice) {}
   }
 
   private final List<FileSlice> slices;
@@ -36,7 +40,9 @@ final class PageScanner implements Closeable {
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
   private final GroupPrefetcher prefetcher;
   private final List<ChunkReader> readers = new ArrayList<>();
+  private @Nullable CompletableFuture<FileFooter> firstFooter;
   private @Nullable FileFooter footer;
+  private @Nullable FileLayout layout;
   private BitSet fields = new BitSet();
 
   private int sliceIndex = -1;
@@ -52,15 +58,35 @@ final class PageScanner implements Closeable {
   private int pageStartRow;
 
   PageScanner(FooterCache footers, List<FileSlice> slices, Selector selector) {
+    this(footers, FetchBudget.forStream(1), slices, selector);
+  }
+
+  PageScanner(FooterCache footers, FetchBudget budget, List<FileSlice> slices, Selector selector) {
     this.slices = slices.stream().filter(slice -> slice.startOffset() < slice.endOffset()).toList();
     this.selector = selector;
-    prefetcher = new GroupPrefetcher(footers, this.slices);
+    prefetcher = new GroupPrefetcher(footers, budget, this.slices);
+  }
+
+  /** Starts to read the first footers, if that is asynchronous. Must precede {@link #next}. */
+  void requestFooters() {
+    firstFooter = prefetcher.requestFirstFooter();
+  }
+
+  /**
+   * Lets {@code successor}, which has the same budget and has requested its footers, fetch ahead
+   * once all requests of this scanner have started.
+   */
+  void setSuccessor(PageScanner successor) {
+    prefetcher.setSuccessor(successor::prefetch);
   }
 
   /** Advances to the next run, or returns false after the last. */
   boolean next() throws IOException {
     while (true) {
       while (nextRow >= sliceEndRow) {
+        if (sliceIndex >= 0) {
+          selector.onSliceEnd(getSlice());
+        }
         if (sliceIndex + 1 == slices.size()) {
           return false;
         }
@@ -112,6 +138,12 @@ final class PageScanner implements Closeable {
     return endRow;
   }
 
+  /** Returns the offset that follows the run's last row, within its slice. */
+  long getRunEndOffset() throws IOException {
+    return Math.min(
+        readField(FileLayout.OFFSET_INDEX).getLong(endRow - 1) + 1, getSlice().endOffset());
+  }
+
   /** Returns the current page of {@link FileLayout#OFFSET} or of a selected field. */
   ColumnVector readField(int field) throws IOException {
     return readers.get(field).readPage(pageStartRow);
@@ -138,21 +170,37 @@ final class PageScanner implements Closeable {
     sliceEndRow = rows.endRow();
   }
 
+  private @Nullable CompletableFuture<?> prefetch() throws IOException {
+    if (!slices.isEmpty()) {
+      if (firstFooter == null || !firstFooter.isDone()) {
+        return firstFooter;
+      }
+      if (firstFooter.isCompletedExceptionally()) {
+        return null;
+      }
+      selectLayout(firstFooter.join().layout());
+    }
+    return prefetcher.startFetches(/* isBatchNeeded= */ false);
+  }
+
   private void beginFile() throws IOException {
-    FileFooter newFooter = prefetcher.nextFile();
-    FileLayout layout = newFooter.layout();
-    if (footer == null || !footer.layout().hasSameFields(layout)) {
-      fields = selector.selectFields(layout);
+    footer = prefetcher.nextFile();
+    selectLayout(footer.layout());
+    wrappedGroup = -1;
+  }
+
+  private void selectLayout(FileLayout newLayout) {
+    if (layout == null || !layout.hasSameFields(newLayout)) {
+      layout = newLayout;
+      fields = selector.selectFields(newLayout);
       fields.set(FileLayout.OFFSET_INDEX);
-      prefetcher.setSelection(layout, fields, selector::isGroupSelected);
+      prefetcher.setSelection(newLayout, fields, selector::isGroupSelected);
       readers.clear();
-      layout
+      newLayout
           .getFields()
           .forEach(
               field -> readers.add(new ChunkReader(field.type(), field.required(), decompressor)));
     }
-    footer = newFooter;
-    wrappedGroup = -1;
   }
 
   private void wrapGroup(FileFooter currentFooter, int group) throws IOException {

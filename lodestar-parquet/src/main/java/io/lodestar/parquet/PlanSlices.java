@@ -13,14 +13,13 @@ public final class PlanSlices {
 
   /** Returns the history of a bucket whose scan was planned up to {@code endOffset}. */
   public static BucketHistory getHistory(
-      HistoryPlan plan, HistoryPlan.BucketPlan bucket, long endOffset, long startVersion) {
+      HistoryPlan plan, HistoryPlan.BucketPlan bucket, long endOffset) {
     return new BucketHistory(
         bucket.bucket(),
         convertSlices(plan, bucket.bucket(), bucket.base()),
         bucket.startOffset(),
         getChanges(plan, bucket),
-        endOffset,
-        startVersion);
+        endOffset);
   }
 
   private static List<FileSlice> convertSlices(

@@ -1,9 +1,10 @@
 package io.lodestar.parquet;
 
-import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.schema.Schema;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the schema to which the column indexes refer
  * @param columns the columns to read, or null for all that the files have. The others may be null.
- * @param filter comparisons that must all hold
+ * @param filter predicates that must all hold
  */
-public record RowSelection(Schema schema, @Nullable BitSet columns, List<Comparison> filter) {
+public record RowSelection(
+    Schema schema, @Nullable BitSet columns, List<? extends ColumnPredicate> filter) {
   public static RowSelection selectAll(Schema schema) {
     return new RowSelection(schema, null, List.of());
   }
@@ -24,7 +26,15 @@ public record RowSelection(Schema schema, @Nullable BitSet columns, List<Compari
       return null;
     }
     BitSet referenced = (BitSet) columns.clone();
-    filter.forEach(comparison -> referenced.set(comparison.column()));
+    filter.forEach(predicate -> referenced.set(predicate.column()));
     return referenced;
+  }
+
+  /** Returns the filter's predicates on {@code filteredColumns}, for files with {@code layout}. */
+  List<ColumnFilter> createFilters(FileLayout layout, IntPredicate filteredColumns) {
+    return filter.stream()
+        .filter(predicate -> filteredColumns.test(predicate.column()))
+        .map(predicate -> new ColumnFilter(predicate, schema.getType(predicate.column()), layout))
+        .toList();
   }
 }

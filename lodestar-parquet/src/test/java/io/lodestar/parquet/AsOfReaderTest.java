@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.VersionRange;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
 import io.lodestar.core.row.RowBuilder;
@@ -46,6 +48,7 @@ class AsOfReaderTest {
         "ratio > 0.5",
         "wide < 0 AND note IS NOT NULL",
         "id = 300",
+        "id IN (5, 300, 1000000, 2.5) AND state IN ('open', 'x')",
         "unused != 'x'"
       })
   void matchesAReplayByKeyOverBasesFilesAndTheHotLog(String filterText) throws IOException {
@@ -55,12 +58,13 @@ class AsOfReaderTest {
     table.addColumn();
     slices.addAll(table.appendFile(500, 0, 1, 2));
     IntStream.range(0, 3).forEach(bucket -> table.appendChanges(bucket, 1000));
-    List<Comparison> filter =
-        filterText.isEmpty() ? List.of() : ComparisonParser.parse(SCHEMA, filterText);
+    List<ColumnPredicate> filter =
+        filterText.isEmpty() ? List.of() : ComparisonParser.parseFilter(SCHEMA, filterText);
     SplittableRandom random = new SplittableRandom(filterText.hashCode());
     for (int round = 0; round < 8; round++) {
       BitSet columns = BitSet.valueOf(new long[] {round == 0 ? -1 : random.nextLong(1 << 19)});
       List<BucketHistory> histories = new ArrayList<>();
+      List<VersionRange> ranges = new ArrayList<>();
       for (int bucket = 0; bucket < 3; bucket++) {
         long endOffset =
             table.getChanges(bucket).size() - random.nextLong(round % 2 == 0 ? 1200 : 6500);
@@ -72,23 +76,33 @@ class AsOfReaderTest {
                 usesBase ? selectSlices(bases, bucket, 0, 4000) : List.of(),
                 baseEndOffset,
                 selectSlices(slices, bucket, baseEndOffset, endOffset),
-                endOffset,
-                round < 4 ? 0 : random.nextLong(endOffset + 1)));
+                endOffset));
+        long startVersion = round < 4 ? 0 : random.nextLong(endOffset + 1);
+        ranges.add(
+            new VersionRange(
+                bucket,
+                startVersion,
+                round < 2 ? endOffset : random.nextLong(startVersion, endOffset + 1),
+                endOffset));
       }
       Map<Integer, List<LiveRow>> rows =
           readRows(
               new AsOfReader(
                   table.getOpener(),
                   new RowSelection(SCHEMA, columns, filter),
-                  histories,
-                  this::openHotLog),
+                  ranges,
+                  createSource(histories),
+                  ScanMemory.DEFAULT),
               columns);
       for (BucketHistory history : histories) {
+        VersionRange range = ranges.get(history.bucket());
         List<LiveRow> expected =
             table.replayChanges(history.bucket(), history.endOffset()).stream()
                 .filter(
                     change ->
-                        change.offset() >= history.startVersion() && matchesFilter(change, filter))
+                        change.offset() >= range.startVersion()
+                            && change.offset() < range.endVersion()
+                            && matchesFilter(change, filter))
                 .map(
                     change ->
                         new LiveRow(
@@ -115,7 +129,14 @@ class AsOfReaderTest {
             null,
             List.of(Comparison.of(SCHEMA, "seen", Comparison.Operator.GREATER, time)));
     assertThat(
-            readRows(new AsOfReader(table.getOpener(), selection, histories, null), new BitSet()))
+            readRows(
+                new AsOfReader(
+                    table.getOpener(),
+                    selection,
+                    histories.stream().map(BucketHistory::getAllRows).toList(),
+                    createSource(histories),
+                    ScanMemory.DEFAULT),
+                new BitSet()))
         .containsOnlyKeys(2);
     assertThat(table.readByteCount).isLessThan(slices.get(0).fileLength() / 2);
   }
@@ -126,9 +147,10 @@ class AsOfReaderTest {
     assertThatThrownBy(
             () ->
                 new AsOfReader(
-                    table.getOpener(),
-                    SCHEMA,
-                    List.of(new BucketHistory(0, List.of(), 0, slices, 11))))
+                        table.getOpener(),
+                        SCHEMA,
+                        List.of(new BucketHistory(0, List.of(), 0, slices, 11)))
+                    .next())
         .hasMessageContaining("no file holds");
     assertThatThrownBy(() -> new BucketHistory(0, List.of(), 3, slices, 10))
         .hasMessageContaining("do not start at baseEndOffset=3");
@@ -144,15 +166,16 @@ class AsOfReaderTest {
         writer.beginBucket(bucket, startVersion);
         BucketHistory history =
             new BucketHistory(
-                bucket,
-                List.of(),
-                0,
-                selectSlices(slices, bucket, 0, endOffset),
-                endOffset,
-                startVersion);
+                bucket, List.of(), 0, selectSlices(slices, bucket, 0, endOffset), endOffset);
         try (AsOfReader rows =
-            new AsOfReader(table.getOpener(), RandomTable.SCHEMA, List.of(history))) {
-          while (rows.next() && rows.getVersion() < startVersion + endOffset / 2) {
+            new AsOfReader(
+                table.getOpener(),
+                RowSelection.selectAll(RandomTable.SCHEMA),
+                List.of(
+                    history.getAllRows().withVersions(startVersion, startVersion + endOffset / 2)),
+                createSource(List.of(history)),
+                ScanMemory.DEFAULT)) {
+          while (rows.next()) {
             writer.append(rows);
           }
         }
@@ -163,7 +186,21 @@ class AsOfReaderTest {
     return bases;
   }
 
-  private ChangeSource openHotLog(List<OffsetRange> ranges, BitSet columns) {
+  private ScanSource createSource(List<BucketHistory> histories) {
+    return new ScanSource() {
+      @Override
+      public List<BucketHistory> planHistories(List<VersionRange> ranges) {
+        return ScanSource.ofHistories(histories).planHistories(ranges);
+      }
+
+      @Override
+      public ChangeSource openHotLog(List<OffsetRange> ranges, BitSet columns) {
+        return openChanges(ranges);
+      }
+    };
+  }
+
+  private ChangeSource openChanges(List<OffsetRange> ranges) {
     ArrayDeque<ChangeBatch> batches = new ArrayDeque<>();
     ranges.forEach(range -> batches.addAll(table.getBatches(range)));
     return new ChangeSource() {
@@ -177,7 +214,7 @@ class AsOfReaderTest {
     };
   }
 
-  private static boolean matchesFilter(Change change, List<Comparison> filter) {
+  private static boolean matchesFilter(Change change, List<ColumnPredicate> filter) {
     RowBuilder builder = new RowBuilder(SCHEMA);
     for (int column = 0; column < SCHEMA.getColumnCount(); column++) {
       builder.set(

@@ -241,7 +241,13 @@ class HistoryBenchmark {
             .toList();
     long sum = 0;
     RowReader row = new RowReader(SCHEMA);
-    try (AsOfReader rows = new AsOfReader(opener, selection, histories, null)) {
+    try (AsOfReader rows =
+        new AsOfReader(
+            opener,
+            selection,
+            histories.stream().map(BucketHistory::getAllRows).toList(),
+            ScanSource.ofHistories(histories),
+            ScanMemory.MAX)) {
       while (rows.next()) {
         rows.readRow(row);
         for (int column : columns) {

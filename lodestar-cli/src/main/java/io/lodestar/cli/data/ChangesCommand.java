@@ -7,6 +7,7 @@ import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.query.ChangeQuery;
+import io.lodestar.client.query.ScanAdmission;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,8 @@ public final class ChangesCommand implements Callable<Integer> {
             new PrinterSink(
                 readerName == null ? output::openPrinter : output::openSynchronousPrinter,
                 printsPositions)) {
-      new ChangeQuery(from, columns, follow, readerName).run(client.openTable(tableName), sink);
+      new ChangeQuery(from, columns, follow, readerName)
+          .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
       sink.finish();
     }
     return ExitCodes.SUCCESS;

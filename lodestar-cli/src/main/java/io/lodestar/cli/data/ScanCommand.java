@@ -4,6 +4,7 @@ import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.query.ScanAdmission;
 import io.lodestar.client.query.ScanQuery;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -47,7 +48,8 @@ public final class ScanCommand implements Callable<Integer> {
   public Integer call() {
     try (Lodestar client = clientOptions.connect();
         var sink = new PrinterSink(output)) {
-      new ScanQuery(asOf, columns, where).run(client.openTable(tableName), sink);
+      new ScanQuery(asOf, columns, where)
+          .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
     }
     return ExitCodes.SUCCESS;
   }

@@ -11,6 +11,8 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.row.BucketPruner;
+import io.lodestar.core.row.InList;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
@@ -32,10 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of a table from {@code start} to an offset vector, with the columns of a changelog
- * file.
+ * file. It leaves out the changes of keys that {@code keyFilter} rejects.
  */
 record ChangelogRelation(
-    Table table, Schema schema, StreamStart start, Supplier<Map<Integer, Long>> endOffsets)
+    Table table,
+    Schema schema,
+    StreamStart start,
+    Supplier<Map<Integer, Long>> endOffsets,
+    List<InList> keyFilter)
     implements Relation {
   /** Each stream has its own connections, and decodes cold history on several threads. */
   private static final int MAX_STREAM_COUNT = 8;
@@ -58,13 +64,17 @@ record ChangelogRelation(
       getters.add(newGetter(allFields.get(field), isRequested ? columns : new HashSet<>()));
     }
     Map<Integer, Long> ends = endOffsets.get();
-    int partitionSize = Math.ceilDiv(ends.size(), Math.min(count, MAX_STREAM_COUNT));
+    keyFilter.forEach(list -> columns.add(schema.getColumn(list.column()).name()));
+    List<Integer> selectedBuckets =
+        BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keyFilter);
+    int partitionSize =
+        Math.max(1, Math.ceilDiv(selectedBuckets.size(), Math.min(count, MAX_STREAM_COUNT)));
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(start)
             .withColumns(List.copyOf(columns))
             .withPreferHistory(true);
-    return Lists.partition(List.copyOf(ends.keySet()), partitionSize).stream()
+    return Lists.partition(selectedBuckets, partitionSize).stream()
         .map(
             buckets ->
                 options
@@ -73,7 +83,7 @@ record ChangelogRelation(
                         new StreamEnd.AtOffsets(
                             Maps.toMap(buckets, bucket -> requireNonNull(ends.get(bucket))))))
         .<Supplier<Cursor>>map(
-            partition -> () -> new StreamCursor(table.openStream(partition), getters))
+            partition -> () -> new StreamCursor(table.openStream(partition), getters, keyFilter))
         .toList();
   }
 
@@ -112,9 +122,11 @@ record ChangelogRelation(
               ? null
               : change.getBefore().getObject(column);
     }
-    return change ->
-        (change.getType() == ChangeType.DELETE ? change.getBefore() : change.getAfter())
-            .getObject(column);
+    return change -> getRow(change).getObject(column);
+  }
+
+  private static RowReader getRow(ChangeCursor change) {
+    return change.getType() == ChangeType.DELETE ? change.getBefore() : change.getAfter();
   }
 
   private byte[] computeMask(RowReader before, RowReader after) {
@@ -130,9 +142,14 @@ record ChangelogRelation(
   private static final class StreamCursor implements Cursor {
     private final ChangeStream stream;
     private final List<Function<ChangeCursor, @Nullable Object>> getters;
+    private final List<InList> keyFilter;
     private ChangeCursor change;
 
-    StreamCursor(ChangeStream stream, List<Function<ChangeCursor, @Nullable Object>> getters) {
+    StreamCursor(
+        ChangeStream stream,
+        List<Function<ChangeCursor, @Nullable Object>> getters,
+        List<InList> keyFilter) {
+      this.keyFilter = keyFilter;
       this.stream = stream;
       this.getters = getters;
       change = stream.poll(Duration.ZERO);
@@ -140,11 +157,22 @@ record ChangelogRelation(
 
     @Override
     public boolean next() {
-      while (!change.next()) {
-        if (stream.isFinished()) {
+      do {
+        while (!change.next()) {
+          if (stream.isFinished()) {
+            return false;
+          }
+          change = stream.poll(POLL_TIMEOUT);
+        }
+      } while (!matchesFilter());
+      return true;
+    }
+
+    private boolean matchesFilter() {
+      for (InList list : keyFilter) {
+        if (!list.test(getRow(change))) {
           return false;
         }
-        change = stream.poll(POLL_TIMEOUT);
       }
       return true;
     }

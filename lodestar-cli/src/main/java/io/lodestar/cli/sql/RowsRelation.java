@@ -4,19 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanReader;
+import io.lodestar.client.history.ScanSplit;
+import io.lodestar.client.history.TableScan;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.FileField;
 import io.lodestar.parquet.FileLayout;
+import io.lodestar.parquet.ScanMemory;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a table at an offset vector. */
-record RowsRelation(Table table, Schema schema, Supplier<Map<Integer, Long>> endOffsets)
-    implements Relation {
+/** The rows of a table that a scan selects. */
+record RowsRelation(Table table, Schema schema, Supplier<TableScan> scan) implements Relation {
   @Override
   public List<FileField> getFields() {
     List<FileField> fields = FileLayout.getBaseFields(schema);
@@ -27,14 +28,10 @@ record RowsRelation(Table table, Schema schema, Supplier<Map<Integer, Long>> end
   public List<Supplier<Cursor>> planPartitions(int[] fields, int count) {
     List<String> names =
         Arrays.stream(fields).distinct().mapToObj(field -> schema.getColumn(field).name()).toList();
-    return table
-        .newScan()
-        .selectColumns(names)
-        .asOfEndOffsets(endOffsets.get())
-        .plan()
-        .getSplits(count)
-        .stream()
-        .<Supplier<Cursor>>map(split -> () -> new SplitCursor(new ScanReader(table, split)))
+    List<ScanSplit> splits = scan.get().selectColumns(names).plan().getSplits(count);
+    ScanMemory memory = ScanMemory.divideHeap(Math.clamp(splits.size(), 1, count));
+    return splits.stream()
+        .<Supplier<Cursor>>map(split -> () -> new SplitCursor(new ScanReader(table, split, memory)))
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.lodestar.cli.sql;
 import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
+import io.lodestar.client.history.TableScan;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SqlCatalog {
   private static final String CHANGELOG_SUFFIX = "_changelog";
+  private static final String ROWS_FUNCTION = "lodestar_rows";
+  private static final String CHANGES_FUNCTION = "lodestar_changes";
 
   private record OpenTable(Table table, Schema schema, Supplier<Map<Integer, Long>> endOffsets) {}
 
@@ -35,12 +38,13 @@ final class SqlCatalog {
   private final EmbeddedDatabase database;
   private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
   private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+  private volatile KeyFilters keyFilters = KeyFilters.NONE;
 
   SqlCatalog(Lodestar client, EmbeddedDatabase database) throws SQLException {
     this.client = client;
     this.database = database;
-    registerFunction("lodestar_rows", this::getRows);
-    registerFunction("lodestar_changes", this::getChanges);
+    registerFunction(ROWS_FUNCTION, this::getRows);
+    registerFunction(CHANGES_FUNCTION, this::getChanges);
   }
 
   /** Defines the tables that {@code query} can observe. */
@@ -53,14 +57,30 @@ final class SqlCatalog {
       if (!definesAll && !words.mentionsTable(name)) {
         continue;
       }
-      defineRelation(name, name + "_as_of", "lodestar_rows", name, getRows(name, null));
+      defineRelation(name, name + "_as_of", ROWS_FUNCTION, name, getRows(name, null));
       String changelog = name + CHANGELOG_SUFFIX;
       // A table that is itself named NAME_changelog takes precedence.
       if (!foldedNames.contains(foldCase(changelog))) {
         defineRelation(
-            changelog, changelog + "_since", "lodestar_changes", name, getChanges(name, null));
+            changelog, changelog + "_since", CHANGES_FUNCTION, name, getChanges(name, null));
       }
     }
+  }
+
+  /**
+   * Makes the relations read only the keys that {@code select} can observe. It must be the only
+   * query that follows. Returns whether it restricts any.
+   */
+  boolean applyKeyFilters(String select) throws SQLException {
+    keyFilters =
+        KeyFilters.analyzeQuery(
+            database,
+            select,
+            source ->
+                Set.of(ROWS_FUNCTION, CHANGES_FUNCTION).contains(source.function())
+                    ? openTable(source.table()).schema()
+                    : null);
+    return !keyFilters.isEmpty();
   }
 
   /** Returns the first exception that reading a table threw, if any. */
@@ -104,12 +124,14 @@ final class SqlCatalog {
 
   private Relation getRows(String name, @Nullable Instant time) {
     OpenTable open = openTable(name);
+    TableScan scan =
+        keyFilters
+            .getValues(new KeyFilters.Source(ROWS_FUNCTION, name, time != null))
+            .applyTo(open.table().newScan());
     return new RowsRelation(
         open.table(),
         open.schema(),
-        time == null
-            ? open.endOffsets()
-            : () -> open.table().newScan().selectColumns().asOfTime(time).plan().getEndOffsets());
+        () -> time == null ? scan.asOfEndOffsets(open.endOffsets().get()) : scan.asOfTime(time));
   }
 
   private Relation getChanges(String name, @Nullable Instant time) {
@@ -118,7 +140,10 @@ final class SqlCatalog {
         open.table(),
         open.schema(),
         time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time),
-        open.endOffsets());
+        open.endOffsets(),
+        keyFilters
+            .getValues(new KeyFilters.Source(CHANGES_FUNCTION, name, time != null))
+            .toFilter(open.schema()));
   }
 
   private OpenTable openTable(String name) {

@@ -50,7 +50,7 @@ public final class SqlCommand implements Callable<Integer> {
       SqlCatalog catalog = new SqlCatalog(client, database);
       catalog.defineTables(query);
       try {
-        runQuery(database);
+        runQuery(database, catalog);
       } catch (SQLException e) {
         throw Objects.requireNonNullElseGet(
             catalog.getFirstFailure(),
@@ -66,7 +66,7 @@ public final class SqlCommand implements Callable<Integer> {
    * A SELECT goes through a temporary table, which spills to disk and exists only if the whole
    * query succeeds.
    */
-  private void runQuery(EmbeddedDatabase database) throws SQLException {
+  private void runQuery(EmbeddedDatabase database, SqlCatalog catalog) throws SQLException {
     String select = "FROM query('" + query.replace("'", "''") + "')";
     List<String> names = findColumnNames(database, select);
     try (Statement statement = database.getConnection().createStatement()) {
@@ -78,12 +78,17 @@ public final class SqlCommand implements Callable<Integer> {
             IntStream.range(0, names.size())
                 .mapToObj(index -> "c" + index)
                 .collect(Collectors.joining(", "));
+        statement.execute("BEGIN");
+        if (!catalog.applyKeyFilters(select)) {
+          // A plan that could not be serialized may have invalidated the transaction.
+          statement.execute("ROLLBACK; BEGIN");
+        }
         statement.execute(
             "CREATE SCHEMA _lodestar; CREATE TABLE _lodestar.result ("
                 + columns
                 + ") AS "
                 + select);
-        statement.execute("SET preserve_insertion_order = true");
+        statement.execute("COMMIT; SET preserve_insertion_order = true");
         printTemporaryTable(statement, names);
       } else if (statement.execute(query)) {
         ResultSet results = statement.getResultSet();

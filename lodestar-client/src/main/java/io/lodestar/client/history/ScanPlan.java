@@ -4,43 +4,50 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.stream.TablePosition;
-import io.lodestar.core.history.OffsetRange;
-import io.lodestar.core.row.Comparison;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.VersionRange;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.ScanMemory;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A scan whose position is fixed. Reading it again gives the same rows. */
 public final class ScanPlan {
-  /** Bounds a reader's memory, which grows with the changes since the bases of its buckets. */
-  private static final int MAX_SPLIT_BUCKET_COUNT = 32;
-
   private final Table table;
   private final Schema schema;
   private final List<Integer> columns;
-  private final List<Comparison> filter;
+  private final List<ColumnPredicate> filter;
+
+  /** The position of the buckets that the filter can match. */
   private final TablePosition endOffsets;
+
+  private final Supplier<TablePosition> allEndOffsets;
 
   ScanPlan(
       Table table,
       Schema schema,
       List<Integer> columns,
-      List<Comparison> filter,
-      TablePosition endOffsets) {
+      List<ColumnPredicate> filter,
+      TablePosition endOffsets,
+      Supplier<TablePosition> allEndOffsets) {
+    this.allEndOffsets = allEndOffsets;
     this.table = table;
     this.schema = schema;
     this.columns = columns;
@@ -55,41 +62,49 @@ public final class ScanPlan {
 
   /**
    * Returns each bucket's first offset that the rows do not reflect. A stream from there continues
-   * the scan exactly.
+   * the scan exactly. The first call finds the offsets of the buckets that the filter excludes.
    */
   public TablePosition getEndOffsets() {
+    return allEndOffsets.get();
+  }
+
+  /** Like {@link #getEndOffsets}, without the buckets that the filter excludes. */
+  public TablePosition getSelectedEndOffsets() {
     return endOffsets;
   }
 
   /**
-   * Divides the scan into about {@code splitCount} splits, or more for many buckets. Empty buckets
-   * are in no split.
+   * Divides the scan into about {@code splitCount} splits of equal work, or more for a large table.
+   * A large bucket may be in several splits, and an empty one is in none.
    */
   public List<ScanSplit> getSplits(int splitCount) {
     checkArgument(splitCount >= 1, "splitCount=%s is below 1", splitCount);
-    List<OffsetRange> ranges =
-        endOffsets.entrySet().stream()
-            .filter(entry -> entry.getValue() > 0)
-            .map(entry -> new OffsetRange(entry.getKey(), 0, entry.getValue()))
-            .toList();
-    // Neighboring buckets are neighbors in the files, so they go to the same split.
-    int bucketsPerSplit =
-        Math.min(MAX_SPLIT_BUCKET_COUNT, 1 + Math.max(0, ranges.size() - 1) / splitCount);
-    return Lists.partition(ranges, bucketsPerSplit).stream()
-        .map(
-            part ->
-                new ScanSplit(
-                    table.getInfo().uuid(), columns, filter, part, endOffsets.getEpochs()))
+    if (endOffsets.values().stream().allMatch(offset -> offset == 0)) {
+      return List.of();
+    }
+    ClientContext client = table.getContext().getClient();
+    var request =
+        new HistoryRpcs.SplitRequest(
+            HistoryRpcs.TableReference.of(table.getInfo()), new TreeMap<>(endOffsets), splitCount);
+    return client.await(() -> client.call(HistoryRpcs.SPLIT_SCAN, request)).splits().stream()
+        .map(this::createSplit)
         .toList();
+  }
+
+  /** Opens one reader of all rows. */
+  public ScanReader openReader(ScanMemory memory) {
+    List<VersionRange> ranges =
+        endOffsets.entrySet().stream()
+            .map(entry -> VersionRange.ofAllRows(entry.getKey(), entry.getValue()))
+            .toList();
+    return new ScanReader(table, createSplit(ranges), memory);
   }
 
   /** Passes every row to {@code action}, on the calling thread. */
   public void forEachRow(Consumer<Row> action) {
-    for (ScanSplit split : getSplits(1)) {
-      try (ScanReader reader = new ScanReader(table, split)) {
-        while (reader.next()) {
-          action.accept(reader.getRow());
-        }
+    try (ScanReader reader = openReader(ScanMemory.divideHeap(2))) {
+      while (reader.next()) {
+        action.accept(reader.getRow());
       }
     }
   }
@@ -99,8 +114,8 @@ public final class ScanPlan {
    * returns when all have ended. The first failure interrupts the others and is rethrown.
    */
   public void readSplits(int threadCount, Consumer<ScanReader> action) {
-    // More splits than threads even out buckets of different sizes.
-    List<ScanSplit> splits = getSplits(threadCount == 1 ? 1 : 2 * threadCount);
+    List<ScanSplit> splits = getSplits(threadCount);
+    ScanMemory memory = ScanMemory.divideHeap(threadCount);
     ExecutorService threads =
         Executors.newFixedThreadPool(
             threadCount,
@@ -110,7 +125,7 @@ public final class ScanPlan {
       for (ScanSplit split : splits) {
         completions.submit(
             () -> {
-              try (ScanReader reader = new ScanReader(table, split)) {
+              try (ScanReader reader = new ScanReader(table, split, memory)) {
                 action.accept(reader);
               }
             },
@@ -129,5 +144,9 @@ public final class ScanPlan {
       threads.shutdownNow();
       Uninterruptibles.awaitTerminationUninterruptibly(threads);
     }
+  }
+
+  private ScanSplit createSplit(List<VersionRange> ranges) {
+    return new ScanSplit(table.getInfo().uuid(), columns, filter, ranges, endOffsets.getEpochs());
   }
 }

@@ -4,8 +4,10 @@ import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
-import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.VersionRange;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Comparison;
+import io.lodestar.core.row.InList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,17 +21,19 @@ import java.util.stream.Stream;
  * until retention removes them.
  *
  * @param columns the indexes of the selected columns
- * @param ranges for each bucket, the versions to return. The rows are those as of the end of the
- *     range.
+ * @param ranges the rows to return, in at most one range for each bucket
  * @param epochs for each bucket, the epoch of its end offset, as in {@link TablePosition#getEpochs}
  */
 public record ScanSplit(
     UUID tableUuid,
     List<Integer> columns,
-    List<Comparison> filter,
-    List<OffsetRange> ranges,
+    List<ColumnPredicate> filter,
+    List<VersionRange> ranges,
     Map<Integer, Integer> epochs) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Stands for an {@link InList} where a comparison has its operator. */
+  private static final int IN_LIST_CODE = 127;
 
   public ScanSplit {
     columns = List.copyOf(columns);
@@ -40,7 +44,10 @@ public record ScanSplit(
 
   /** Creates a split whose offsets apply to any epoch. */
   public ScanSplit(
-      UUID tableUuid, List<Integer> columns, List<Comparison> filter, List<OffsetRange> ranges) {
+      UUID tableUuid,
+      List<Integer> columns,
+      List<ColumnPredicate> filter,
+      List<VersionRange> ranges) {
     this(tableUuid, columns, filter, ranges, Map.of());
   }
 
@@ -59,18 +66,8 @@ public record ScanSplit(
     }
     var tableUuid = new UUID(input.readLong(), input.readLong());
     List<Integer> columns = readList(input, input::readVarInt);
-    List<Comparison> filter =
-        readList(
-            input,
-            () ->
-                new Comparison(
-                    input.readVarInt(),
-                    Comparison.Operator.fromCode(input.readByte()),
-                    input.readSizedBytes()));
-    List<OffsetRange> ranges =
-        readList(
-            input,
-            () -> new OffsetRange(input.readVarInt(), input.readVarLong(), input.readVarLong()));
+    List<ColumnPredicate> filter = readList(input, () -> readPredicate(input));
+    List<VersionRange> ranges = readList(input, () -> readRange(version, input));
     Map<Integer, Integer> epochs = new TreeMap<>();
     if (version == 1) {
       epochs.putAll(TablePosition.ofLegacyOffsets(tableUuid, mapEndOffsets(ranges)).getEpochs());
@@ -90,16 +87,13 @@ public record ScanSplit(
     output.writeVarInt(columns.size());
     columns.forEach(output::writeVarInt);
     output.writeVarInt(filter.size());
-    for (Comparison comparison : filter) {
-      output.writeVarInt(comparison.column());
-      output.writeByte(comparison.operator().getCode());
-      output.writeSizedBytes(comparison.cell());
-    }
+    filter.forEach(predicate -> writePredicate(predicate, output));
     output.writeVarInt(ranges.size());
-    for (OffsetRange range : ranges) {
+    for (VersionRange range : ranges) {
       output.writeVarInt(range.bucket());
-      output.writeVarLong(range.startOffset());
+      output.writeVarLong(range.startVersion());
       output.writeVarLong(range.endOffset());
+      output.writeVarLong(range.endVersion());
     }
     output.writeVarInt(epochs.size());
     epochs.forEach(
@@ -110,9 +104,39 @@ public record ScanSplit(
     return output.toByteArray();
   }
 
-  private static Map<Integer, Long> mapEndOffsets(List<OffsetRange> ranges) {
+  private static void writePredicate(ColumnPredicate predicate, ByteWriter output) {
+    output.writeVarInt(predicate.column());
+    if (predicate instanceof Comparison comparison) {
+      output.writeByte(comparison.operator().getCode());
+      output.writeSizedBytes(comparison.cell());
+    } else {
+      List<byte[]> cells = ((InList) predicate).cells();
+      output.writeByte(IN_LIST_CODE);
+      output.writeVarInt(cells.size());
+      cells.forEach(output::writeSizedBytes);
+    }
+  }
+
+  private static ColumnPredicate readPredicate(ByteReader input) {
+    int column = input.readVarInt();
+    int code = input.readByte();
+    return code == IN_LIST_CODE
+        ? new InList(column, readList(input, input::readSizedBytes))
+        : new Comparison(column, Comparison.Operator.fromCode(code), input.readSizedBytes());
+  }
+
+  /** Before version 3, the versions end at the end offset. */
+  private static VersionRange readRange(int version, ByteReader input) {
+    int bucket = input.readVarInt();
+    long startVersion = input.readVarLong();
+    long endOffset = input.readVarLong();
+    return new VersionRange(
+        bucket, startVersion, version < 3 ? endOffset : input.readVarLong(), endOffset);
+  }
+
+  private static Map<Integer, Long> mapEndOffsets(List<VersionRange> ranges) {
     return ranges.stream()
-        .collect(Collectors.toMap(OffsetRange::bucket, OffsetRange::endOffset, Math::max));
+        .collect(Collectors.toMap(VersionRange::bucket, VersionRange::endOffset, Math::max));
   }
 
   private static <T> List<T> readList(ByteReader input, Supplier<T> readElement) {

@@ -3,6 +3,7 @@ package io.lodestar.client.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
@@ -13,11 +14,15 @@ import io.lodestar.client.stream.PositionVerifier;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.BucketPruner;
+import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
+import io.lodestar.core.row.InList;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,21 +41,26 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class TableScan {
+  /** Finds the scan's end offsets in {@code buckets}. */
+  private interface PositionResolver {
+    TablePosition findEndOffsets(TableContext table, List<Integer> buckets);
+  }
+
   private final Table table;
   private final @Nullable List<String> columnNames;
-  private final List<Function<Schema, List<Comparison>>> filters;
-  private final Function<TableContext, TablePosition> position;
+  private final List<Function<Schema, List<ColumnPredicate>>> filters;
+  private final PositionResolver position;
 
   /** Use {@link Table#newScan}. */
   public TableScan(Table table) {
-    this(table, null, List.of(), context -> fetchEndOffsets(context, listBuckets(context)));
+    this(table, null, List.of(), TableScan::fetchEndOffsets);
   }
 
   private TableScan(
       Table table,
       @Nullable List<String> columnNames,
-      List<Function<Schema, List<Comparison>>> filters,
-      Function<TableContext, TablePosition> position) {
+      List<Function<Schema, List<ColumnPredicate>>> filters,
+      PositionResolver position) {
     this.table = table;
     this.columnNames = columnNames;
     this.filters = filters;
@@ -68,14 +78,20 @@ public final class TableScan {
     return new TableScan(table, List.copyOf(names), filters, position);
   }
 
-  /** Adds conditions such as {@code stock < 5 AND state = 'open'}. All conditions must hold. */
+  /** Adds conditions such as {@code stock < 5 AND sku IN ('a', 'b')}. All conditions must hold. */
   public TableScan filter(String expression) {
-    return addFilter(schema -> ComparisonParser.parse(schema, expression));
+    return addFilter(schema -> ComparisonParser.parseFilter(schema, expression));
   }
 
   /** Adds one condition. {@code value} is null exactly for the two null tests. */
   public TableScan filter(String column, Comparison.Operator operator, @Nullable Object value) {
     return addFilter(schema -> List.of(Comparison.of(schema, column, operator, value)));
+  }
+
+  /** Adds the condition that {@code column} equals one of {@code values}, none of which is null. */
+  public TableScan filterIn(String column, Collection<?> values) {
+    List<?> copy = List.copyOf(values);
+    return addFilter(schema -> List.of(InList.of(schema, column, copy)));
   }
 
   /** Reads only {@code bucket}, as it was just after the change at {@code offset}. */
@@ -108,7 +124,8 @@ public final class TableScan {
         table,
         columnNames,
         filters,
-        context -> checkEndOffsets(context, copy.bindToTable(context.getInfo())));
+        (context, buckets) ->
+            checkEndOffsets(context, copy.bindToTable(context.getInfo()), buckets));
   }
 
   /**
@@ -121,13 +138,10 @@ public final class TableScan {
         table,
         columnNames,
         filters,
-        context ->
+        (context, buckets) ->
             context
                 .getClient()
-                .await(
-                    () ->
-                        new OffsetFinder(context)
-                            .findOffsetsAsOf(listBuckets(context), timestampMicros)));
+                .await(() -> new OffsetFinder(context).findOffsetsAsOf(buckets, timestampMicros)));
   }
 
   /**
@@ -147,9 +161,18 @@ public final class TableScan {
               columnNames == null
                   ? IntStream.range(0, schema.getColumnCount()).boxed().toList()
                   : columnNames.stream().map(schema::getColumnIndex).toList();
-          List<Comparison> filter =
+          List<ColumnPredicate> filter =
               filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
-          return new ScanPlan(table, schema, columns, filter, position.apply(table.getContext()));
+          List<Integer> buckets =
+              BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), filter);
+          TablePosition endOffsets = position.findEndOffsets(table.getContext(), buckets);
+          return new ScanPlan(
+              table,
+              schema,
+              columns,
+              filter,
+              endOffsets,
+              Suppliers.memoize(() -> addExcludedBuckets(endOffsets, Set.copyOf(buckets))));
         });
   }
 
@@ -158,11 +181,11 @@ public final class TableScan {
     plan().forEachRow(action);
   }
 
-  private TableScan addFilter(Function<Schema, List<Comparison>> filter) {
+  private TableScan addFilter(Function<Schema, List<ColumnPredicate>> filter) {
     return new TableScan(
         table,
         columnNames,
-        ImmutableList.<Function<Schema, List<Comparison>>>builder()
+        ImmutableList.<Function<Schema, List<ColumnPredicate>>>builder()
             .addAll(filters)
             .add(filter)
             .build(),
@@ -175,17 +198,25 @@ public final class TableScan {
         : table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
   }
 
-  private static List<Integer> listBuckets(TableContext table) {
-    return IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
+  private TablePosition addExcludedBuckets(TablePosition endOffsets, Set<Integer> buckets) {
+    List<Integer> excluded =
+        IntStream.range(0, table.getInfo().bucketCount())
+            .boxed()
+            .filter(bucket -> !buckets.contains(bucket))
+            .toList();
+    return excluded.isEmpty()
+        ? endOffsets
+        : position.findEndOffsets(table.getContext(), excluded).merge(endOffsets);
   }
 
   /**
    * Asks the leaders only about offsets beyond cold history, so a scan of old data needs none of
    * them.
    */
-  private static TablePosition checkEndOffsets(TableContext table, TablePosition endOffsets) {
+  private static TablePosition checkEndOffsets(
+      TableContext table, TablePosition allEndOffsets, List<Integer> buckets) {
     TableInfo info = table.getInfo();
-    endOffsets.forEach(
+    allEndOffsets.forEach(
         (bucket, endOffset) -> {
           checkArgument(
               bucket >= 0 && bucket < info.bucketCount(),
@@ -195,6 +226,7 @@ public final class TableScan {
           checkArgument(
               endOffset >= 0, "end offset %s of bucket %s is negative", endOffset, bucket);
         });
+    TablePosition endOffsets = allEndOffsets.selectBuckets(Set.copyOf(buckets));
     ClientContext client = table.getClient();
     HistoryRpcs.HistoryOffsets history =
         client.await(

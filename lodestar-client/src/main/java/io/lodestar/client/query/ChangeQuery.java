@@ -49,13 +49,14 @@ public record ChangeQuery(
     this(from, columns, follow, null);
   }
 
-  public void run(Table table, ResultSink sink) {
+  public void run(Table table, ResultSink sink, ScanAdmission admission) {
     checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
     boolean fromSnapshot =
         from.equalsIgnoreCase("snapshot")
             && (readerName == null || table.getReaders().findOffsets(readerName).isEmpty());
     var formatter = new ChangeFormatter(sink);
-    StreamStart start = fromSnapshot ? emitSnapshot(table, sink, formatter) : parseStart(table);
+    StreamStart start =
+        fromSnapshot ? emitSnapshot(table, sink, admission, formatter) : parseStart(table);
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
@@ -91,17 +92,18 @@ public record ChangeQuery(
             .await(() -> PositionVerifier.fillEpochs(table.getContext(), position)));
   }
 
-  private StreamStart emitSnapshot(Table table, ResultSink sink, ChangeFormatter formatter) {
+  private StreamStart emitSnapshot(
+      Table table, ResultSink sink, ScanAdmission admission, ChangeFormatter formatter) {
     ScanPlan plan = new ScanQuery(null, columns, null).plan(table);
     int[] indexes =
         plan.getColumns().stream()
             .map(Column::name)
             .mapToInt(table.getSchema()::getColumnIndex)
             .toArray();
-    sink.begin(FIELD_NAMES);
     ScanQuery.forEachRow(
-        table,
         plan,
+        admission,
+        () -> sink.begin(FIELD_NAMES),
         reader ->
             formatter.emit(
                 reader.getBucket(),

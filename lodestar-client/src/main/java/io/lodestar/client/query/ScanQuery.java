@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
-import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.row.RowReader;
@@ -26,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record ScanQuery(
     @Nullable String asOf, @Nullable List<String> columns, @Nullable String where) {
-  public void run(Table table, ResultSink sink) {
+  public void run(Table table, ResultSink sink, ScanAdmission admission) {
     ScanPlan plan = plan(table);
     List<String> names = plan.getColumns().stream().map(Column::name).toList();
     int[] indexes = names.stream().mapToInt(table.getSchema()::getColumnIndex).toArray();
     @Nullable Object[] values = new Object[indexes.length];
-    sink.begin(names);
     forEachRow(
-        table,
         plan,
+        admission,
+        () -> sink.begin(names),
         reader -> {
           RowReader row = reader.getRowReader();
           for (int i = 0; i < indexes.length; i++) {
@@ -68,13 +67,17 @@ public record ScanQuery(
         .plan();
   }
 
-  static void forEachRow(Table table, ScanPlan plan, Consumer<ScanReader> action) {
-    for (ScanSplit split : plan.getSplits(1)) {
-      try (var reader = new ScanReader(table, split)) {
-        while (reader.next()) {
-          action.accept(reader);
-        }
-      }
-    }
+  /** {@code onStart} runs once the scan is admitted. */
+  static void forEachRow(
+      ScanPlan plan, ScanAdmission admission, Runnable onStart, Consumer<ScanReader> action) {
+    admission.runWithMemory(
+        memory -> {
+          onStart.run();
+          try (ScanReader reader = plan.openReader(memory)) {
+            while (reader.next()) {
+              action.accept(reader);
+            }
+          }
+        });
   }
 }

@@ -46,6 +46,13 @@ public final class HistoryRpcs {
   /** Asks where the first change with a timestamp of at least {@code timestampMicros} is. */
   public record TimeRequest(TableReference table, List<Integer> buckets, long timestampMicros) {}
 
+  /** Asks for about {@code splitCount} splits of the rows as of {@code endOffsets}, by bucket. */
+  public record SplitRequest(
+      TableReference table, SortedMap<Integer, Long> endOffsets, int splitCount) {}
+
+  /** Every row is in one range, and a split has at most one range of a bucket. */
+  public record SplitResponse(List<List<VersionRange>> splits) {}
+
   /** The bounds of cold history, indexed by bucket, and its epochs. */
   public record HistoryOffsets(long[] earliestOffsets, long[] tieredOffsets, EpochHistory epochs) {}
 
@@ -62,6 +69,10 @@ public final class HistoryRpcs {
    */
   public static final RpcMethod<PlanRequest, HistoryPlan> PLAN_SCAN =
       declare("history.planScan", PlanRequest.class, HistoryPlan.class);
+
+  /** Divides a scan into splits that read about the same number of rows and changes. */
+  public static final RpcMethod<SplitRequest, SplitResponse> SPLIT_SCAN =
+      declare("history.splitScan", SplitRequest.class, SplitResponse.class);
 
   /**
    * Narrows a time down to at most one slice per bucket. The offset of the first change at or after

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cell the encoded constant; empty for the two null tests
  */
-public record Comparison(int column, Operator operator, byte[] cell) implements Condition {
+public record Comparison(int column, Operator operator, byte[] cell)
+    implements Condition, ColumnPredicate {
   /** How the column relates to the constant. */
   public enum Operator {
     EQUAL(0),
@@ -125,6 +126,7 @@ public record Comparison(int column, Operator operator, byte[] cell) implements 
     return new Comparison(column, operator, cell.toByteArray());
   }
 
+  @Override
   public boolean test(RowReader row) {
     return operator.test(row, column, cell, 0);
   }

@@ -27,6 +27,7 @@ final class BucketEnumerator
   private final Callable<List<BucketSplit>> planner;
   private final List<BucketSplit> unassignedSplits;
   private final Set<Integer> unacknowledgedSubtasks = new TreeSet<>();
+  private final String keyDigest;
   private boolean planned;
 
   BucketEnumerator(
@@ -36,6 +37,7 @@ final class BucketEnumerator
     this.context = context;
     this.planner = planner;
     planned = state.planned();
+    keyDigest = state.keyDigest();
     unassignedSplits = new ArrayList<>(state.unassignedSplits());
   }
 
@@ -104,7 +106,7 @@ final class BucketEnumerator
         "checkpoint %s is declined because subtasks %s have not acknowledged their splits",
         checkpointId,
         unacknowledgedSubtasks);
-    return new EnumeratorState(planned, List.copyOf(unassignedSplits));
+    return new EnumeratorState(planned, List.copyOf(unassignedSplits), keyDigest);
   }
 
   @Override

@@ -13,7 +13,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
-import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.stream.ChangeCursor;
@@ -48,8 +48,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_BATCH_ROW_COUNT = 1024;
 
-  /** Bounds a scan's memory, which grows with its buckets. */
-  private static final int MAX_SCAN_BUCKET_COUNT = 32;
+  /** The buckets of one scan share requests, but none finishes before the others. */
+  private static final int MAX_SCAN_BUCKET_COUNT = 256;
 
   private final TableConnection connection;
   private final RowDataCodec codec;
@@ -123,12 +123,16 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       }
     }
     if (!scannedSplits.isEmpty()) {
-      List<OffsetRange> ranges =
+      List<VersionRange> ranges =
           scannedSplits.stream()
               .sorted(Comparator.comparingInt(BucketSplit::bucket))
               .map(
                   split ->
-                      new OffsetRange(split.bucket(), split.position(), split.snapshotEndOffset()))
+                      new VersionRange(
+                          split.bucket(),
+                          split.position(),
+                          split.snapshotEndOffset(),
+                          split.snapshotEndOffset()))
               .toList();
       List<Integer> columns =
           IntStream.range(0, codec.getFieldNames().size()).mapToObj(codec::getColumn).toList();

@@ -8,26 +8,29 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /** The formats of the source's state in checkpoints and savepoints. */
 final class CheckpointSerializers {
-  private static final int FORMAT_VERSION = 2;
+  private static final int SPLIT_VERSION = 2;
+  private static final int ENUMERATOR_VERSION = 3;
 
   static final SimpleVersionedSerializer<BucketSplit> SPLIT =
       new StateSerializer<>(
-          FORMAT_VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
+          SPLIT_VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
 
   static final SimpleVersionedSerializer<EnumeratorState> ENUMERATOR =
       new StateSerializer<>(
-          FORMAT_VERSION,
+          ENUMERATOR_VERSION,
           (state, output) -> {
             output.writeBoolean(state.planned());
             output.writeVarInt(state.unassignedSplits().size());
             state.unassignedSplits().forEach(split -> writeSplit(split, output));
+            output.writeString(state.keyDigest());
           },
           (version, input) ->
               new EnumeratorState(
                   input.readBoolean(),
                   Stream.generate(() -> readSplit(version, input))
                       .limit(input.readCount())
-                      .toList()));
+                      .toList(),
+                  version < 3 ? "" : input.readString()));
 
   private CheckpointSerializers() {}
 

@@ -3,17 +3,25 @@ package io.lodestar.flink.source;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
+import io.lodestar.client.history.KeyValues;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.row.BucketPruner;
+import io.lodestar.core.row.InList;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -39,13 +47,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LodestarSource
     implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
-  private static final long serialVersionUID = 2L;
+  private static final long serialVersionUID = 3L;
 
   private final TableBinding binding;
   private final StartupMode mode;
   private final @Nullable Instant time;
   private final boolean followsChanges;
   private final boolean emitsProgressMarkers;
+  private final KeyValues keys;
 
   /**
    * Kept for the enumerator that replaces this job's first one before any checkpoint. A newer start
@@ -58,7 +67,9 @@ public final class LodestarSource
       StartupMode mode,
       @Nullable Instant time,
       boolean followsChanges,
-      boolean emitsProgressMarkers) {
+      boolean emitsProgressMarkers,
+      KeyValues keys) {
+    this.keys = keys;
     TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
     this.binding = binding;
     this.mode = mode;
@@ -70,17 +81,17 @@ public final class LodestarSource
   /** Follows the changes. An update is an {@code UPDATE_BEFORE} and an {@code UPDATE_AFTER}. */
   public static LodestarSource forChanges(TableBinding binding, StartupMode mode) {
     checkArgument(mode != StartupMode.TIMESTAMP, "to start at a time, use forChangesSince");
-    return new LodestarSource(binding, mode, null, true, false);
+    return new LodestarSource(binding, mode, null, true, false, KeyValues.ANY);
   }
 
   /** Follows the changes from the first one at or after {@code time}. */
   public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
-    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false);
+    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY);
   }
 
   /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
   public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
-    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false);
+    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY);
   }
 
   /**
@@ -88,7 +99,21 @@ public final class LodestarSource
    * exactly. Use it with {@code WatermarkStrategy.noWatermarks()}.
    */
   public LodestarSource withProgressMarkers() {
-    return new LodestarSource(binding, mode, time, followsChanges, true);
+    return new LodestarSource(binding, mode, time, followsChanges, true, keys);
+  }
+
+  /**
+   * Reads only the buckets of some values of every column of the bucket key. They hold other keys
+   * too, which the job must filter. A job cannot resume from its state with other values.
+   */
+  public LodestarSource withBucketKeys(Map<String, List<Object>> values) {
+    return new LodestarSource(
+        binding,
+        mode,
+        time,
+        followsChanges,
+        emitsProgressMarkers,
+        new KeyValues(new TreeMap<>(values)));
   }
 
   public boolean emitsProgressMarkers() {
@@ -109,12 +134,23 @@ public final class LodestarSource
   @Override
   public SplitEnumerator<BucketSplit, EnumeratorState> createEnumerator(
       SplitEnumeratorContext<BucketSplit> context) {
-    return restoreEnumerator(context, new EnumeratorState(false, List.of()));
+    return restoreEnumerator(context, new EnumeratorState(false, List.of(), ""));
   }
 
   @Override
   public SplitEnumerator<BucketSplit, EnumeratorState> restoreEnumerator(
       SplitEnumeratorContext<BucketSplit> context, EnumeratorState state) {
+    String keyDigest = computeKeyDigest();
+    if (!state.planned()) {
+      return new BucketEnumerator(
+          context, this::planSplits, new EnumeratorState(false, List.of(), keyDigest));
+    }
+    if (!state.keyDigest().isEmpty() && !state.keyDigest().equals(keyDigest)) {
+      throw new InvalidJobStateException(
+          "the job's state has only the buckets of table '%s' that another filter on %s selected; restore that filter, or start the job without its state"
+              .formatted(binding.tableName(), binding.table().bucketKey()),
+          null);
+    }
     return new BucketEnumerator(context, this::planSplits, state);
   }
 
@@ -140,6 +176,17 @@ public final class LodestarSource
     return plannedSplits;
   }
 
+  /** Returns an empty string if there is no filter. */
+  private String computeKeyDigest() {
+    List<InList> filter = keys.toFilter(binding.table().toSchema());
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (InList list : filter) {
+      hasher.putInt(list.column()).putInt(list.cells().size());
+      list.cells().forEach(hasher::putBytes);
+    }
+    return filter.isEmpty() ? "" : hasher.hash().toString();
+  }
+
   private List<BucketSplit> fetchSplits() {
     try (TableConnection connection = binding.connect()) {
       Table table = connection.table();
@@ -163,16 +210,25 @@ public final class LodestarSource
   private TablePosition resolveOffsets(Table table) {
     return switch (mode) {
       case SNAPSHOT ->
-          (time == null ? table.newScan() : table.newScan().asOfTime(time)).plan().getEndOffsets();
+          keys.applyTo(time == null ? table.newScan() : table.newScan().asOfTime(time))
+              .plan()
+              .getSelectedEndOffsets();
       case EARLIEST -> resolveStart(table, StreamStart.EARLIEST);
       case LATEST -> resolveStart(table, StreamStart.LATEST);
       case TIMESTAMP -> resolveStart(table, new StreamStart.AtTime(requireNonNull(time)));
     };
   }
 
-  private static TablePosition resolveStart(Table table, StreamStart start) {
+  private TablePosition resolveStart(Table table, StreamStart start) {
+    Schema schema = table.getSchema();
+    List<Integer> buckets =
+        BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keys.toFilter(schema));
+    if (buckets.isEmpty()) {
+      return TablePosition.copyOf(Map.of());
+    }
     try (ChangeStream stream =
-        table.openStream(StreamOptions.DEFAULT.withStart(start).withColumns(List.of()))) {
+        table.openStream(
+            StreamOptions.DEFAULT.withBuckets(buckets).withStart(start).withColumns(List.of()))) {
       return stream.getStartOffsets();
     }
   }

@@ -2,24 +2,34 @@ package io.lodestar.flink.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.client.history.KeyValues;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TableBinding;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
 import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.SourceProvider;
+import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
 import org.apache.flink.table.connector.source.lookup.LookupFunctionProvider;
+import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 
 /** A table as the source of a scan or of a lookup join. */
 final class LodestarTableSource
-    implements ScanTableSource, LookupTableSource, SupportsProjectionPushDown {
+    implements ScanTableSource,
+        LookupTableSource,
+        SupportsProjectionPushDown,
+        SupportsFilterPushDown {
   private final ScanOptions options;
   private final boolean isLookupAsync;
   private TableBinding binding;
+  private KeyValues keys = KeyValues.ANY;
 
   LodestarTableSource(TableBinding binding, ScanOptions options, boolean isLookupAsync) {
     this.binding = binding;
@@ -34,7 +44,7 @@ final class LodestarTableSource
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(options.createSource(binding));
+    return SourceProvider.of(options.createSource(binding).withBucketKeys(keys.byColumn()));
   }
 
   @Override
@@ -68,9 +78,34 @@ final class LodestarTableSource
     binding = binding.withRowType((RowType) producedType.getLogicalType());
   }
 
+  /**
+   * Flink evaluates every filter itself. The accepted ones tell it which scans of a table differ,
+   * and so cannot share a source.
+   */
+  @Override
+  public Result applyFilters(List<ResolvedExpression> filters) {
+    Schema schema = binding.table().toSchema();
+    KeyValues found = KeyValues.ANY;
+    List<ResolvedExpression> accepted = new ArrayList<>();
+    for (ResolvedExpression filter : filters) {
+      KeyValues values = KeyExpressions.findValues(schema, filter);
+      if (!values.byColumn().isEmpty()) {
+        found = found.and(values);
+        accepted.add(filter);
+      }
+    }
+    if (!found.byColumn().keySet().containsAll(schema.getBucketKey())) {
+      return Result.of(List.of(), filters);
+    }
+    keys = keys.and(found);
+    return Result.of(accepted, filters);
+  }
+
   @Override
   public DynamicTableSource copy() {
-    return new LodestarTableSource(binding, options, isLookupAsync);
+    var copy = new LodestarTableSource(binding, options, isLookupAsync);
+    copy.keys = keys;
+    return copy;
   }
 
   @Override

@@ -18,7 +18,7 @@ class BucketEnumeratorTest {
             SplitEnumeratorContext.class,
             (proxy, method, arguments) -> method.getName().equals("currentParallelism") ? 1 : null);
     List<BucketSplit> splits = List.of(new BucketSplit(UUID.randomUUID(), 0, 0, 0, 0));
-    var enumerator = new BucketEnumerator(context, List::of, new EnumeratorState(true, splits));
+    var enumerator = new BucketEnumerator(context, List::of, new EnumeratorState(true, splits, ""));
     assertThat(enumerator.snapshotState(1).unassignedSplits()).isEqualTo(splits);
 
     enumerator.addReader(0);

@@ -171,13 +171,7 @@ public final class Planner {
   }
 
   private long getEarliestOffset(int bucket) {
-    int bucketCount = head.table().bucketCount();
-    checkArgument(
-        bucket >= 0 && bucket < bucketCount,
-        "bucket %s is outside 0..%s of table '%s'",
-        bucket,
-        bucketCount - 1,
-        head.table().name());
+    index.checkBucket(bucket);
     return head.earliestOffsets()[bucket];
   }
 }

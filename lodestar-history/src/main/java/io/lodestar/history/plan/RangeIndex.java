@@ -142,6 +142,16 @@ public final class RangeIndex {
     return earliestOffset == 0 ? null : findBase(bucket, earliestOffset);
   }
 
+  void checkBucket(int bucket) {
+    int bucketCount = head.table().bucketCount();
+    checkArgument(
+        bucket >= 0 && bucket < bucketCount,
+        "bucket %s is outside 0..%s of table '%s'",
+        bucket,
+        bucketCount - 1,
+        head.table().name());
+  }
+
   /** Throws {@link IllegalArgumentException} unless {@code offset} is within cold history. */
   public void checkReadable(int bucket, long offset) {
     checkArgument(
@@ -170,15 +180,15 @@ public final class RangeIndex {
 
   /** Opens the rows of some buckets that are live after the changes below their end offsets. */
   public RowCursor openRows(Schema schema, Map<Integer, Long> endOffsets) {
-    return new RecoveringRowCursor(this, schema, endOffsets, new BaseFallback());
+    return new IndexScanSource(this, new BaseFallback()).openRows(schema, endOffsets);
   }
 
   /** Opens the rows of {@code base} without its files. It must be above the earliest offset. */
   public RowCursor recomputeRows(Base base) {
     var fallback = new BaseFallback();
     fallback.excludeBase(base.bucket(), base.endOffset());
-    return new RecoveringRowCursor(
-        this, head.table().schema(), Map.of(base.bucket(), base.endOffset()), fallback);
+    return new IndexScanSource(this, fallback)
+        .openRows(head.table().schema(), Map.of(base.bucket(), base.endOffset()));
   }
 
   /** Returns the slices of {@code range}, for {@link #createOpener}. */
@@ -201,7 +211,6 @@ public final class RangeIndex {
   }
 
   BucketHistory findHistory(int bucket, long endOffset, Map<Integer, Long> unreadableBases) {
-    checkReadable(bucket, endOffset);
     Base base = findReadableBase(bucket, endOffset, unreadableBases);
     long baseEndOffset = base == null ? 0 : base.endOffset();
     List<FileSlice> baseSlices = base == null ? List.of() : store.getSlices(bucket, base.files());

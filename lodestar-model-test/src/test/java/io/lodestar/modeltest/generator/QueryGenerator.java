@@ -36,6 +36,23 @@ public final class QueryGenerator {
         random.nextBoolean() ? List.of() : drawFilter(random, relation));
   }
 
+  /** Like {@link #drawSelection}, but often with equalities that select one row's bucket key. */
+  public static Selection drawKeySelection(
+      Random random, Relation relation, List<ModelColumn> bucketKey) {
+    Selection selection = drawSelection(random, relation);
+    if (relation.rows().isEmpty() || !drawChance(random, 0.3)) {
+      return selection;
+    }
+    Map<String, Object> row = pickOne(random, relation.rows());
+    Stream<FilterTerm> equalities =
+        bucketKey.stream()
+            .map(
+                column -> new FilterTerm(column, FilterTerm.Operator.EQUAL, row.get(column.name())))
+            .filter(term -> term.operand().toString().length() <= MAX_OPERAND_LENGTH);
+    return new Selection(
+        selection.columns(), Stream.concat(selection.filter().stream(), equalities).toList());
+  }
+
   /** Returns a time at, or one microsecond beside, that of a change. It has passed. */
   public static Instant drawTime(Random random, TableModel model) {
     return pickOne(random, model.listRetainedChanges())

@@ -34,8 +34,10 @@ public final class ScanChecks {
     static ScanCase drawCase(RandomTable table, Random random) {
       ScanPosition position = ScanPosition.drawPosition(random, table.model());
       Selection selection =
-          QueryGenerator.drawSelection(
-              random, Relation.ofRows(table.model(), position.endOffsets()));
+          QueryGenerator.drawKeySelection(
+              random,
+              Relation.ofRows(table.model(), position.endOffsets()),
+              table.model().getSchema().getBucketKey());
       return new ScanCase(
           new Selection(
               selection.columns(), QueryGenerator.perturbOperands(random, selection.filter())),

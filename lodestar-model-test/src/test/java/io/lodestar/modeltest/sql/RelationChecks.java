@@ -30,7 +30,11 @@ public final class RelationChecks {
   /** {@code source} is the text that names {@code relation} in a FROM clause. */
   public static void checkRandomQuery(
       SqlEngine engine, Random random, String source, Relation relation) {
-    Selection selection = QueryGenerator.drawSelection(random, relation);
+    checkQuery(engine, random, source, relation, QueryGenerator.drawSelection(random, relation));
+  }
+
+  static void checkQuery(
+      SqlEngine engine, Random random, String source, Relation relation, Selection selection) {
     String clauses = " FROM " + source;
     if (!selection.filter().isEmpty()) {
       clauses +=

@@ -22,9 +22,7 @@ public record SqlCommandEngine(RandomTable table, Random random) implements SqlE
     var engine = new SqlCommandEngine(table, random);
     TableModel model = table.model();
     Instant time = random.nextBoolean() ? QueryGenerator.drawTime(random, model) : null;
-    RelationChecks.checkRandomQuery(
-        engine,
-        random,
+    engine.checkRandomQuery(
         time == null ? engine.quoteName(table.name()) : engine.formatCall("_as_of", time),
         Relation.ofRows(
             model, time == null ? model.getEndOffsets() : model.findOffsetsAfter(time)));
@@ -35,9 +33,7 @@ public record SqlCommandEngine(RandomTable table, Random random) implements SqlE
     var engine = new SqlCommandEngine(table, random);
     TableModel model = table.model();
     Instant time = random.nextBoolean() ? QueryGenerator.drawTime(random, model) : null;
-    RelationChecks.checkRandomQuery(
-        engine,
-        random,
+    engine.checkRandomQuery(
         time == null
             ? engine.quoteName(table.name() + "_changelog")
             : engine.formatCall("_changelog_since", time),
@@ -70,6 +66,16 @@ public record SqlCommandEngine(RandomTable table, Random random) implements SqlE
   @Override
   public List<Map<String, Object>> runQuery(String query, List<ModelColumn> resultColumns) {
     return JsonFormat.parseRows(table.runCommand(random, List.of("sql", query)), resultColumns);
+  }
+
+  private void checkRandomQuery(String source, Relation relation) {
+    RelationChecks.checkQuery(
+        this,
+        random,
+        source,
+        relation,
+        QueryGenerator.drawKeySelection(
+            random, relation, table.model().getSchema().getBucketKey()));
   }
 
   /** DuckDB names {@code maxValue} and its negation infinities. */

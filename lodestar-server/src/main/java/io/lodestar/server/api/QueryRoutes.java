@@ -10,10 +10,13 @@ import io.lodestar.client.query.PositionThrottle;
 import io.lodestar.client.query.ResultSink;
 import io.lodestar.client.query.ScanQuery;
 import io.lodestar.core.json.JsonLinesWriter;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -25,13 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class QueryRoutes {
   private static final int MAX_QUERY_COUNT = 256;
 
-  /** A scan or stream buffers up to about 50 MiB, and a stream that keeps up almost nothing. */
+  /** A stream buffers up to about 50 MiB, and one that keeps up almost nothing. */
   private static final int HEAP_BYTES_PER_QUERY = 192 << 20;
 
+  private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofSeconds(20);
+
+  private final BudgetedScans scans;
   private final int maxQueryCount;
   private final Semaphore freeQueries;
 
-  QueryRoutes(long heapBytes) {
+  QueryRoutes(long heapBytes, MemoryBudget memory) {
+    scans = new BudgetedScans(memory.openSharedAccount(MemoryPool.SCANS), SCAN_MEMORY_TIMEOUT);
     maxQueryCount = Math.clamp(heapBytes / HEAP_BYTES_PER_QUERY, 2, MAX_QUERY_COUNT);
     freeQueries = new Semaphore(maxQueryCount);
   }
@@ -43,7 +50,7 @@ final class QueryRoutes {
             call.getQueryParameter("as_of").orElse(null),
             getColumns(call),
             call.getQueryParameter("where").orElse(null));
-    runQuery(call, sink -> query.run(table, sink));
+    runQuery(call, sink -> query.run(table, sink, scans));
   }
 
   void readChanges(HttpCall call, Table table) {
@@ -58,7 +65,7 @@ final class QueryRoutes {
             call.getQueryParameter("from").orElse("earliest"),
             getColumns(call),
             follow.equals("true"));
-    runQuery(call, sink -> query.run(table, sink));
+    runQuery(call, sink -> query.run(table, sink, scans));
   }
 
   private void runQuery(HttpCall call, Consumer<ResultSink> query) {

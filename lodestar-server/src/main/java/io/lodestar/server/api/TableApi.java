@@ -40,7 +40,7 @@ public final class TableApi {
     this.node = node;
     long heapBytes = node.config().getMachine().heapBytes();
     rows = new RowRoutes(heapBytes);
-    queries = new QueryRoutes(heapBytes);
+    queries = new QueryRoutes(heapBytes, node.memory());
     this.client = client;
   }
 

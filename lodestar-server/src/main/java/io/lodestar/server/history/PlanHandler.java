@@ -16,6 +16,7 @@ import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.plan.Planner;
 import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.history.plan.ScanSplitter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,16 @@ final class PlanHandler {
                 planner ->
                     planner.planScan(
                         request.ranges(), request.maxSliceCount(), request.unreadableBases())));
+    server.register(
+        HistoryRpcs.SPLIT_SCAN,
+        (request, context) ->
+            readHistory(
+                request.table(),
+                context,
+                index ->
+                    new HistoryRpcs.SplitResponse(
+                        new ScanSplitter(index)
+                            .splitScan(request.endOffsets(), request.splitCount()))));
     server.register(
         HistoryRpcs.PLAN_TIME,
         (request, context) ->

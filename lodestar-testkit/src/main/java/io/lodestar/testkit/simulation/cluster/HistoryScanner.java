@@ -74,7 +74,7 @@ final class HistoryScanner {
     if (bucketPlan.endOffset() < endOffset) {
       return false;
     }
-    BucketHistory files = PlanSlices.getHistory(plan, bucketPlan, endOffset, 0);
+    BucketHistory files = PlanSlices.getHistory(plan, bucketPlan, endOffset);
     Map<ItemKey, VersionedItem> rows = new TreeMap<>();
     var view = new RowReader(table.getSchema());
     try (var reader = new AsOfReader(client.getFileOpener(), table.getSchema(), List.of(files))) {
