@@ -1,6 +1,7 @@
 package io.lodestar.core.stream;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
@@ -21,8 +22,13 @@ public final class BlockEncoder {
 
   private static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** A copy of a fixed length has no mispredicted branch, which costs more than the excess. */
+  private static final int SHORT_CELL_BYTES = 64;
+
   private record ColumnBuffers(
-      int column, int slot, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
+      int column, int slot, int width, ByteWriter states, ByteWriter cells, ByteWriter oldCells) {}
 
   private final Schema schema;
   private final Compression compression;
@@ -34,6 +40,10 @@ public final class BlockEncoder {
   private final ByteWriter timestamps = new ByteWriter();
   private final ByteWriter distances = new ByteWriter();
   private final ByteWriter output = new ByteWriter();
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchBatches}. */
+  @SuppressWarnings("unused")
+  private int prefetchedSum;
 
   public BlockEncoder(Schema schema) {
     this(schema, Compression.LZ4);
@@ -51,7 +61,14 @@ public final class BlockEncoder {
     allColumns = new ColumnBuffers[slots.length];
     Arrays.setAll(
         allColumns,
-        i -> new ColumnBuffers(i, slots[i], new ByteWriter(), new ByteWriter(), new ByteWriter()));
+        i ->
+            new ColumnBuffers(
+                i,
+                slots[i],
+                schema.getWidth(i),
+                new ByteWriter(),
+                new ByteWriter(),
+                new ByteWriter()));
   }
 
   public Schema getSchema() {
@@ -68,10 +85,18 @@ public final class BlockEncoder {
         Math.min(
             ChangeBlock.MAX_CHANGE_COUNT, ChangeBlock.MAX_CELL_COUNT / Math.max(1, columns.length));
     List<ChangeBlock> blocks = new ArrayList<>();
+    long remainingCount = prefetchBatches(batches);
     int byteCount = 0;
     for (ChangeBatch batch : batches) {
       long startOffset = batch.baseOffset();
       for (change.wrap(batch); change.next(); ) {
+        if (types.getLength() == 0) {
+          // Nearly all states are 0, so only the others are written.
+          for (ColumnBuffers buffers : columns) {
+            buffers.states().writeZeros((int) Math.min(remainingCount, maxChangeCount));
+          }
+        }
+        remainingCount--;
         addChange(batch.timestampMicros(), columns);
         byteCount += change.getKeyLength() + change.getValueLength() + change.getUndoLength();
         if (byteCount >= TARGET_BLOCK_BYTES || types.getLength() == maxChangeCount) {
@@ -89,6 +114,25 @@ public final class BlockEncoder {
     return blocks;
   }
 
+  /**
+   * Returns the number of changes. Another core wrote them, and these loads miss the cache
+   * together, whereas those of the parser would miss it one after another.
+   */
+  private long prefetchBatches(List<ChangeBatch> batches) {
+    long changeCount = 0;
+    int sum = 0;
+    for (ChangeBatch batch : batches) {
+      changeCount += batch.changeCount();
+      byte[] array = batch.array();
+      int endOffset = batch.arrayOffset() + batch.byteCount();
+      for (int offset = batch.arrayOffset(); offset < endOffset; offset += CACHE_LINE_BYTES) {
+        sum += array[offset];
+      }
+    }
+    prefetchedSum = sum;
+    return changeCount;
+  }
+
   private void addChange(long timestampMicros, ColumnBuffers[] columns) {
     ChangeType type = change.getType();
     types.writeByte(type.getCode());
@@ -97,10 +141,10 @@ public final class BlockEncoder {
         type == ChangeType.INSERT ? 0 : change.getOffset() - change.getPreviousOffset());
     change.readRow(row);
     for (ColumnBuffers buffers : columns) {
-      boolean isNull = row.isNull(buffers.column());
-      buffers.states().writeByte(isNull ? ChangeBlock.STATE_NULL : 0);
-      if (!isNull) {
-        row.copyCell(buffers.column(), buffers.cells());
+      if (row.isNull(buffers.column())) {
+        buffers.states().getArray()[types.getLength() - 1] = ChangeBlock.STATE_NULL;
+      } else {
+        copyCell(buffers, buffers.cells());
       }
     }
     if (type == ChangeType.UPDATE) {
@@ -117,9 +161,27 @@ public final class BlockEncoder {
         if (row.isNull(buffers.column())) {
           state |= ChangeBlock.STATE_OLD_NULL;
         } else {
-          row.copyCell(buffers.column(), buffers.oldCells());
+          copyCell(buffers, buffers.oldCells());
         }
         buffers.states().getArray()[changeIndex] |= (byte) state;
+      }
+    }
+  }
+
+  private void copyCell(ColumnBuffers buffers, ByteWriter cells) {
+    byte[] array = change.getArray();
+    int offset = row.getCellOffset(buffers.column());
+    if (buffers.width() == Long.BYTES) {
+      cells.writeLong(Bytes.getLong(array, offset));
+    } else if (buffers.width() == Integer.BYTES) {
+      cells.writeInt(Bytes.getInt(array, offset));
+    } else {
+      int length = row.getCellLength(buffers.column());
+      if (length <= SHORT_CELL_BYTES && offset <= array.length - SHORT_CELL_BYTES) {
+        cells.writeBytes(array, offset, SHORT_CELL_BYTES);
+        cells.truncate(cells.getLength() - SHORT_CELL_BYTES + length);
+      } else {
+        cells.writeBytes(array, offset, length);
       }
     }
   }
@@ -139,6 +201,7 @@ public final class BlockEncoder {
     ChangeBlock.writeRanges(ranges, output);
     List<OffsetRange> blockRanges = List.copyOf(ranges);
     ranges.clear();
+    int changeCount = types.getLength();
     moveSection(types, 1);
     moveSection(timestamps, Long.BYTES);
     moveSection(distances, Long.BYTES);
@@ -146,9 +209,10 @@ public final class BlockEncoder {
     byte[] @Nullable [] encodedColumns = new byte[allColumns.length][];
     for (ColumnBuffers buffers : columns) {
       output.writeVarInt(buffers.column());
+      buffers.states().truncate(changeCount);
       moveSection(buffers.states(), 1);
-      moveSection(buffers.cells(), schema.getWidth(buffers.column()));
-      moveSection(buffers.oldCells(), schema.getWidth(buffers.column()));
+      moveSection(buffers.cells(), buffers.width());
+      moveSection(buffers.oldCells(), buffers.width());
       encodedColumns[buffers.column()] = takeOutput();
     }
     return new ChangeBlock(blockRanges, header, encodedColumns);

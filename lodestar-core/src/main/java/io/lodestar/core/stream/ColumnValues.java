@@ -3,6 +3,7 @@ package io.lodestar.core.stream;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.schema.DataType;
+import java.util.Arrays;
 
 /**
  * The values of one column for all changes of a block, from {@link BlockCursor#readColumn}. A loop
@@ -19,7 +20,10 @@ public final class ColumnValues {
   private byte[] array = new byte[0];
   private int[] offsets = new int[0];
   private int[] lengths = new int[0];
+
+  /** Set only for the old values. */
   private int[] changeIndexes = new int[0];
+
   private int changeCount;
   private int valueCount;
 
@@ -38,7 +42,7 @@ public final class ColumnValues {
 
   /** Returns the index in the block of the change that a value belongs to. */
   public int getChangeIndex(int valueIndex) {
-    return changeIndexes[valueIndex];
+    return valueIndex < changeCount ? valueIndex : changeIndexes[valueIndex];
   }
 
   public boolean isNull(int valueIndex) {
@@ -60,7 +64,6 @@ public final class ColumnValues {
     for (int index = 0; index < count; index++) {
       offsets[index] = 0;
       lengths[index] = NULL_LENGTH;
-      changeIndexes[index] = index;
     }
   }
 
@@ -68,25 +71,36 @@ public final class ColumnValues {
     ensureCapacity(count);
     array = sections;
     changeCount = count;
-    int[] indexes = changeIndexes;
     int statesOffset = position.statesOffset;
-    int nextIndex = count;
-    // Without a branch, since no predictor can tell which updates changed the column.
+    int usedStates = 0;
     for (int index = 0; index < count; index++) {
-      indexes[index] = index;
-      indexes[nextIndex] = index;
-      nextIndex += sections[statesOffset + index] & ChangeBlock.STATE_CHANGED;
+      usedStates |= sections[statesOffset + index];
+    }
+    int[] indexes = changeIndexes;
+    int nextIndex = count;
+    if ((usedStates & ChangeBlock.STATE_CHANGED) != 0) {
+      // Without a branch, since no predictor can tell which updates changed the column.
+      for (int index = 0; index < count; index++) {
+        indexes[nextIndex] = index;
+        nextIndex += sections[statesOffset + index] & ChangeBlock.STATE_CHANGED;
+      }
     }
     valueCount = nextIndex;
     int cellsEnd =
-        locateCells(width, 0, count, statesOffset, ChangeBlock.STATE_NULL, position.cellOffset);
+        locateCells(
+            width,
+            0,
+            count,
+            statesOffset,
+            usedStates & ChangeBlock.STATE_NULL,
+            position.cellOffset);
     int oldCellsEnd =
         locateCells(
             width,
             count,
             valueCount,
             statesOffset,
-            ChangeBlock.STATE_OLD_NULL,
+            usedStates & ChangeBlock.STATE_OLD_NULL,
             position.oldCellOffset);
     if (cellsEnd > position.cellsEnd || oldCellsEnd > position.oldCellsEnd) {
       throw new MalformedDataException("the cells of column " + position.column + " are truncated");
@@ -101,13 +115,23 @@ public final class ColumnValues {
     }
   }
 
-  /** Returns the end of the last cell, or {@link Integer#MAX_VALUE} if one is beyond the array. */
+  /**
+   * Returns the end of the last cell, or {@link Integer#MAX_VALUE} if one is beyond the array.
+   * {@code nullState} is 0 if no cell is null.
+   */
   private int locateCells(
       int width, int fromIndex, int toIndex, int statesOffset, int nullState, int startOffset) {
     int offset = startOffset;
+    if (width != DataType.VARIABLE_WIDTH && nullState == 0) {
+      Arrays.fill(lengths, fromIndex, toIndex, width);
+      for (int index = fromIndex; index < toIndex; index++, offset += width) {
+        offsets[index] = offset;
+      }
+      return offset;
+    }
     if (width != DataType.VARIABLE_WIDTH) {
       for (int index = fromIndex; index < toIndex; index++) {
-        int nullMask = -(array[statesOffset + changeIndexes[index]] & nullState) >> 31;
+        int nullMask = -(array[statesOffset + getChangeIndex(index)] & nullState) >> 31;
         offsets[index] = offset;
         lengths[index] = width | nullMask;
         offset += width & ~nullMask;
@@ -117,7 +141,7 @@ public final class ColumnValues {
     try {
       for (int index = fromIndex; index < toIndex; index++) {
         int length = NULL_LENGTH;
-        if ((array[statesOffset + changeIndexes[index]] & nullState) == 0) {
+        if (nullState == 0 || (array[statesOffset + getChangeIndex(index)] & nullState) == 0) {
           length = array[offset++];
           if (length < 0) {
             length = Bytes.getVarInt(array, offset - 1);

@@ -1,5 +1,6 @@
 package io.lodestar.core.stream;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
@@ -118,6 +119,9 @@ final class SectionCodec {
   private static boolean tryPack(ByteWriter values, int width, ByteWriter output) {
     byte[] array = values.getArray();
     int length = values.getLength();
+    if (width == 1) {
+      return tryPackBytes(array, length, output);
+    }
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int offset = 0; offset < length; offset += width) {
@@ -129,27 +133,67 @@ final class SectionCodec {
     if (bitCount > MAX_PACKED_BITS || bitCount >= width * Byte.SIZE) {
       return false;
     }
+    int position = startPackedSection(length, width, bitCount, minimum, output);
+    byte[] target = output.getArray();
+    long word = 0;
+    int usedBits = 0;
+    // Every value stores a whole word, which spares a branch that is often mispredicted.
+    for (int offset = 0; bitCount > 0 && offset < length; offset += width) {
+      word |= (getValue(array, offset, width) - minimum) << usedBits;
+      Bytes.putLong(target, position, word);
+      usedBits += bitCount;
+      position += usedBits >>> 3;
+      word >>>= usedBits & ~7;
+      usedBits &= 7;
+    }
+    return true;
+  }
+
+  /** Packs eight values at a time. They are small or all equal, so the minimum is not searched. */
+  private static boolean tryPackBytes(byte[] array, int length, ByteWriter output) {
+    if (Arrays.equals(array, 0, length - 1, array, 1, length)) {
+      startPackedSection(length, 1, 0, array[0], output);
+      return true;
+    }
+    int usedBits = 0;
+    for (int offset = 0; offset < length; offset++) {
+      usedBits |= array[offset];
+    }
+    if (usedBits < 0) {
+      return false;
+    }
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(usedBits);
+    int position = startPackedSection(length, 1, bitCount, 0, output);
+    for (int offset = 0; offset < length; offset += Long.BYTES, position += bitCount) {
+      long word =
+          offset + Long.BYTES <= length
+              ? Bytes.getLong(array, offset)
+              : Bytes.getLong(array, length - Long.BYTES)
+                  >>> (Byte.SIZE * (offset + Long.BYTES - length));
+      word = (word & 0x00ff00ff00ff00ffL) | ((word >>> 8) & 0x00ff00ff00ff00ffL) << bitCount;
+      word = (word & 0x0000ffff0000ffffL) | ((word >>> 16) & 0x0000ffff0000ffffL) << (2 * bitCount);
+      word = (word & 0xffffffffL) | (word >>> 32) << (4 * bitCount);
+      Bytes.putLong(output.getArray(), position, word);
+    }
+    return true;
+  }
+
+  /** Returns the offset of the zeroed bits. A word may be stored at any offset within them. */
+  @CanIgnoreReturnValue
+  private static int startPackedSection(
+      int length, int width, int bitCount, long minimum, ByteWriter output) {
     output.writeByte(PACKED);
     output.writeVarInt(length);
     output.writeByte(width);
     output.writeByte(bitCount);
     output.writeLong(minimum);
-    long word = 0;
-    int usedBits = 0;
-    for (int offset = 0; bitCount > 0 && offset < length; offset += width) {
-      long delta = getValue(array, offset, width) - minimum;
-      word |= delta << usedBits;
-      usedBits += bitCount;
-      if (usedBits >= Long.SIZE) {
-        output.writeLong(word);
-        usedBits -= Long.SIZE;
-        word = delta >>> (bitCount - usedBits);
-      }
-    }
-    if (usedBits > 0) {
-      output.writeLong(word);
-    }
-    return true;
+    int offset = output.writeZeros((countWords(length / width, bitCount) + 1) * Long.BYTES);
+    output.truncate(output.getLength() - Long.BYTES);
+    return offset;
+  }
+
+  private static int countWords(int valueCount, int bitCount) {
+    return (int) (((long) valueCount * bitCount + Long.SIZE - 1) / Long.SIZE);
   }
 
   private static void unpack(ByteReader input, int length, ByteWriter output) {
@@ -162,7 +206,7 @@ final class SectionCodec {
           "invalid packed section: length=" + length + ", width=" + width + ", bits=" + bitCount);
     }
     long minimum = input.readLong();
-    int wordCount = (int) (((long) (length / width) * bitCount + Long.SIZE - 1) / Long.SIZE);
+    int wordCount = countWords(length / width, bitCount);
     byte[] source = input.getArray();
     int sourceOffset = input.skip(wordCount * Long.BYTES);
     int start = output.reserve(length);
@@ -174,13 +218,52 @@ final class SectionCodec {
           Arrays.copyOfRange(source, sourceOffset, sourceOffset + (wordCount + 1) * Long.BYTES);
       sourceOffset = 0;
     }
-    long mask = (1L << bitCount) - 1;
-    int index =
-        width == 1 ? unpackBytes(source, sourceOffset, bitCount, minimum, target, start, count) : 0;
-    for (int bit = index * bitCount; index < count; index++, bit += bitCount) {
-      long delta = Bytes.getLong(source, sourceOffset + (bit >>> 3)) >>> (bit & 7);
-      putValue(target, start + index * width, width, minimum + (delta & mask));
+    if (width == Long.BYTES) {
+      unpackLongs(source, sourceOffset, bitCount, minimum, target, start, count);
+    } else if (width == Integer.BYTES) {
+      unpackInts(source, sourceOffset, bitCount, minimum, target, start, count);
+    } else if (bitCount == 0) {
+      Arrays.fill(target, start, start + length, (byte) minimum);
+    } else {
+      int index = unpackBytes(source, sourceOffset, bitCount, minimum, target, start, count);
+      for (; index < count; index++) {
+        target[start + index] = (byte) (minimum + getBits(source, sourceOffset, index, bitCount));
+      }
     }
+  }
+
+  private static void unpackLongs(
+      byte[] source,
+      int sourceOffset,
+      int bitCount,
+      long minimum,
+      byte[] target,
+      int start,
+      int count) {
+    for (int index = 0; index < count; index++) {
+      long value = minimum + getBits(source, sourceOffset, index, bitCount);
+      Bytes.putLong(target, start + index * Long.BYTES, value);
+    }
+  }
+
+  private static void unpackInts(
+      byte[] source,
+      int sourceOffset,
+      int bitCount,
+      long minimum,
+      byte[] target,
+      int start,
+      int count) {
+    for (int index = 0; index < count; index++) {
+      long value = minimum + getBits(source, sourceOffset, index, bitCount);
+      Bytes.putInt(target, start + index * Integer.BYTES, (int) value);
+    }
+  }
+
+  private static long getBits(byte[] source, int sourceOffset, int index, int bitCount) {
+    int bit = index * bitCount;
+    return (Bytes.getLong(source, sourceOffset + (bit >>> 3)) >>> (bit & 7))
+        & ((1L << bitCount) - 1);
   }
 
   /** Unpacks one-byte values eight at a time, and returns how many of {@code count} those were. */
@@ -210,19 +293,6 @@ final class SectionCodec {
   }
 
   private static long getValue(byte[] array, int offset, int width) {
-    if (width == Long.BYTES) {
-      return Bytes.getLong(array, offset);
-    }
-    return width == Integer.BYTES ? Bytes.getInt(array, offset) : array[offset];
-  }
-
-  private static void putValue(byte[] array, int offset, int width, long value) {
-    if (width == Long.BYTES) {
-      Bytes.putLong(array, offset, value);
-    } else if (width == Integer.BYTES) {
-      Bytes.putInt(array, offset, (int) value);
-    } else {
-      array[offset] = (byte) value;
-    }
+    return width == Long.BYTES ? Bytes.getLong(array, offset) : Bytes.getInt(array, offset);
   }
 }

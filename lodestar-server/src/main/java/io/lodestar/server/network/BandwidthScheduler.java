@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
  * of the least urgent busy class falls until they end, and the most urgent class recovers first.
  * See {@code journal/network-priorities.md}. Thread-safe.
  */
+@SuppressWarnings("EnumOrdinal") // The classes are declared in the order of their priority.
 public final class BandwidthScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(BandwidthScheduler.class);
 

@@ -7,9 +7,12 @@ import io.lodestar.core.stream.BlockEncoder;
 import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.Compression;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,22 +52,30 @@ final class EncoderPool {
     return pendingByteCount;
   }
 
-  /** Each job has about one block, so that the first is sent while the others are encoded. */
+  /** The blocks are handed over in one task, so that they share a socket write per reader. */
   void encodeBlocks(
       Schema schema, List<ChangeBatch> batches, BitSet columns, Consumer<ChangeBlock> consumer) {
-    long totalBytes = batches.stream().mapToLong(ChangeBatch::byteCount).sum();
-    long jobBytes =
-        totalBytes / Math.max(1, Math.ceilDiv(totalBytes, BlockEncoder.TARGET_BLOCK_BYTES * 7 / 8));
-    int startIndex = 0;
-    long byteCount = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      byteCount += batches.get(index).byteCount();
-      if (byteCount >= jobBytes || index == batches.size() - 1) {
-        submitJob(
-            new Job(byteCount), schema, batches.subList(startIndex, index + 1), columns, consumer);
-        startIndex = index + 1;
-        byteCount = 0;
-      }
+    var job = new Job(batches.stream().mapToLong(ChangeBatch::byteCount).sum());
+    List<List<ChangeBatch>> parts = splitBatches(batches, job.byteCount);
+    if (parts.isEmpty()) {
+      return;
+    }
+    jobs.add(job);
+    pendingByteCount += job.byteCount;
+    List<List<ChangeBlock>> blocks = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
+    var pendingPartCount = new AtomicInteger(parts.size());
+    for (int index = 0; index < parts.size(); index++) {
+      int partIndex = index;
+      executor.execute(
+          () -> {
+            BlockEncoder encoder = takeEncoder(schema);
+            blocks.set(partIndex, encoder.encodeBlocks(parts.get(partIndex), columns));
+            returnEncoder(encoder);
+            if (pendingPartCount.decrementAndGet() == 0) {
+              loop.execute(
+                  () -> completeJob(job, () -> blocks.forEach(part -> part.forEach(consumer))));
+            }
+          });
     }
   }
 
@@ -75,21 +86,21 @@ final class EncoderPool {
     completeJob(job, action);
   }
 
-  private void submitJob(
-      Job job,
-      Schema schema,
-      List<ChangeBatch> batches,
-      BitSet columns,
-      Consumer<ChangeBlock> consumer) {
-    jobs.add(job);
-    pendingByteCount += job.byteCount;
-    executor.execute(
-        () -> {
-          BlockEncoder encoder = takeEncoder(schema);
-          List<ChangeBlock> blocks = encoder.encodeBlocks(batches, columns);
-          returnEncoder(encoder);
-          loop.execute(() -> completeJob(job, () -> blocks.forEach(consumer)));
-        });
+  /** Returns parts of similar size, each of which normally makes one block. */
+  private static List<List<ChangeBatch>> splitBatches(List<ChangeBatch> batches, long totalBytes) {
+    long partBytes = totalBytes / (1 + totalBytes / BlockEncoder.TARGET_BLOCK_BYTES);
+    List<List<ChangeBatch>> parts = new ArrayList<>();
+    int startIndex = 0;
+    long byteCount = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      byteCount += batches.get(index).byteCount();
+      if (byteCount >= partBytes || index == batches.size() - 1) {
+        parts.add(batches.subList(startIndex, index + 1));
+        startIndex = index + 1;
+        byteCount = 0;
+      }
+    }
+    return parts;
   }
 
   private void completeJob(Job job, Runnable completion) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** One flow per class, each of which would send 10 MB/s, on a link that drops the excess. */
+@SuppressWarnings("EnumOrdinal")
 class BandwidthSchedulerTest {
   private static final long DEMAND = 10_000_000;
 
