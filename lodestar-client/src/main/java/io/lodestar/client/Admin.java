@@ -8,6 +8,9 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.admin.IncompleteRestore;
+import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -16,6 +19,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Grant;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -115,7 +119,8 @@ public final class Admin {
   /**
    * Creates {@code table} from a copy of a history in the cluster's blob store, and waits for the
    * copy, however long it takes. The copy of a table of this cluster has every write that was
-   * acknowledged before this call, up to {@code asOf}.
+   * acknowledged before this call, up to {@code asOf}. Its older history is readable at once, but
+   * is copied in the background; see {@link #listIncompleteRestores}.
    *
    * @param source the name or the UUID of the table to copy, which need not exist in this cluster
    * @param asOf the time of the last change to restore, or null for all
@@ -142,6 +147,40 @@ public final class Admin {
     return withGeneration(
         table,
         generation -> new RestoreCall(context, generation.version()).start(table, source, options));
+  }
+
+  /** Returns the tables in the cluster's blob store, of any cluster, by name. */
+  public List<RestorableTable> listRestorableTables() {
+    return context.await(this::listRestorableTablesAsync);
+  }
+
+  public CompletableFuture<List<RestorableTable>> listRestorableTablesAsync() {
+    return collectRestorableTables("", new ArrayList<>());
+  }
+
+  private CompletableFuture<List<RestorableTable>> collectRestorableTables(
+      String cursor, List<RestorableTable> tables) {
+    return context
+        .call(HistoryRpcs.LIST_RESTORABLE, new HistoryRpcs.ListRestorable(cursor))
+        .thenCompose(
+            page -> {
+              tables.addAll(page.tables());
+              String nextCursor = page.nextCursor();
+              return nextCursor == null
+                  ? CompletableFuture.completedFuture(tables)
+                  : collectRestorableTables(nextCursor, tables);
+            });
+  }
+
+  /** Returns the restores that do not own every file yet, and so still need their source's. */
+  public List<IncompleteRestore> listIncompleteRestores() {
+    return context.await(this::listIncompleteRestoresAsync);
+  }
+
+  public CompletableFuture<List<IncompleteRestore>> listIncompleteRestoresAsync() {
+    return context
+        .call(HistoryRpcs.LIST_RESTORES, Empty.INSTANCE)
+        .thenApply(HistoryRpcs.RestoreList::restores);
   }
 
   /** Appends a nullable column, such as {@code Column.parse("note STRING")}. */

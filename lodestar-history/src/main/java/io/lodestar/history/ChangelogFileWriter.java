@@ -40,12 +40,16 @@ public final class ChangelogFileWriter implements AutoCloseable {
   private ChangelogFileWriter(
       TableStore store, Schema schema, String name, long maxBytesPerSecond) {
     this.name = name;
-    OutputStream object = store.getBlobStore().create(store.getBlobName(name));
-    output =
-        maxBytesPerSecond == NO_RATE_LIMIT
-            ? object
-            : new ThrottledOutputStream(object, maxBytesPerSecond);
+    output = createOutput(store, name, maxBytesPerSecond);
     writer = new ChangelogWriter(schema, output);
+  }
+
+  /** Starts the object {@code name}, which takes at most {@code maxBytesPerSecond}. */
+  public static OutputStream createOutput(TableStore store, String name, long maxBytesPerSecond) {
+    OutputStream object = store.getBlobStore().create(store.getBlobName(name));
+    return maxBytesPerSecond == NO_RATE_LIMIT
+        ? object
+        : new ThrottledOutputStream(object, maxBytesPerSecond);
   }
 
   /** Copies {@code ranges}, which are in bucket order and from one day, into a new file. */
@@ -71,10 +75,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
             return true;
           });
       ChangelogFile file = writer.finish();
-      List<OffsetRange> copied =
-          Lists.transform(
-              file.ranges(),
-              range -> new OffsetRange(range.bucket(), range.startOffset(), range.endOffset()));
+      List<OffsetRange> copied = Lists.transform(file.ranges(), FileRange::toOffsetRange);
       checkState(copied.equals(ranges), "%s has the ranges %s; expected %s", name, copied, ranges);
       return file;
     }

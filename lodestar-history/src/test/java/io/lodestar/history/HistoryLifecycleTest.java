@@ -308,7 +308,7 @@ class HistoryLifecycleTest {
     dropped.tierChanges();
     dropped.reader.getStore().registerName("stock", dropped.info.uuid());
 
-    dropped.runTask(new PurgeTask("stock", dropped.info.uuid()));
+    dropped.runTask(new PurgeTask("stock", dropped.info.uuid(), /* keepsFiles= */ false));
     assertThat(io.getObjects().keySet()).isEqualTo(keptObjects);
   }
 

@@ -25,7 +25,6 @@ import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.maintenance.CompactionLayout;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
-import io.lodestar.history.maintenance.CopyTask;
 import io.lodestar.history.maintenance.ExpiryPolicy;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.MaintenanceTask;
@@ -39,7 +38,6 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.history.restore.HistoryCopier;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.RowCursor;
 import java.io.IOException;
@@ -79,6 +77,7 @@ public final class TestTable {
   public HistoryOptions options =
       new HistoryOptions(
           Duration.ofHours(1), Duration.ofHours(1), 1 << 20, Duration.ofHours(1), 20);
+  public List<String> pinnedHeads = List.of();
   public TableInfo info;
   public Commit commit;
   public long nowMicros = START_MICROS;
@@ -189,7 +188,7 @@ public final class TestTable {
   }
 
   public void collectGarbage() throws IOException {
-    runTask(new CollectionTask(info.uuid(), commit.headName(), getHead().sequence()));
+    runTask(new CollectionTask(info.uuid(), commit.headName(), getHead().sequence(), pinnedHeads));
   }
 
   /** Copies the history up to {@code maxTimestamp}, as a restore does. */
@@ -200,23 +199,16 @@ public final class TestTable {
 
   public TableInfo restoreCopy(long maxTimestamp, UnaryOperator<RestorePoint> editor)
       throws IOException {
-    var copy =
-        new TableInfo(
-            2, new UUID(random.nextLong(), 2), "copy", SCHEMA, info.bucketCount(), 3, Map.of());
-    RestorePoint point =
-        runTask(new FindRestorePointTask(info.uuid().toString(), maxTimestamp, null, nowMicros))
-            .restorePoint();
-    var copier =
-        new HistoryCopier(
-            reader.getStore(), editor.apply(point), copy.uuid(), options, nowMicros, nowMicros, 1);
-    while (!copier.isFinished()) {
-      List<MaintenanceTask.Result> results = new ArrayList<>();
-      for (CopyTask task : copier.planStep()) {
-        results.add(runTask(task));
-      }
-      copier.commitStep(results);
-    }
-    return copy;
+    var restore = new TestRestore(this, editor.apply(findRestorePoint(info, maxTimestamp)));
+    restore.copyCurrentRows();
+    restore.copyOldHistory();
+    return restore.getHead().table();
+  }
+
+  public RestorePoint findRestorePoint(TableInfo source, long maxTimestamp) throws IOException {
+    return runTask(
+            new FindRestorePointTask(source.uuid().toString(), maxTimestamp, null, nowMicros))
+        .restorePoint();
   }
 
   /** Runs {@code task} after a round trip through its wire form. */
@@ -272,8 +264,7 @@ public final class TestTable {
     return result;
   }
 
-  private Map<Integer, Long> readRows(RangeIndex index, int bucket, long offset)
-      throws IOException {
+  public Map<Integer, Long> readRows(RangeIndex index, int bucket, long offset) throws IOException {
     Map<Integer, Long> rows = new TreeMap<>();
     var row = new RowReader(info.schema());
     try (RowCursor cursor = index.openRows(info.schema(), Map.of(bucket, offset))) {

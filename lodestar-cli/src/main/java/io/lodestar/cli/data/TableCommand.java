@@ -18,6 +18,8 @@ import picocli.CommandLine.Command;
       AddColumnCommand.class,
       SetOptionsCommand.class,
       RestoreTableCommand.class,
+      RestoreListCommands.ListRestorable.class,
+      RestoreListCommands.ListRestores.class,
       DropTableCommand.class,
       DroppedTableCommands.ListDropped.class,
       DroppedTableCommands.Purge.class

@@ -2,12 +2,16 @@ package io.lodestar.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.RestoreOptions;
+import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.history.blob.BlobStore;
 import io.lodestar.testkit.process.ClusterSpec;
+import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -139,6 +143,10 @@ class HistoryFaultIT {
     try (ProcessCluster cluster = startCluster("new", sharedBlobs);
         Lodestar client = Lodestar.connectToCluster(cluster.getServers())) {
       Admin admin = client.getAdmin();
+      assertThat(admin.listRestorableTables())
+          .extracting(RestorableTable::uuid, RestorableTable::state)
+          .containsExactly(
+              tuple(original.getTable().getInfo().uuid(), RestorableTable.State.EXTERNAL));
       assertThatThrownBy(() -> admin.restoreTable("copy", "absent", null, 0))
           .hasMessageContaining("no history of a table 'absent'");
       admin.restoreTable("earlier", "stock", earlierTime, 0);
@@ -155,6 +163,12 @@ class HistoryFaultIT {
       assertThatThrownBy(() -> admin.restoreTable("stock", "stock", null, 0))
           .hasMessageContaining("already exists");
 
+      Polling.waitUntil(
+          "the restores are complete",
+          ModelTable.TIMEOUT,
+          () -> admin.listIncompleteRestores().isEmpty());
+      BlobStore.openDirectory(directory.resolve("blob"))
+          .deleteDirectory("tables/" + original.getTable().getInfo().uuid());
       Map.of("stock", original.getEndOffsets(), "earlier", earlierOffsets)
           .forEach(
               (name, offsets) -> {

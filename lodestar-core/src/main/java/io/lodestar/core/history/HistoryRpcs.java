@@ -1,6 +1,9 @@
 package io.lodestar.core.history;
 
+import io.lodestar.core.admin.IncompleteRestore;
+import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
@@ -124,7 +127,7 @@ public final class HistoryRpcs {
   /**
    * The state of a restore.
    *
-   * @param table the restored table, or null while its history is being copied
+   * @param table the restored table, or null while its current rows are being copied
    * @param liveSource if not null, nothing has started: the request must be repeated with the end
    *     offsets of this table
    */
@@ -134,6 +137,24 @@ public final class HistoryRpcs {
   public static final RpcMethod<RestoreTable, RestoreStatus> RESTORE_TABLE =
       RpcMethod.of(
           "history.restoreTable", RestoreTable.class, RestoreStatus.class, Permission.ADMIN);
+
+  /** The result of {@link #LIST_RESTORES}. */
+  public record RestoreList(List<IncompleteRestore> restores) {}
+
+  /** Lists the restores that do not own every file yet. It needs the controller. */
+  public static final RpcMethod<Empty, RestoreList> LIST_RESTORES =
+      RpcMethod.of("history.listRestores", Empty.class, RestoreList.class, Permission.ADMIN);
+
+  /** Asks for the tables after {@code cursor}, which is empty at first. */
+  public record ListRestorable(String cursor) {}
+
+  /** Some tables, by name. {@code nextCursor} is null after the last. */
+  public record RestorablePage(List<RestorableTable> tables, @Nullable String nextCursor) {}
+
+  /** Lists the tables in the blob store, of any cluster. It needs the controller. */
+  public static final RpcMethod<ListRestorable, RestorablePage> LIST_RESTORABLE =
+      RpcMethod.of(
+          "history.listRestorable", ListRestorable.class, RestorablePage.class, Permission.ADMIN);
 
   private HistoryRpcs() {}
 

@@ -190,7 +190,10 @@ final class BaseEditor {
       pages.put(
           number,
           new BasePage.Reference(
-              name, manifest, iceberg.writeBaseManifest(TableKind.BASES, allBases)));
+              name,
+              manifest,
+              iceberg.writeBaseManifest(TableKind.BASES, allBases),
+              allBases.stream().mapToLong(Base::countBorrowedBytes).sum()));
     }
   }
 }

@@ -18,7 +18,11 @@ public sealed interface HistoryUpdate {
         switch (this) {
           case AppendFiles append -> Lists.transform(append.files(), ChangelogFile::name);
           case AppendSegment append -> Lists.transform(append.files(), ChangelogFile::name);
-          case ReplaceSegments replace -> Lists.transform(replace.files(), ChangelogFile::name);
+          case ReplaceSegments replace ->
+              replace.files().stream()
+                  .filter(file -> file.sequence() == 0)
+                  .map(ChangelogFile::name)
+                  .toList();
           case AddBases add -> listFileNames(add.bases());
           case ReplaceBases replace -> listFileNames(replace.bases());
           case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> List.of();
@@ -45,7 +49,8 @@ public sealed interface HistoryUpdate {
 
   /**
    * Replaces adjacent {@code segments} by compacted {@code files} with the same changes, and ends
-   * their compaction.
+   * their compaction. The copy of a segment that borrows files keeps its levels, and may keep some
+   * of its committed files.
    */
   record ReplaceSegments(List<Segment> segments, List<ChangelogFile> files)
       implements HistoryUpdate {}

@@ -112,11 +112,13 @@ final class SegmentEditor {
         writeSegment(
             assignSequence(files),
             store.readFrontier(inputs.getLast()),
-            new Attributes(
-                /* compacted= */ true,
-                first.compacted() ? first.level() : 0,
-                compaction.map(Compaction::outputLevel).orElse(0),
-                first.createdMicros()));
+            first.borrowsFiles()
+                ? Attributes.of(first)
+                : new Attributes(
+                    /* compacted= */ true,
+                    first.compacted() ? first.level() : 0,
+                    compaction.map(Compaction::outputLevel).orElse(0),
+                    first.createdMicros()));
     segments.subList(start, start + inputs.size()).clear();
     segments.add(start, replacement);
     mergeSegments();
@@ -170,7 +172,11 @@ final class SegmentEditor {
         ranges.size(),
         ranges.stream().mapToLong(FileRange::minTimestamp).min().orElseThrow(),
         ranges.stream().mapToLong(FileRange::maxTimestamp).max().orElseThrow(),
-        attributes.compactionLevel());
+        attributes.compactionLevel(),
+        files.stream()
+            .filter(file -> ObjectNames.isBorrowed(file.name()))
+            .mapToLong(ChangelogFile::length)
+            .sum());
   }
 
   private Stream<ChangelogFile> streamFiles(List<Segment> inputs) {
@@ -178,7 +184,9 @@ final class SegmentEditor {
   }
 
   private List<ChangelogFile> assignSequence(List<ChangelogFile> files) {
-    return files.stream().map(file -> file.withSequence(sequence)).toList();
+    return files.stream()
+        .map(file -> file.sequence() == 0 ? file.withSequence(sequence) : file)
+        .toList();
   }
 
   private long[] countChangesByBucket(Stream<ChangelogFile> files) {

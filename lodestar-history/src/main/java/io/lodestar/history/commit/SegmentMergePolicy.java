@@ -12,7 +12,7 @@ import java.util.function.Function;
  *
  * <p>Eight adjacent segments of one level become one of the next level. That keeps the segment
  * count logarithmic in the number of commits, plus one segment for each {@link #MAX_FILE_COUNT}
- * files or so. Segments that await another compaction stay separate, as its inputs.
+ * files or so. Segments that await another compaction, or a restore's copy, stay separate.
  */
 public final class SegmentMergePolicy {
   private static final int FAN_IN = 8;
@@ -51,6 +51,7 @@ public final class SegmentMergePolicy {
       Segment first = segments.get(start);
       if (isFull(segment)
           || segment.compactionLevel() > 0
+          || segment.borrowsFiles()
           || pinnedIndexes.contains(segment.index())) {
         start = index + 1;
       } else if (segment.level() != first.level() || segment.compacted() != first.compacted()) {

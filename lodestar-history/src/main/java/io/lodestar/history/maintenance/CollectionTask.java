@@ -9,16 +9,20 @@ import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 
 /**
- * Deletes the objects that are stamped below {@code fence} and not reachable from {@code head}.
+ * Deletes the objects that are stamped below {@code fence} and reachable neither from {@code head}
+ * nor from one of {@code pinnedHeads}.
  *
  * <p>The controller issues it only when no such object can be committed any more, and {@code head}
  * has had a marker for longer than a plan lives. Both stay true, so a task that is delayed for any
- * time is still safe. If any metadata cannot be read, nothing is deleted.
+ * time is still safe. If any metadata cannot be read, nothing is deleted. A later pin needs nothing
+ * that the task deletes, because its head is not older than {@code head}.
  */
-public record CollectionTask(UUID tableUuid, String head, long fence) implements MaintenanceTask {
+public record CollectionTask(UUID tableUuid, String head, long fence, List<String> pinnedHeads)
+    implements MaintenanceTask {
   private static final int DELETE_BATCH_SIZE = 1000;
 
   @Override
@@ -27,7 +31,9 @@ public record CollectionTask(UUID tableUuid, String head, long fence) implements
     checkPublished(store);
     // Hashes keep ten million names in 128 MiB. A collision only keeps an object.
     var reachable = new LongOpenHashSet();
-    store.forEachReachable(head, name -> reachable.add(hashName(name)));
+    for (String root : Iterables.concat(List.of(head), pinnedHeads)) {
+      store.forEachReachable(root, name -> reachable.add(hashName(name)));
+    }
     Iterable<String> garbage =
         Iterables.filter(
             store.listAll(),

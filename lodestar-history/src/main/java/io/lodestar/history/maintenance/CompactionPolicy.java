@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Each level has at most one compaction in progress, so a long one does not delay the others.
  */
 public final class CompactionPolicy {
+  /** The input level of the copy of a segment that borrows files. */
+  public static final int BORROWED_LEVEL = -2;
+
+  /** The rate at which a background task on a storage node may always write. */
+  public static final long MIN_BYTES_PER_SECOND = 64L << 20;
+
   /** A task keeps the range indexes of its inputs in memory: 48 MB at 65,536 buckets. */
   private static final int FAN_IN = 16;
 
@@ -50,8 +56,6 @@ public final class CompactionPolicy {
 
   /** A final segment is rewritten if that divides its files or small ranges by this factor. */
   private static final int MIN_REDUCTION_FACTOR = 4;
-
-  private static final long MIN_BYTES_PER_SECOND = 64L << 20;
 
   /** Compaction may write this many times as fast as its input was tiered. */
   private static final int RATE_HEADROOM_FACTOR = 3;
@@ -99,6 +103,9 @@ public final class CompactionPolicy {
   /** Returns the level that {@code compaction} occupies: negative if tiered, 0 if final. */
   public static int getInputLevel(Compaction compaction) {
     Segment first = compaction.segments().getFirst();
+    if (first.borrowsFiles()) {
+      return BORROWED_LEVEL;
+    }
     return first.compacted() ? first.compactionLevel() : TIERED_LEVEL;
   }
 
@@ -220,6 +227,7 @@ public final class CompactionPolicy {
   }
 
   private boolean isPinned(int index) {
-    return pinnedIndexes.contains(segments.get(index).index());
+    Segment segment = segments.get(index);
+    return segment.borrowsFiles() || pinnedIndexes.contains(segment.index());
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = CollectionTask.class, name = "collect"),
   @JsonSubTypes.Type(value = PurgeTask.class, name = "purge"),
   @JsonSubTypes.Type(value = FindRestorePointTask.class, name = "findRestorePoint"),
-  @JsonSubTypes.Type(value = CopyTask.class, name = "copy")
+  @JsonSubTypes.Type(value = CopyTask.class, name = "copy"),
+  @JsonSubTypes.Type(value = TruncateTask.class, name = "truncate")
 })
 public sealed interface MaintenanceTask
     permits CompactionTask,
@@ -30,13 +31,22 @@ public sealed interface MaintenanceTask
         CollectionTask,
         PurgeTask,
         FindRestorePointTask,
-        CopyTask {
+        CopyTask,
+        TruncateTask {
   /** The files that a task wrote, for the controller to commit. */
   record Result(List<ChangelogFile> files, List<Base> bases, @Nullable RestorePoint restorePoint) {
     public static final Result EMPTY = new Result(List.of(), List.of());
 
     public Result(List<ChangelogFile> files, List<Base> bases) {
       this(files, bases, null);
+    }
+
+    public static List<ChangelogFile> listFiles(List<Result> results) {
+      return results.stream().flatMap(result -> result.files().stream()).toList();
+    }
+
+    public static List<Base> listBases(List<Result> results) {
+      return results.stream().flatMap(result -> result.bases().stream()).toList();
     }
   }
 

@@ -3,11 +3,20 @@ package io.lodestar.history.maintenance;
 import io.lodestar.history.HistoryReader;
 import java.util.UUID;
 
-/** Deletes every object of a dropped table. */
-public record PurgeTask(String tableName, UUID tableUuid) implements MaintenanceTask {
+/**
+ * Deletes the objects of a dropped table.
+ *
+ * @param keepsFiles whether to delete only its name and markers, because a restore has pinned it
+ */
+public record PurgeTask(String tableName, UUID tableUuid, boolean keepsFiles)
+    implements MaintenanceTask {
   @Override
   public Result run(HistoryReader reader, long seed) {
-    reader.getStore().deleteTable(tableName, tableUuid);
+    if (keepsFiles) {
+      reader.getStore().unregisterTable(tableName, tableUuid);
+    } else {
+      reader.getStore().deleteTable(tableName, tableUuid);
+    }
     return Result.EMPTY;
   }
 }

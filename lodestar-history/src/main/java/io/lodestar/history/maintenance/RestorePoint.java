@@ -23,6 +23,11 @@ public record RestorePoint(
     return new RestorePoint(table, head, endOffsets, hasLaterChanges, /* skipsOldHistory= */ true);
   }
 
+  /** Returns the same changes in the source's later head {@code newHead}. */
+  public RestorePoint withHead(String newHead) {
+    return new RestorePoint(table, newHead, endOffsets, hasLaterChanges, skipsOldHistory);
+  }
+
   public RangeIndex openIndex(HistoryStore store) {
     TableStore source = store.getTable(table.uuid());
     return new RangeIndex(source, source.readHead(head));

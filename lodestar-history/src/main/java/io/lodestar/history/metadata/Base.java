@@ -22,7 +22,11 @@ public record Base(
   /** A Parquet file with the rows whose versions are in {@code [startOffset, endOffset)}. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record BaseFile(
-      String name, long length, long rowCount, long startOffset, long endOffset) {}
+      String name, long length, long rowCount, long startOffset, long endOffset) {
+    public BaseFile withName(String newName) {
+      return new BaseFile(newName, length, rowCount, startOffset, endOffset);
+    }
+  }
 
   /** Returns a base that is not committed yet. */
   public static Base of(int bucket, long endOffset, long timestamp, List<BaseFile> files) {
@@ -35,6 +39,14 @@ public record Base(
 
   public Base withFiles(List<BaseFile> newFiles) {
     return new Base(bucket, endOffset, timestamp, sequence, newFiles, clusterAgeMicros);
+  }
+
+  /** Returns the length of the files that are in another table's directory. */
+  public long countBorrowedBytes() {
+    return files.stream()
+        .filter(file -> ObjectNames.isBorrowed(file.name()))
+        .mapToLong(BaseFile::length)
+        .sum();
   }
 
   public long countRows() {

@@ -16,9 +16,13 @@ public record BasePage(List<Base> bases) {
    *
    * @param manifest lists the newest base of each bucket
    * @param allBasesManifest lists every base
+   * @param borrowedByteCount the length of the files that a restore has yet to copy
    */
   public record Reference(
-      String name, @Nullable Manifest manifest, @Nullable Manifest allBasesManifest) {}
+      String name,
+      @Nullable Manifest manifest,
+      @Nullable Manifest allBasesManifest,
+      long borrowedByteCount) {}
 
   /** Returns the number of the page that holds {@code bucket}. */
   public static int getPageNumber(int bucket) {

@@ -53,6 +53,11 @@ public record ChangelogFile(
     return new ChangelogFile(name, length, newSequence, ranges);
   }
 
+  /** Returns the description of a copy that is not committed yet. */
+  public ChangelogFile withName(String newName) {
+    return new ChangelogFile(newName, length, 0, ranges);
+  }
+
   public ChangelogFile withLogs(SortedMap<Integer, LogSummary> newLogs) {
     return new ChangelogFile(name, length, sequence, ranges, newLogs);
   }

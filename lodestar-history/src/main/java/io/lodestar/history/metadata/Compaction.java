@@ -6,7 +6,8 @@ import java.util.stream.Collectors;
 
 /**
  * A rewrite of adjacent {@code segments} that is in progress. The head records it, so that any
- * controller leader can continue it. Until it ends, no commit merges or removes those segments.
+ * controller leader can continue it. For a segment that borrows files, the rewrite is a copy. Until
+ * it ends, no commit merges or removes those segments.
  *
  * @param stamp the commit that started it, or 0 before that. Its files have this stamp.
  * @param outputLevel the {@link Segment#compactionLevel} of the result

@@ -3,6 +3,7 @@ package io.lodestar.history.metadata;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.lodestar.core.history.OffsetRange;
 
 /** The changes {@code [startOffset, endOffset)} of one bucket in a changelog file. */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -17,6 +18,10 @@ public record FileRange(
         endOffset,
         minTimestamp,
         maxTimestamp);
+  }
+
+  public OffsetRange toOffsetRange() {
+    return new OffsetRange(bucket, startOffset, endOffset);
   }
 
   public long countChanges() {

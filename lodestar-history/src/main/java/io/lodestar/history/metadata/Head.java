@@ -64,6 +64,12 @@ public record Head(
         List.of());
   }
 
+  /** Returns the length of the files that a restore has yet to copy from other tables. */
+  public long countBorrowedBytes() {
+    return segments.stream().mapToLong(Segment::borrowedByteCount).sum()
+        + basePages.values().stream().mapToLong(BasePage.Reference::borrowedByteCount).sum();
+  }
+
   /** Returns {@link #epochs}, or none. */
   public EpochHistory listEpochs() {
     return epochs == null ? EpochHistory.EMPTY : epochs;

@@ -6,6 +6,8 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.BlobStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /** The histories of all tables in a blob store, with one bounded metadata cache. Thread-safe. */
@@ -13,6 +15,7 @@ public final class HistoryStore {
   public static final long DEFAULT_CACHE_BYTES = 64L << 20;
 
   private static final String NAME_DIRECTORY = "names";
+  private static final String UUID_SYNTAX = "[-0-9a-f]{36}";
 
   private final BlobStore blobs;
   private final DamageListener damageListener;
@@ -49,27 +52,39 @@ public final class HistoryStore {
   /** Returns the tables that are registered as {@code tableName}, by any cluster. */
   public List<UUID> findTables(String tableName) {
     Column.checkName("table", tableName);
-    return listUuids(NAME_DIRECTORY + "/" + tableName);
-  }
-
-  /** Returns the names of those objects in {@code directory} that are UUIDs. */
-  public List<UUID> listUuids(String directory) {
+    String directory = NAME_DIRECTORY + "/" + tableName;
     List<UUID> tableUuids = new ArrayList<>();
     for (String name : blobs.list(directory)) {
       String suffix = name.substring(directory.length() + 1);
-      if (suffix.matches("[-0-9a-f]{36}")) {
+      if (suffix.matches(UUID_SYNTAX)) {
         tableUuids.add(UUID.fromString(suffix));
       }
     }
     return tableUuids;
   }
 
+  /** Returns the registered tables of all clusters, as {@code NAME/UUID}, in order. */
+  public SortedSet<String> listRegistrations() {
+    SortedSet<String> registrations = new TreeSet<>();
+    for (String name : blobs.list(NAME_DIRECTORY)) {
+      String registration = name.substring(NAME_DIRECTORY.length() + 1);
+      if (registration.matches("\\w+/" + UUID_SYNTAX)) {
+        registrations.add(registration);
+      }
+    }
+    return registrations;
+  }
+
+  /** Deletes a dropped table's name and markers, after which it cannot be restored. */
+  public void unregisterTable(String tableName, UUID tableUuid) {
+    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
+    blobs.deleteDirectory(getTable(tableUuid).getBlobName(ObjectNames.MARKER_DIRECTORY));
+  }
+
   /** Deletes a dropped table. Its markers go first, so that a remainder cannot be restored. */
   public void deleteTable(String tableName, UUID tableUuid) {
-    TableStore table = getTable(tableUuid);
-    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
-    blobs.deleteDirectory(table.getBlobName(ObjectNames.MARKER_DIRECTORY));
-    blobs.deleteDirectory(table.getDirectory());
+    unregisterTable(tableName, tableUuid);
+    blobs.deleteDirectory(getTable(tableUuid).getDirectory());
   }
 
   private static String getNameObject(String tableName, UUID tableUuid) {

@@ -2,6 +2,7 @@ package io.lodestar.history.metadata;
 
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +22,8 @@ public final class ObjectNames {
 
   private static final Pattern NAME_SYNTAX =
       Pattern.compile("(?:changelog|bases|metadata|commits)/(\\d{12})(?:[-.][-.\\w]+)?");
+
+  private static final String BORROWED_PREFIX = "../";
 
   private final long stamp;
   private final RandomGenerator random;
@@ -51,6 +54,22 @@ public final class ObjectNames {
   /** Returns the name of the result of the task whose input has the digest {@code hexDigest}. */
   public static String getResultName(long stamp, String hexDigest) {
     return String.format(Locale.ROOT, "metadata/%012d-%s.result", stamp, hexDigest);
+  }
+
+  /** Returns the name under which another table borrows the file {@code name} of {@code owner}. */
+  public static String getBorrowedName(UUID owner, String name) {
+    return isBorrowed(name) ? name : BORROWED_PREFIX + owner + "/" + name;
+  }
+
+  /** Returns whether {@code name} is in another table's directory, as during a restore. */
+  public static boolean isBorrowed(String name) {
+    return name.startsWith(BORROWED_PREFIX);
+  }
+
+  /** Returns the table whose directory holds {@code borrowedName}. */
+  public static UUID parseOwner(String borrowedName) {
+    int start = BORROWED_PREFIX.length();
+    return UUID.fromString(borrowedName.substring(start, borrowedName.indexOf('/', start)));
   }
 
   public static long parseStamp(String name) {

@@ -12,8 +12,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  * @param level how many rounds of merging produced it
  * @param createdMicros when its oldest part was committed
  * @param byteCount the total length of its files
- * @param compactionLevel how often its changes were compacted, if they are to be compacted again; 0
- *     for a tiered or a final segment
+ * @param compactionLevel how often its changes were compacted, if they are to be compacted again; *
+ *     0 for a tiered or a final segment
+ * @param borrowedByteCount the length of the files that a restore has yet to copy
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Segment(
@@ -27,7 +28,12 @@ public record Segment(
     int rangeCount,
     long minTimestamp,
     long maxTimestamp,
-    int compactionLevel) {
+    int compactionLevel,
+    long borrowedByteCount) {
+  public boolean borrowsFiles() {
+    return borrowedByteCount > 0;
+  }
+
   /** Returns whether it is compacted, and no further level of compaction awaits it. */
   @JsonIgnore
   public boolean isFinal() {
@@ -46,6 +52,7 @@ public record Segment(
         rangeCount,
         minTimestamp,
         maxTimestamp,
-        compactionLevel);
+        compactionLevel,
+        borrowedByteCount);
   }
 }

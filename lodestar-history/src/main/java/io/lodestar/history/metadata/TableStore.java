@@ -27,6 +27,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the objects in one table's directory, by relative name. Thread-safe and
@@ -37,6 +38,7 @@ public final class TableStore {
   record CachedObject(Object value, int memoryBytes) {}
 
   private static final int FORMAT_VERSION = 3;
+  private static final String TABLE_DIRECTORY = "tables";
 
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
@@ -53,7 +55,7 @@ public final class TableStore {
     this.damageListener = damageListener;
     this.blobs = blobs;
     this.cache = cache;
-    directory = "tables/" + tableUuid;
+    directory = TABLE_DIRECTORY + "/" + tableUuid;
   }
 
   /** Returns this store with an empty cache of its own, which holds up to {@code cacheBytes}. */
@@ -70,9 +72,11 @@ public final class TableStore {
     return directory;
   }
 
-  /** Returns the name of an object of this table, relative to the blob store. */
+  /** Returns the name of an object that this table owns or borrows, relative to the blob store. */
   public String getBlobName(String name) {
-    return directory + "/" + name;
+    return ObjectNames.isBorrowed(name)
+        ? TABLE_DIRECTORY + name.substring(name.indexOf('/'))
+        : directory + "/" + name;
   }
 
   public String getLocation(String name) {
@@ -81,8 +85,8 @@ public final class TableStore {
 
   /** Returns an opener for the results of {@link #getLocation}. */
   public FileOpener createOpener() {
-    int prefixLength = getLocation("").length();
-    return (location, _) -> blobs.openSource(getBlobName(location.substring(prefixLength)));
+    int prefixLength = blobs.getLocation("").length();
+    return (location, _) -> blobs.openSource(location.substring(prefixLength));
   }
 
   /** Returns the files of a base of {@code bucket} as slices, for {@link #createOpener}. */
@@ -214,6 +218,12 @@ public final class TableStore {
         return sequence;
       }
     }
+  }
+
+  /** Returns the head of the newest marker, or null. Unlike a tracker, it notices a purge. */
+  public @Nullable Head findLatestHead() {
+    long sequence = findLatestSequence();
+    return sequence == 0 ? null : readHead(readMarker(sequence).head());
   }
 
   /** Visits the name of every object that the head {@code headName} needs, except its marker. */

@@ -217,6 +217,7 @@ final class SummarizedTable extends SimulatedTable {
         Math.toIntExact(rangeCount),
         minTimestamp,
         maxTimestamp,
-        compactionLevel);
+        compactionLevel,
+        0);
   }
 }

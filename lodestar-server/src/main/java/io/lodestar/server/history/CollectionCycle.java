@@ -4,6 +4,8 @@ import io.lodestar.history.commit.Commit;
 import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.server.concurrent.Backoff;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
  *   <li>Raise the fence to it. No object with an older stamp is accepted any more.
  *   <li>Once those that were accepted are published, note the head. Whatever is stamped below the
  *       fence and unreachable from this head is unreachable from all later ones.
- *   <li>Wait until the plans and jobs that use earlier heads have ended, and collect.
+ *   <li>Wait until the plans and jobs that use earlier heads have ended, and collect all but what
+ *       restores have pinned.
  * </ol>
  *
  * Only the waits depend on a clock, and a wait that is too short fails a read or a job, which is
@@ -23,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 final class CollectionCycle {
   private sealed interface Phase {}
 
-  private record Idle(long collectedSequence) implements Phase {}
+  private record Idle(long collectedSequence, List<String> pinnedHeads) implements Phase {}
 
   private record AwaitingWriters(long fence, long sinceNanos) implements Phase {}
 
@@ -39,7 +42,7 @@ final class CollectionCycle {
   private final TableMaintenance maintenance;
   private final TaskDispatcher dispatcher;
   private final Backoff backoff;
-  private Phase phase = new Idle(1);
+  private Phase phase = new Idle(1, List.of());
 
   CollectionCycle(
       LeaderContext context,
@@ -65,8 +68,12 @@ final class CollectionCycle {
     long sequence = commit.head().sequence();
     long now = context.getLoop().getNanoTime();
     long lifetimeNanos = context.getOptions().planLifetime().toNanos();
+    UUID tableUuid = publisher.getTable().uuid();
+    List<String> pinnedHeads = context.getState().getRestores().listPinnedHeads(tableUuid);
     switch (phase) {
-      case Idle idle when sequence > idle.collectedSequence() ->
+      case Idle idle
+          when sequence > idle.collectedSequence()
+              || !pinnedHeads.containsAll(idle.pinnedHeads()) ->
           phase = new AwaitingWriters(sequence, now);
       case AwaitingWriters waiting
           when now - waiting.sinceNanos() >= lifetimeNanos / 4
@@ -82,8 +89,8 @@ final class CollectionCycle {
               && !maintenance.hasJobBefore(waiting.sequence()) ->
           runStep(
               dispatcher.submitTask(
-                  new CollectionTask(publisher.getTable().uuid(), waiting.head(), waiting.fence())),
-              new Idle(waiting.fence()));
+                  new CollectionTask(tableUuid, waiting.head(), waiting.fence(), pinnedHeads)),
+              new Idle(waiting.fence(), pinnedHeads));
       default -> {}
     }
   }

@@ -14,7 +14,6 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.Caller;
 import io.lodestar.history.maintenance.FindRestorePointTask;
-import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerContext;
@@ -124,16 +123,6 @@ final class DropRetention {
               }
               return Empty.INSTANCE;
             });
-  }
-
-  /** A purge discards the untiered changes, and a node may still have cached an earlier commit. */
-  RestorePoint checkNotPurged(RestorePoint point) {
-    if (context.getState().getDroppedTables().containsKey(point.table().uuid())) {
-      throw new RpcException(
-          RpcError.INVALID_ARGUMENT,
-          "table " + point.table().uuid() + " was purged, and has no history");
-    }
-    return point;
   }
 
   private List<DroppedTable> describeTables() {

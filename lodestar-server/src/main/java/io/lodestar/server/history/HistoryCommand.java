@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Marker;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the controller's replicated history state, stored as JSON. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -17,7 +18,12 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
   @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
   @JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
-  @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget")
+  @JsonSubTypes.Type(value = HistoryCommand.ForgetTable.class, name = "forget"),
+  @JsonSubTypes.Type(value = HistoryCommand.StartRestore.class, name = "startRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.AdvanceRestore.class, name = "advanceRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.AbortRestore.class, name = "abortRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.PinSource.class, name = "pin"),
+  @JsonSubTypes.Type(value = HistoryCommand.ReleasePins.class, name = "release")
 })
 sealed interface HistoryCommand {
   /** Binds the cluster to the blob store with the claim {@code storeId}, unless it is bound. */
@@ -51,4 +57,24 @@ sealed interface HistoryCommand {
 
   /** Records that the objects of a dropped table are gone. */
   record ForgetTable(UUID tableUuid) implements HistoryCommand {}
+
+  /**
+   * Records a restore and pins its source, which has the id {@code sourceId} if it has replicas.
+   */
+  record StartRestore(PendingRestore restore, @Nullable Integer sourceId)
+      implements HistoryCommand {}
+
+  /** Publishes the next commit of a restore whose table does not exist yet. */
+  record AdvanceRestore(UUID tableUuid, PendingRestore.Progress progress)
+      implements HistoryCommand {}
+
+  /** Ends a restore, unless its table was created, and has its objects deleted if {@code purge}. */
+  record AbortRestore(UUID tableUuid, boolean purge) implements HistoryCommand {}
+
+  /** Pins the source of a restored table again, after a forced recovery has lost its pins. */
+  record PinSource(UUID tableUuid, UUID sourceUuid, @Nullable Integer sourceId)
+      implements HistoryCommand {}
+
+  /** Ends the pins of a restored table that borrows no file any more. */
+  record ReleasePins(UUID tableUuid) implements HistoryCommand {}
 }

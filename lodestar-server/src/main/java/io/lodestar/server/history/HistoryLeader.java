@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
@@ -26,6 +27,7 @@ final class HistoryLeader {
   private final TablePurger purger;
   private final DropRetention dropRetention;
   private final TableRestorer restorer;
+  private final RestorePins pins;
   private final SortedMap<Integer, TableWork> tables = new TreeMap<>();
   private EventLoop.Timer timer;
 
@@ -38,6 +40,7 @@ final class HistoryLeader {
     restorer =
         new TableRestorer(
             context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
+    pins = new RestorePins(context, purger, this::getStatus);
     timer = context.getLoop().schedule(0, this::tick);
   }
 
@@ -59,6 +62,14 @@ final class HistoryLeader {
         .filter(work -> work.publisher().getTable().uuid().equals(report.tableUuid()))
         .forEach(work -> work.maintenance().getRepairer().addReport(report));
     return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  RestorePins getPins() {
+    return pins;
+  }
+
+  CompletableFuture<HistoryRpcs.RestorablePage> listRestorable(HistoryRpcs.ListRestorable request) {
+    return new RestorableTables(context).listTables(request);
   }
 
   TableRestorer getRestorer() {
@@ -88,11 +99,18 @@ final class HistoryLeader {
       work.publisher().poll();
     }
     dropRetention.poll(restorer.isRestoring());
+    pins.poll();
     purger.poll();
     dispatcher.poll();
     if (!tables.isEmpty() || restorer.isRestoring()) {
       handover.poll();
     }
+  }
+
+  private RestorePins.TableStatus getStatus(TableInfo table) {
+    TableWork work = getWork(table);
+    return new RestorePins.TableStatus(
+        work.publisher().findLastMarkedHead(), work.maintenance().findCopyError());
   }
 
   private TableWork getWork(TableInfo table) {

@@ -63,6 +63,10 @@ final class HistoryModule implements ControllerModule {
         AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().getDropRetention().purgeTable(request));
     context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
+    context.registerLeaderRpc(
+        HistoryRpcs.LIST_RESTORES, (_, _) -> getLeader().getPins().listRestores());
+    context.registerLeaderRpc(
+        HistoryRpcs.LIST_RESTORABLE, (request, _) -> getLeader().listRestorable(request));
   }
 
   @Override

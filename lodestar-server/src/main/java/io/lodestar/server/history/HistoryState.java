@@ -18,19 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The history part of the controller's replicated state. Deterministic, and free of I/O. */
 final class HistoryState {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private record Snapshot(
       int formatVersion,
       @Nullable UUID storeId,
       SortedMap<Integer, TableHistory.Snapshot> tables,
       SortedMap<UUID, String> droppedTables,
-      @Nullable SortedMap<UUID, RetainedTable> retainedTables) {}
+      @Nullable SortedMap<UUID, RetainedTable> retainedTables,
+      RestoreState.@Nullable Snapshot restores) {}
 
   private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
   private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
   private final SortedMap<UUID, RetainedTable> retainedTables = new TreeMap<>();
 
+  private final RestoreState restores = new RestoreState();
   private @Nullable UUID storeId;
 
   /** Returns the id of the cluster's blob store, or null before one is chosen. */
@@ -45,6 +47,10 @@ final class HistoryState {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return table;
+  }
+
+  RestoreState getRestores() {
+    return restores;
   }
 
   SortedMap<UUID, RetainedTable> getRetainedTables() {
@@ -80,7 +86,39 @@ final class HistoryState {
         }
       }
       case HistoryCommand.ForgetTable forget -> droppedTables.remove(forget.tableUuid());
+      case HistoryCommand.StartRestore start -> {
+        checkNotPurged(start.restore().point().table().uuid());
+        restores.start(start.restore(), findPublishedHead(start.sourceId()));
+      }
+      case HistoryCommand.AdvanceRestore advance ->
+          restores.advance(advance.tableUuid(), advance.progress());
+      case HistoryCommand.AbortRestore abort -> {
+        PendingRestore restore = restores.abort(abort.tableUuid());
+        if (restore != null && abort.purge()) {
+          droppedTables.put(restore.uuid(), restore.name());
+        }
+      }
+      case HistoryCommand.PinSource pin ->
+          restores.pinSource(
+              pin.tableUuid(),
+              new RestoreState.Pin(pin.sourceUuid(), findPublishedHead(pin.sourceId())));
+      case HistoryCommand.ReleasePins release -> restores.releasePins(release.tableUuid());
     }
+  }
+
+  /** A purge discards the untiered changes, and a node may still have cached an earlier commit. */
+  private void checkNotPurged(UUID tableUuid) {
+    if (droppedTables.containsKey(tableUuid)) {
+      throw new RpcException(
+          RpcError.INVALID_ARGUMENT, "table " + tableUuid + " was purged, and has no history");
+    }
+  }
+
+  private @Nullable String findPublishedHead(@Nullable Integer tableId) {
+    TableHistory table = tableId == null ? null : tables.get(tableId);
+    return table == null || table.getPublished().sequence() == 0
+        ? null
+        : table.getPublished().head();
   }
 
   void updateTables(ClusterMetadata previous, ClusterMetadata current) {
@@ -98,8 +136,10 @@ final class HistoryState {
     current
         .tables()
         .forEach(
-            (id, table) ->
-                tables.computeIfAbsent(id, _ -> new TableHistory(table.info().bucketCount())));
+            (id, table) -> {
+              tables.computeIfAbsent(id, _ -> new TableHistory(table.info().bucketCount()));
+              restores.recordCreation(table.info().uuid());
+            });
   }
 
   /**
@@ -122,7 +162,13 @@ final class HistoryState {
     SortedMap<Integer, TableHistory.Snapshot> snapshots = new TreeMap<>();
     tables.forEach((id, table) -> snapshots.put(id, table.createSnapshot()));
     return Json.encode(
-        new Snapshot(FORMAT_VERSION, storeId, snapshots, droppedTables, retainedTables));
+        new Snapshot(
+            FORMAT_VERSION,
+            storeId,
+            snapshots,
+            droppedTables,
+            retainedTables,
+            restores.createSnapshot()));
   }
 
   void installSnapshot(byte[] bytes) {
@@ -139,6 +185,7 @@ final class HistoryState {
     if (snapshot.retainedTables() != null) {
       retainedTables.putAll(snapshot.retainedTables());
     }
+    restores.installSnapshot(snapshot.restores());
     droppedTables.clear();
     droppedTables.putAll(snapshot.droppedTables());
   }

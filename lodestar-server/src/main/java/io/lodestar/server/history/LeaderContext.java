@@ -1,17 +1,28 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.HistoryOptions;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerContext;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of a {@link HistoryLeader} share during one term. Used on the control loop. */
 final class LeaderContext {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final HistoryService service;
   private final ControllerContext controller;
   private final HistoryState state;
@@ -62,6 +73,49 @@ final class LeaderContext {
           new RpcException(RpcError.NOT_LEADER, "this node no longer leads the controller"));
     }
     return controller.propose(Json.encode(command), Empty.class);
+  }
+
+  /**
+   * Repeats {@code call}, which must be idempotent, while it fails for a reason that need not end
+   * the term, such as a full queue or an aborted leadership transfer. Fails once the term has
+   * ended.
+   */
+  <T> CompletableFuture<T> retryInTerm(Supplier<CompletableFuture<T>> call) {
+    checkLeading();
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(Supplier::get)
+        .exceptionallyCompose(
+            failure ->
+                switch (RpcException.from(failure).getError()) {
+                  case UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN ->
+                      Futures.sleep(getLoop(), RETRY_DELAY_NANOS)
+                          .thenCompose(_ -> retryInTerm(call));
+                  default -> CompletableFuture.failedFuture(failure);
+                });
+  }
+
+  /** Returns the table {@code uuid} if it has replicas, whether or not it was dropped, or null. */
+  @Nullable TableMetadata findTable(UUID uuid) {
+    return controller.getMetadata().tables().values().stream()
+        .filter(table -> table.info().uuid().equals(uuid))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Nullable Integer findTableId(UUID uuid) {
+    TableMetadata table = findTable(uuid);
+    return table == null ? null : table.info().id();
+  }
+
+  /** Returns the inputs of a commit of {@code table}, for {@link Commit#write}. */
+  Commit.Context createCommitContext(TableStore store, TableInfo table) {
+    return new Commit.Context(
+        store,
+        getOptions().baseMinChanges(),
+        table,
+        getTimeMicros(),
+        controller.getAgeMicros(),
+        getLoop().getRandom().nextLong());
   }
 
   /** Runs blocking work of the controller. The result completes on the control loop. */

@@ -3,25 +3,28 @@ package io.lodestar.server.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.lodestar.history.ChangelogFileWriter;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.CompactionLayout;
 import io.lodestar.history.maintenance.CompactionPolicy;
 import io.lodestar.history.maintenance.CompactionTask;
-import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
+import io.lodestar.history.restore.CopyPlanner;
 import io.lodestar.server.concurrent.Backoff;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts one table's compactions, and runs those that its head records. A compaction that an
  * earlier leader started gets the same tasks again, and the finished ones return their stored
- * results.
+ * results. The segments that a restored table borrows are copied in the same way.
  */
 final class TableCompactor {
   /** A compaction that keeps failing is aborted, because it holds up collection and retention. */
@@ -32,6 +35,8 @@ final class TableCompactor {
     final Backoff backoff;
     boolean busy;
     int failureCount;
+    int abortCount;
+    @Nullable String error;
 
     Level(Backoff backoff) {
       this.backoff = backoff;
@@ -54,16 +59,28 @@ final class TableCompactor {
     this.dispatcher = dispatcher;
   }
 
+  /** Returns why the copy of a borrowed segment was aborted, or null after a success. */
+  @Nullable String findCopyError() {
+    return getLevel(CompactionPolicy.BORROWED_LEVEL).error;
+  }
+
   void poll(Head head) {
     runCompactions(head);
     if (starting) {
       return;
     }
     List<Compaction> due =
-        CompactionPolicy.selectCompactions(head, context.getOptions(), context.getTimeMicros())
-            .stream()
-            .filter(compaction -> getLevel(compaction).isReady())
-            .toList();
+        new ArrayList<>(
+            CompactionPolicy.selectCompactions(
+                head, context.getOptions(), context.getTimeMicros()));
+    Level copies = getLevel(CompactionPolicy.BORROWED_LEVEL);
+    Compaction copy = CopyPlanner.selectSegment(head, copies.abortCount);
+    if (copy == null) {
+      copies.error = null;
+    } else if (head.compactions().stream().noneMatch(started -> getLevel(started).equals(copies))) {
+      due.add(copy);
+    }
+    due.removeIf(compaction -> !getLevel(compaction).isReady());
     if (!due.isEmpty()) {
       starting = true;
       publisher
@@ -80,19 +97,23 @@ final class TableCompactor {
         continue;
       }
       level.busy = true;
-      runTasks(head, compaction)
-          .thenCompose(
-              files ->
-                  publisher.submitUpdate(
-                      new HistoryUpdate.ReplaceSegments(compaction.segments(), files)))
+      (compaction.segments().getFirst().borrowsFiles()
+              ? copySegment(head, compaction)
+              : compactSegments(head, compaction))
+          .thenCompose(publisher::submitUpdate)
           .whenComplete(
               (_, failure) -> {
                 level.backoff.recordOutcome(failure);
+                if (failure == null) {
+                  level.error = null;
+                }
                 level.failureCount = failure == null ? 0 : level.failureCount + 1;
                 if (level.failureCount < MAX_ATTEMPT_COUNT) {
                   level.busy = false;
                 } else {
                   level.failureCount = 0;
+                  level.abortCount++;
+                  level.error = RpcException.from(requireNonNull(failure)).getMessage();
                   publisher
                       .submitUpdate(new HistoryUpdate.AbortCompaction(compaction))
                       .whenComplete((_, _) -> level.busy = false);
@@ -101,7 +122,19 @@ final class TableCompactor {
     }
   }
 
-  private CompletableFuture<List<ChangelogFile>> runTasks(Head head, Compaction compaction) {
+  private CompletableFuture<HistoryUpdate> copySegment(Head head, Compaction compaction) {
+    var planner =
+        new CopyPlanner(
+            publisher.getStore(),
+            head,
+            compaction.stamp(),
+            dispatcher.getMaxBytesPerSecond(CompactionPolicy.MIN_BYTES_PER_SECOND));
+    return context
+        .runBlocking(() -> planner.planSegment(compaction.segments().getFirst()))
+        .thenCompose(step -> dispatcher.runStep(step, dispatcher.countBackgroundWorkers()));
+  }
+
+  private CompletableFuture<HistoryUpdate> compactSegments(Head head, Compaction compaction) {
     List<Segment> segments = compaction.segments();
     long targetFileBytes = context.getOptions().targetFileBytes();
     return context
@@ -111,12 +144,13 @@ final class TableCompactor {
             plannedFiles -> {
               // Tiered files accumulate fastest, so the other levels leave them most of the nodes.
               int workerCount =
-                  Math.ceilDiv(dispatcher.countWorkers(), segments.getFirst().compacted() ? 4 : 1);
+                  segments.getFirst().compacted()
+                      ? dispatcher.countBackgroundWorkers()
+                      : dispatcher.countWorkers();
               int concurrentCount = Math.clamp(workerCount, 1, plannedFiles.size());
               long maxBytesPerSecond =
-                  dispatcher.hasDedicatedWorkers()
-                      ? ChangelogFileWriter.NO_RATE_LIMIT
-                      : CompactionPolicy.getMaxBytesPerSecond(segments, concurrentCount);
+                  dispatcher.getMaxBytesPerSecond(
+                      CompactionPolicy.getMaxBytesPerSecond(segments, concurrentCount));
               return dispatcher.submitTasks(
                   Lists.transform(
                       plannedFiles,
@@ -125,17 +159,26 @@ final class TableCompactor {
                               head.table(), compaction.stamp(), ranges, maxBytesPerSecond)),
                   concurrentCount);
             })
-        .thenApply(results -> results.stream().flatMap(result -> result.files().stream()).toList());
+        .thenApply(
+            results ->
+                new HistoryUpdate.ReplaceSegments(
+                    segments, MaintenanceTask.Result.listFiles(results)));
   }
 
   private Level getLevel(Compaction compaction) {
+    return getLevel(CompactionPolicy.getInputLevel(compaction));
+  }
+
+  private Level getLevel(int inputLevel) {
+    String workName =
+        inputLevel == CompactionPolicy.BORROWED_LEVEL ? "Copying history" : "Compaction";
     return levels.computeIfAbsent(
-        CompactionPolicy.getInputLevel(compaction),
+        inputLevel,
         _ ->
             new Level(
                 new Backoff(
                     context.getLoop(),
-                    "Compaction of table '" + publisher.getTable().name() + "'",
+                    workName + " of table '" + publisher.getTable().name() + "'",
                     context.getService().getTickNanos())));
   }
 }

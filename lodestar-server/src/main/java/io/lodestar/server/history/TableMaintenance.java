@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Starts one table's compaction, base writing and retention when they are due. */
 final class TableMaintenance {
@@ -28,6 +29,7 @@ final class TableMaintenance {
   private final BitSet busyBuckets = new BitSet();
   private final BaseRepairer repairer;
   private final ExpiryPreparer expiry;
+  private final BaseCopier baseCopier;
   private int baseJobCount;
   private boolean expiring;
 
@@ -37,6 +39,7 @@ final class TableMaintenance {
     this.dispatcher = dispatcher;
     compactor = new TableCompactor(context, publisher, dispatcher);
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
+    baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
@@ -45,6 +48,12 @@ final class TableMaintenance {
 
   BaseRepairer getRepairer() {
     return repairer;
+  }
+
+  /** Returns why the last copy of borrowed files failed, or null. */
+  @Nullable String findCopyError() {
+    String error = compactor.findCopyError();
+    return error != null ? error : baseCopier.findError();
   }
 
   /** Returns whether a job is in progress that started before commit {@code sequence}. */
@@ -66,6 +75,7 @@ final class TableMaintenance {
       pollExpiry(head, nowMicros);
     }
     repairer.poll(head);
+    baseCopier.poll(head);
     if (!baseBackoff.isWaiting()) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.
       int maxJobCount = Math.ceilDiv(dispatcher.countWorkers(), 2) - baseJobCount;
@@ -79,7 +89,7 @@ final class TableMaintenance {
     Retention.Cutoff cutoff =
         Retention.of(publisher.getTable())
             .getCutoff(nowMicros, context.getController().getAgeMicros());
-    expiry.poll(head, cutoff, Math.ceilDiv(dispatcher.countWorkers(), 4));
+    expiry.poll(head, cutoff, dispatcher.countBackgroundWorkers());
     if (expiry.hasUpdate()) {
       expiring = true;
       publisher.submitUpdate(expiry.takeUpdate()).whenComplete((_, _) -> expiring = false);

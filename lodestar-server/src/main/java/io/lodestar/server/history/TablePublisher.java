@@ -305,14 +305,7 @@ final class TablePublisher {
   private CompletableFuture<Empty> commitUpdate(
       HistoryUpdate update, int fileCount, long minStamp) {
     Head parent = requireNonNull(marked).head();
-    var commitContext =
-        new Commit.Context(
-            store,
-            context.getOptions().baseMinChanges(),
-            table,
-            context.getTimeMicros(),
-            context.getController().getAgeMicros(),
-            context.getLoop().getRandom().nextLong());
+    Commit.Context commitContext = context.createCommitContext(store, table);
     return context
         .runBlocking(() -> Commit.write(parent, update, commitContext))
         .thenCompose(commit -> publishCommit(commit, fileCount, minStamp));

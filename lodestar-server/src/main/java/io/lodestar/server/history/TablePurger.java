@@ -12,13 +12,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Frees the blob space of purged tables: at once, and again after a plan lifetime, for the uploads
- * that were in progress at the drop.
+ * that were in progress at the drop. A table that a restore has pinned loses only its name and
+ * markers until the pin ends.
  */
 final class TablePurger {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final Backoff backoff;
   private final Map<UUID, Long> purgedAtNanos = new HashMap<>();
+  private final Set<UUID> unregisteredTables = new HashSet<>();
   private final Set<UUID> purgingTables = new HashSet<>();
 
   TablePurger(LeaderContext context, TaskDispatcher dispatcher) {
@@ -29,8 +31,9 @@ final class TablePurger {
             context.getLoop(), "Deleting a dropped table", context.getService().getTickNanos());
   }
 
+  /** Returns whether a restore can no longer find the table. */
   boolean hasDeleted(UUID tableUuid) {
-    return purgedAtNanos.containsKey(tableUuid);
+    return unregisteredTables.contains(tableUuid);
   }
 
   void poll() {
@@ -45,19 +48,28 @@ final class TablePurger {
         .forEach(
             (uuid, name) -> {
               Long purgedAt = purgedAtNanos.get(uuid);
-              if ((purgedAt == null || now - purgedAt >= lifetimeNanos)
-                  && purgingTables.add(uuid)) {
-                purgeTable(uuid, name);
+              boolean isPinned = context.getState().getRestores().isPinned(uuid);
+              boolean isDue =
+                  isPinned
+                      ? !hasDeleted(uuid)
+                      : purgedAt == null || now - purgedAt >= lifetimeNanos;
+              if (isDue && purgingTables.add(uuid)) {
+                purgeTable(uuid, name, isPinned);
               }
             });
   }
 
-  private void purgeTable(UUID uuid, String name) {
+  private void purgeTable(UUID uuid, String name, boolean keepsFiles) {
     dispatcher
-        .submitTask(new PurgeTask(name, uuid))
+        .submitTask(new PurgeTask(name, uuid, keepsFiles))
         .thenCompose(
             _ -> {
+              unregisteredTables.add(uuid);
+              if (keepsFiles) {
+                return CompletableFuture.completedFuture(Empty.INSTANCE);
+              }
               if (purgedAtNanos.remove(uuid) != null) {
+                unregisteredTables.remove(uuid);
                 return context.propose(new HistoryCommand.ForgetTable(uuid));
               }
               purgedAtNanos.put(uuid, context.getLoop().getNanoTime());

@@ -2,7 +2,6 @@ package io.lodestar.server.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
@@ -13,29 +12,22 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.units.Units;
-import io.lodestar.history.Retention;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
-import io.lodestar.history.metadata.HistoryStore;
-import io.lodestar.history.restore.HistoryCopier;
 import io.lodestar.server.concurrent.Futures;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores tables, on the controller's leader: tasks copy the history, then the table is created
- * with the copy's UUID. A client polls with one request id, which starts the work anew on a later
- * leader.
+ * Restores tables, on the controller's leader. It finds the restore point and records it, after
+ * which a {@link RestoreRunner} of this or a later leader creates the table. A client polls with
+ * one request id.
  */
 final class TableRestorer {
   private static final int MAX_RESTORE_COUNT = 64;
-  private static final long CREATE_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
@@ -58,6 +50,11 @@ final class TableRestorer {
     this.context = context;
     this.dispatcher = dispatcher;
     maxUntrackedVersion = context.getController().getMetadata().version();
+    for (PendingRestore restore : context.getState().getRestores().getPending().values()) {
+      restores.put(
+          restore.requestId(),
+          Futures.sleep(context.getLoop(), 0).thenCompose(_ -> runRestore(restore.uuid())));
+    }
   }
 
   /** A deposed leader reports no failure, because its successor may be running the same request. */
@@ -151,12 +148,6 @@ final class TableRestorer {
 
   private CompletableFuture<TableInfo> startRestore(
       RestoreTable request, @Nullable TableInfo liveSource) {
-    // Each attempt gets its own directory, because an earlier leader may still be writing.
-    var uuid =
-        new UUID(
-            request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
-    var attempt =
-        new RestoreAttempt(context, dispatcher, request.requestId(), request.table(), uuid);
     long[] endOffsets = request.endOffsets();
     String source = liveSource == null ? request.source() : liveSource.uuid().toString();
     CompletableFuture<Empty> tiered =
@@ -171,120 +162,52 @@ final class TableRestorer {
                 dispatcher.submitTask(
                     new FindRestorePointTask(
                         source, request.maxTimestampMicros(), endOffsets, context.getTimeMicros())))
-        .thenApply(result -> drops.checkNotPurged(requireNonNull(result.restorePoint())))
-        .thenApply(point -> checkComplete(request, point))
+        .thenApply(result -> checkComplete(request, requireNonNull(result.restorePoint())))
         .thenCompose(
             point ->
-                copyHistory(request.skipsOldHistory() ? point.withoutOldHistory() : point, attempt)
-                    .thenCompose(_ -> createTable(request, point.table(), attempt)));
+                recordRestore(
+                    request, request.skipsOldHistory() ? point.withoutOldHistory() : point))
+        .thenCompose(this::runRestore);
+  }
+
+  private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {
+    // A request whose restore was aborted can start again, while its directory is being purged.
+    var uuid =
+        new UUID(
+            request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
+    var start =
+        new HistoryCommand.StartRestore(
+            new PendingRestore(
+                request.requestId(),
+                request.table(),
+                uuid,
+                request.replicaCount(),
+                request.baseVersion(),
+                point,
+                null),
+            context.findTableId(point.table().uuid()));
+    return context.retryInTerm(() -> context.propose(start)).thenApply(_ -> uuid);
+  }
+
+  private CompletableFuture<TableInfo> runRestore(UUID uuid) {
+    return new RestoreRunner(context, dispatcher, uuid).run();
   }
 
   /** Refuses a time up to which another cluster may not have tiered its table. */
   private RestorePoint checkComplete(RestoreTable request, RestorePoint point) {
+    UUID sourceUuid = point.table().uuid();
+    // The controller refuses a purged table with a more exact message.
     boolean isComplete =
         request.endOffsets() != null
             || point.hasLaterChanges()
-            || context.getState().getRetainedTables().containsKey(point.table().uuid());
+            || context.getState().getRetainedTables().containsKey(sourceUuid)
+            || context.getState().getDroppedTables().containsKey(sourceUuid);
     if (!isComplete && !request.tieredOnly() && request.maxTimestampMicros() != Long.MAX_VALUE) {
       throw new RpcException(
           RpcError.FAILED_PRECONDITION,
           "table %s is not in this cluster, and its history may lack changes up to %s; to restore those that were tiered, use --tiered-only"
-              .formatted(point.table().uuid(), Timestamps.toInstant(request.maxTimestampMicros())));
+              .formatted(sourceUuid, Timestamps.toInstant(request.maxTimestampMicros())));
     }
     return point;
-  }
-
-  private CompletableFuture<Empty> copyHistory(RestorePoint point, RestoreAttempt attempt) {
-    HistoryStore store = context.getService().getReader().getStore();
-    long nowMicros = context.getTimeMicros();
-    long ageMicros = context.getController().getAgeMicros();
-    long seed = context.getLoop().getRandom().nextLong();
-    return context
-        .runBlocking(
-            () -> {
-              attempt.registerCopy();
-              return new HistoryCopier(
-                  store,
-                  point,
-                  attempt.tableUuid(),
-                  context.getOptions(),
-                  nowMicros,
-                  ageMicros,
-                  seed);
-            })
-        .thenCompose(this::runCopySteps)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                attempt.discardCopy();
-              }
-            });
-  }
-
-  private CompletableFuture<Empty> runCopySteps(HistoryCopier copier) {
-    if (copier.isFinished()) {
-      return CompletableFuture.completedFuture(Empty.INSTANCE);
-    }
-    return context
-        .runBlocking(copier::planStep)
-        .thenCompose(dispatcher::submitTasks)
-        .thenCompose(
-            results ->
-                context.runBlocking(
-                    () -> {
-                      copier.commitStep(results);
-                      return copier;
-                    }))
-        .thenCompose(this::runCopySteps);
-  }
-
-  private CompletableFuture<TableInfo> createTable(
-      RestoreTable request, TableInfo source, RestoreAttempt attempt) {
-    Map<String, String> options = new TreeMap<>(source.options());
-    // A stored ambiguous retention has no effect, and a new table may not have one.
-    options.computeIfPresent(
-        Retention.OPTION, (_, text) -> Units.isAmbiguousDuration(text) ? null : text);
-    options.put(TableInfo.RESTORED_OPTION, source.uuid().toString());
-    var creation =
-        new AdminRpcs.CreateTable(
-            attempt.tableUuid(),
-            request.table(),
-            source.schema(),
-            source.bucketCount(),
-            request.replicaCount() == 0 ? source.replicaCount() : request.replicaCount(),
-            options,
-            request.baseVersion());
-    return createTableInTerm(creation)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                attempt.discardOtherCopies();
-              } else if (isRefusal(RpcException.from(failure).getError())) {
-                attempt.discardCopy();
-              }
-            });
-  }
-
-  /** Fails once the term has ended, because a later leader may have refused the same restore. */
-  private CompletableFuture<TableInfo> createTableInTerm(AdminRpcs.CreateTable creation) {
-    context.checkLeading();
-    return CompletableFuture.completedFuture(creation)
-        .thenCompose(context.getController()::createTable)
-        .exceptionallyCompose(
-            failure -> {
-              // A full edit queue or an aborted leadership transfer does not end the term.
-              RpcError error = RpcException.from(failure).getError();
-              return error == RpcError.UNAVAILABLE || error == RpcError.NOT_LEADER
-                  ? Futures.sleep(context.getLoop(), CREATE_RETRY_DELAY_NANOS)
-                      .thenCompose(_ -> createTableInTerm(creation))
-                  : CompletableFuture.failedFuture(failure);
-            });
-  }
-
-  /** Returns whether the table certainly was not created, so that its copy is garbage. */
-  private static boolean isRefusal(RpcError error) {
-    return error == RpcError.ALREADY_EXISTS
-        || error == RpcError.INVALID_ARGUMENT
-        || error == RpcError.FAILED_PRECONDITION;
   }
 }

@@ -9,7 +9,10 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.history.ChangelogFileWriter;
+import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.history.restore.RestoreStep;
 import io.lodestar.server.concurrent.Futures;
 import java.net.ConnectException;
 import java.util.ArrayDeque;
@@ -63,9 +66,14 @@ final class TaskDispatcher {
     return workers.size();
   }
 
-  /** Returns whether tasks go to worker nodes, which serve no requests. */
-  boolean hasDedicatedWorkers() {
-    return hasDedicatedWorkers;
+  /** Returns how many tasks long work may run at once, which leaves most nodes to other work. */
+  int countBackgroundWorkers() {
+    return Math.ceilDiv(workers.size(), 4);
+  }
+
+  /** Returns the limit on a task's writing, which is {@code storageNodeLimit} on such a node. */
+  long getMaxBytesPerSecond(long storageNodeLimit) {
+    return hasDedicatedWorkers ? ChangelogFileWriter.NO_RATE_LIMIT : storageNodeLimit;
   }
 
   /** Queues {@code task}. The result fails after {@link #MAX_ATTEMPT_COUNT} failed runs. */
@@ -81,15 +89,10 @@ final class TaskDispatcher {
             });
   }
 
-  /** Queues {@code tasks}. The result has their order, and completes only when all have ended. */
-  CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
-      List<? extends MaintenanceTask> tasks) {
-    return Futures.collectAll(tasks.stream().map(this::submitTask).toList());
-  }
-
   /**
-   * Like {@link #submitTasks(List)}, with at most {@code maxQueuedCount} of them queued or running,
-   * so that other work does not wait for all. After a failure, no further task starts.
+   * Runs {@code tasks}, and completes with their results in order. At most {@code maxQueuedCount},
+   * but at least one, are queued or running, so that other work does not wait for all. After a
+   * failure, no further task starts.
    */
   CompletableFuture<List<MaintenanceTask.Result>> submitTasks(
       List<? extends MaintenanceTask> tasks, int maxQueuedCount) {
@@ -100,7 +103,7 @@ final class TaskDispatcher {
           results.add(submitTask(tasks.get(results.size())));
           return results.getLast();
         };
-    for (int count = Math.min(maxQueuedCount, tasks.size()); count > 0; count--) {
+    for (int count = Math.min(Math.max(1, maxQueuedCount), tasks.size()); count > 0; count--) {
       loops.add(
           Futures.repeatWhile(
               context.getLoop(),
@@ -110,6 +113,11 @@ final class TaskDispatcher {
               submitNextTask));
     }
     return Futures.collectAll(loops).thenCompose(_ -> Futures.collectAll(results));
+  }
+
+  /** Runs the tasks of {@code step}, and returns the update that commits their results. */
+  CompletableFuture<HistoryUpdate> runStep(RestoreStep step, int maxQueuedCount) {
+    return submitTasks(step.tasks(), maxQueuedCount).thenApply(step.updateFactory());
   }
 
   void poll() {

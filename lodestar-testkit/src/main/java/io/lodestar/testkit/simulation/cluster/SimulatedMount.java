@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.cluster;
 
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.Simulation;
 import java.util.List;
 import org.apache.iceberg.io.DelegateFileIO;
@@ -46,11 +47,7 @@ final class SimulatedMount implements DelegateFileIO {
 
   @Override
   public void deleteFiles(Iterable<String> locations) {
-    BlobChecker.findReachableObject(volume, locations)
-        .ifPresent(
-            location ->
-                simulation.fail(
-                    "P1: a node deletes " + location + ", which the newest commit needs", null));
+    checkUnreachable(locations, /* isPurge= */ false);
     locations.forEach(volume::deleteFile);
   }
 
@@ -61,6 +58,19 @@ final class SimulatedMount implements DelegateFileIO {
 
   @Override
   public void deletePrefix(String prefix) {
+    if (!prefix.contains(ObjectNames.MARKER_DIRECTORY)) {
+      checkUnreachable(
+          volume.getObjects().subMap(prefix, prefix + Character.MAX_VALUE).keySet(),
+          /* isPurge= */ true);
+    }
     volume.deletePrefix(prefix);
+  }
+
+  private void checkUnreachable(Iterable<String> locations, boolean isPurge) {
+    BlobChecker.findReachableObject(volume, locations, isPurge)
+        .ifPresent(
+            location ->
+                simulation.fail(
+                    "P1: a node deletes " + location + ", which a newest commit needs", null));
   }
 }

@@ -67,6 +67,7 @@ public final class RandomRun {
             && replicaCount == 3
             && nodeCount > 3;
     boolean hasFaultsDuringLoss = seed % 100 >= 87 && seed % 100 <= 97 && replicaCount == 3;
+    boolean restoresCopies = seed % 100 >= 32 && seed % 100 <= 39;
     boolean reusesName = seed % 100 >= 40 && seed % 100 <= 47;
     boolean shiftsClocks = seed % 100 >= 48 && seed % 100 <= 55;
     boolean repeatsKeys = seed % 100 >= 56 && seed % 100 <= 63 && replicaCount == 3;
@@ -88,6 +89,9 @@ public final class RandomRun {
     if (cutsLinks) {
       // At three rows per file, the heaviest load can exceed the throughput of tiering.
       settings.replace("tiering.size", "4KiB", "32KiB");
+    }
+    if (restoresCopies) {
+      settings.putAll(RestoreChain.SETTINGS);
     }
     if (repeatsKeys) {
       settings.putAll(RepeatedKeys.SETTINGS);
@@ -155,7 +159,11 @@ public final class RandomRun {
               cluster, workload, kinds, Duration.ofMillis(pick(random, 300, 800, 2000)));
       Optional<NameReuse> nameReuse =
           reusesName ? Optional.of(new NameReuse(cluster)) : Optional.empty();
-      simulation.runFor(Duration.ofSeconds(random.nextInt(5, 20) + (reusesName ? 15 : 0)));
+      Optional<RestoreChain> restores =
+          restoresCopies ? Optional.of(new RestoreChain(cluster, workload)) : Optional.empty();
+      simulation.runFor(
+          Duration.ofSeconds(random.nextInt(5, 20) + (reusesName || restoresCopies ? 15 : 0)));
+      restores.ifPresent(RestoreChain::stop);
       nameReuse.ifPresent(NameReuse::stop);
       faults.stop();
       simulation.runFor(Duration.ofMillis(random.nextInt(1500)));
@@ -163,6 +171,7 @@ public final class RandomRun {
       clocks.ifPresent(ClockFaults::stopAndVerify);
       workload.verify();
       nameReuse.ifPresent(NameReuse::verify);
+      restores.ifPresent(RestoreChain::verify);
       if (auditsOften) {
         audits.verifyAndStop();
       }

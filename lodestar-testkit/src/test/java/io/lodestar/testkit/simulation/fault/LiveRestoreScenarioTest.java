@@ -67,7 +67,7 @@ class LiveRestoreScenarioTest {
   }
 
   @Test
-  void copyThatAnElectionInterruptsIsDeleted() {
+  void electionLeavesNoSecondCopy() {
     Table source = createSource(3);
     writeRows(source, 0);
     CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
@@ -84,7 +84,6 @@ class LiveRestoreScenarioTest {
 
     assertThat(listTableDirectories())
         .containsExactlyInAnyOrder(source.getInfo().uuid().toString(), copy.uuid().toString());
-    assertThat(cluster.getBlobs().openStore().list("restores")).isEmpty();
     assertThat(countRows("copy")).isEqualTo(ROW_COUNT);
   }
 

@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.ErrorCode;
@@ -12,6 +13,7 @@ import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -124,9 +126,13 @@ class RefusalScenarioTest {
 
   private void waitForCopy() {
     simulation.runUntil(
-        "a copy is registered",
+        "a copy has a marker",
         SimulatedCluster.TIMEOUT,
-        () -> cluster.getBlobs().openStore().list("restores").iterator().hasNext());
+        () ->
+            Streams.stream(cluster.getBlobs().openStore().list("tables"))
+                    .filter(name -> name.endsWith(ObjectNames.getMarkerName(1)))
+                    .count()
+                == 2);
   }
 
   private void assertErrorCode(CompletableFuture<TableInfo> call, ErrorCode expectedCode) {

@@ -1,0 +1,79 @@
+package io.lodestar.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.cli.CliRun;
+import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.testkit.process.Polling;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores through the command line, while the source changes and nodes are killed. */
+class RestoreIT {
+  @TempDir Path directory;
+
+  @Test
+  void restoredTableServesBeforeItOwnsOldHistory() throws IOException {
+    try (ProcessCluster cluster =
+            ProcessCluster.start(
+                directory, ProcessCluster.createTestSpec(3).withSettings(ModelTable.FAST_HISTORY));
+        ModelTable model = ModelTable.create(cluster, "stock", Map.of())) {
+      BlobInspector inspector = BlobInspector.of(cluster, model);
+      for (int round = 0; round < 2; round++) {
+        model.writeRandomRows(1000);
+        model.awaitColdOnly();
+        inspector.awaitMaintenance();
+      }
+      Map<Integer, Long> endOffsets = model.getEndOffsets();
+      // Without its oldest file, the restore can serve but cannot complete.
+      TableStore store = inspector.openStore();
+      String oldestName =
+          store.readIndex(store.findLatestHead().segments().getFirst()).getFileNames().getFirst();
+      Path oldest = Path.of(store.getLocation(oldestName));
+      Path moved = Files.move(oldest, directory.resolve("moved.parquet"));
+
+      runCommand(cluster, "table restore copy --from=stock").expectExitCode(0);
+      try (ModelTable copy = model.openCopy(cluster, "copy", endOffsets)) {
+        copy.verifyScan(endOffsets);
+        copy.writeRandomRows(500);
+        runCommand(cluster, "table drop stock --yes --purge").expectExitCode(0);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+          cluster.killNode(nodeId);
+        }
+        cluster.startAll();
+        Polling.waitUntil(
+            "the restore reports the missing file",
+            ModelTable.TIMEOUT,
+            () -> runCommand(cluster, "table list-restores").out().contains(oldestName));
+        assertThat(runCommand(cluster, "table list-restores").getField("state"))
+            .containsExactly("serving");
+        assertThat(runCommand(cluster, "table list-restorable").getField("name"))
+            .containsExactly("copy");
+        assertThat(store.listAll()).anyMatch(name -> name.endsWith(".parquet"));
+
+        Files.move(moved, oldest);
+        copy.verifyViews();
+        Polling.waitUntil(
+            "the source's files are deleted", ModelTable.TIMEOUT, () -> !Files.exists(oldest));
+        assertThat(runCommand(cluster, "table list-restores").getField("state")).isEmpty();
+        copy.verifyViews();
+
+        runCommand(cluster, "table restore second --from=copy --wait").expectExitCode(0);
+        assertThat(copy.getClient().getAdmin().listRestorableTables())
+            .hasSize(2)
+            .allMatch(table -> table.borrowedBytes() == 0 && table.changelogBytes() > 0)
+            .allMatch(table -> table.state() == RestorableTable.State.LIVE);
+      }
+    }
+  }
+
+  private static CliRun runCommand(ProcessCluster cluster, String commandLine) {
+    return CliRun.run("", (commandLine + " --server=" + cluster.getServers()).split(" "));
+  }
+}

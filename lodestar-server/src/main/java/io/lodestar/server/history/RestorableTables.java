@@ -1,0 +1,107 @@
+package io.lodestar.server.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.core.admin.TableDrop;
+import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.HistoryRpcs.RestorablePage;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the tables in the blob store, on the controller's leader. */
+final class RestorableTables {
+  /** Each table takes about four blob requests. */
+  private static final int PAGE_SIZE = 16;
+
+  private final LeaderContext context;
+
+  RestorableTables(LeaderContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<RestorablePage> listTables(HistoryRpcs.ListRestorable request) {
+    checkArgument(request.cursor() != null, "the request has no cursor");
+    HistoryService service = context.getService();
+    // A listing does not bind a new cluster to its store, whose location may still be mistyped.
+    HistoryStore store =
+        context.getState().findStoreId() == null
+            ? new HistoryStore(service.getUncheckedBlobStore(), 0)
+            : service.getReader().getStore();
+    return service
+        .readBlobStore(() -> readPage(store, request.cursor()))
+        .thenCompose(
+            page -> context.getController().confirmLeadership().thenApply(_ -> addStates(page)));
+  }
+
+  private static RestorablePage readPage(HistoryStore store, String cursor) {
+    List<String> registrations =
+        store.listRegistrations().stream()
+            .filter(registration -> registration.compareTo(cursor) > 0)
+            .limit(PAGE_SIZE)
+            .toList();
+    List<RestorableTable> tables = new ArrayList<>();
+    for (String registration : registrations) {
+      int separator = registration.indexOf('/');
+      UUID uuid = UUID.fromString(registration.substring(separator + 1));
+      Head head = store.getTable(uuid).withPrivateCache(0).findLatestHead();
+      if (head != null) {
+        long lastTimestamp = Longs.max(head.tiered().timestamps());
+        tables.add(
+            new RestorableTable(
+                registration.substring(0, separator),
+                uuid,
+                RestorableTable.State.EXTERNAL,
+                lastTimestamp == 0 ? null : lastTimestamp,
+                head.segments().stream().mapToLong(Segment::byteCount).sum(),
+                head.countBorrowedBytes()));
+      }
+    }
+    return new RestorablePage(
+        tables, registrations.size() < PAGE_SIZE ? null : registrations.getLast());
+  }
+
+  private RestorablePage addStates(RestorablePage page) {
+    List<RestorableTable> tables = new ArrayList<>();
+    for (RestorableTable table : page.tables()) {
+      RestorableTable.State state = findState(table.uuid());
+      if (state != null) {
+        tables.add(
+            new RestorableTable(
+                table.name(),
+                table.uuid(),
+                state,
+                table.lastChangeMicros(),
+                table.changelogBytes(),
+                table.borrowedBytes()));
+      }
+    }
+    return new RestorablePage(tables, page.nextCursor());
+  }
+
+  /** Returns null for a table that is being purged. */
+  private RestorableTable.@Nullable State findState(UUID uuid) {
+    TableMetadata table = context.findTable(uuid);
+    if (table != null) {
+      TableDrop drop = table.drop();
+      if (drop == null) {
+        return RestorableTable.State.LIVE;
+      }
+      return drop.purge() ? null : RestorableTable.State.DROPPED;
+    }
+    if (context.getState().getDroppedTables().containsKey(uuid)) {
+      return null;
+    }
+    return context.getState().getRetainedTables().containsKey(uuid)
+        ? RestorableTable.State.DROPPED
+        : RestorableTable.State.EXTERNAL;
+  }
+}
