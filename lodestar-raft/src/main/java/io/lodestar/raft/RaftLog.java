@@ -1,6 +1,7 @@
 package io.lodestar.raft;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,11 @@ public interface RaftLog {
 
   /**
    * Reads about {@code maxBytes} of entries, and later runs the callback with at least one, or with
-   * none if {@code fromIndex} is no longer in the log.
+   * none if {@code fromIndex} is no longer in the log. The read may wait for memory, and yields
+   * none if {@code isNeeded} is false by then.
    */
-  void loadEntries(long fromIndex, int maxBytes, Consumer<List<Entry>> callback);
+  void loadEntries(
+      long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback);
 
   /** Appends an entry. An {@code index} at or below the last index replaces that suffix. */
   void append(long index, Entry entry);

@@ -196,6 +196,7 @@ final class Replicator {
     state.log.loadEntries(
         fromIndex,
         state.options.maxAppendBytes(),
+        () -> !closed && state.context.canSendEntries(follower.nodeId),
         entries -> {
           follower.loading = false;
           state.flushNeeded = true;

@@ -3,6 +3,7 @@ package io.lodestar.raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -104,7 +105,8 @@ final class MemoryLog implements RaftLog {
   }
 
   @Override
-  public void loadEntries(long fromIndex, int maxBytes, Consumer<List<Entry>> callback) {
+  public void loadEntries(
+      long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
     pendingLoads.add(
         () ->
             callback.accept(

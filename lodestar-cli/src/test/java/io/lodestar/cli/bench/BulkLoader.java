@@ -7,6 +7,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
+import io.lodestar.storage.index.IndexOptions;
 import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
@@ -52,7 +53,7 @@ final class BulkLoader extends RowIterator {
                 environment,
                 new DiskScheduler(environment, new LocalDisk()),
                 directory,
-                filterBudgetBytes,
+                new IndexOptions(8 * filterBudgetBytes).openMemory(),
                 /* usesDirectIo= */ true)) {
       IndexEngine.StoredBucket bucket = engine.recoverBuckets((_, _) -> {}).getFirst();
       encodeRow(0);

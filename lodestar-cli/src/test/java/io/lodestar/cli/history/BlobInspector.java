@@ -77,7 +77,7 @@ public record BlobInspector(BlobStore blobs, TableInfo table) {
   }
 
   /** Waits until the newest head satisfies {@code condition}. */
-  void awaitHead(String description, Predicate<Head> condition) {
+  public void awaitHead(String description, Predicate<Head> condition) {
     awaitMarker(description, marker -> condition.test(openStore().readHead(marker.head())));
   }
 

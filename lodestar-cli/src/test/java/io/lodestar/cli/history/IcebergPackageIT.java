@@ -144,7 +144,8 @@ class IcebergPackageIT {
             "a BOOLEAN, b BIGINT, c FLOAT, d DOUBLE, e DECIMAL(30,2), f STRING, g BYTES, h DATE,"
                 + " i TIMESTAMP, j UUID, price BIGINT",
             "a,b,c,d,e,f,g,h,i,j".split(",", -1));
-    Table table = client.createTable(TableSpec.of("typed", schema).withBucketCount(16).withReplicaCount(1));
+    Table table =
+        client.createTable(TableSpec.of("typed", schema).withBucketCount(16).withReplicaCount(1));
     for (long index = 0; index < 40; index++) {
       table.upsertRow(
           Row.of("a", true)
@@ -179,7 +180,9 @@ class IcebergPackageIT {
   void queriesOfOneKeyOpenOnlyTheFilesOfItsBucket() throws IOException {
     Table table =
         client.createTable(
-            TableSpec.of("pruned", Schema.parse("id INT, price BIGINT", "id")).withBucketCount(8).withReplicaCount(1));
+            TableSpec.of("pruned", Schema.parse("id INT, price BIGINT", "id"))
+                .withBucketCount(8)
+                .withReplicaCount(1));
     var inspector = new BlobInspector(scripts.getBlobs(), table.getInfo());
     int bucket = table.upsertRow(Row.of("id", 7).withValue("price", 1L)).bucket();
     Instant start = Instant.now();

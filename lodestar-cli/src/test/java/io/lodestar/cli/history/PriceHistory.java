@@ -57,7 +57,9 @@ final class PriceHistory {
   PriceHistory(Lodestar client, BlobStore blobs) {
     Schema schema =
         Schema.parse("shop INT, sku STRING, price BIGINT", "shop", "sku").withBucketKey("shop");
-    table = client.createTable(TableSpec.of("prices", schema).withBucketCount(BUCKET_COUNT).withReplicaCount(1));
+    table =
+        client.createTable(
+            TableSpec.of("prices", schema).withBucketCount(BUCKET_COUNT).withReplicaCount(1));
     inspector = new BlobInspector(blobs, table.getInfo());
     expiredTime = Instant.now();
     for (int shop = 0; shop < SHOP_COUNT; shop++) {

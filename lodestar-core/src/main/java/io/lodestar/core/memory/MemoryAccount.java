@@ -10,13 +10,22 @@ public final class MemoryAccount {
   private final MemoryBudget budget;
   private final boolean isShared;
   final int partCount;
+  final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   volatile long limitBytes;
 
-  MemoryAccount(MemoryBudget budget, int partCount, boolean isShared) {
+  MemoryAccount(MemoryBudget budget, int partCount, long maxBytes, boolean isShared) {
+    this.maxBytes = maxBytes;
     this.budget = budget;
     this.partCount = partCount;
     this.isShared = isShared;
+  }
+
+  /** Returns an unshared account that belongs to no node's budget. */
+  public static MemoryAccount withFixedLimit(long limitBytes) {
+    var account = new MemoryAccount(new MemoryBudget(0), 1, limitBytes, /* isShared= */ false);
+    account.limitBytes = limitBytes;
+    return account;
   }
 
   /** Returns the current limit. A cache must evict when it falls below the usage. */

@@ -25,34 +25,58 @@ public final class MemoryBudget {
 
   /** Opens one of {@code partCount} equal parts of {@code pool}, for one thread at a time. */
   public MemoryAccount openAccount(MemoryPool pool, int partCount) {
-    return addAccount(pool, new MemoryAccount(this, partCount, /* isShared= */ false));
+    return openAccount(pool, partCount, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #openAccount(MemoryPool, int)}, with a limit of at most {@code maxBytes}. */
+  public MemoryAccount openAccount(MemoryPool pool, int partCount, long maxBytes) {
+    return addAccount(pool, new MemoryAccount(this, partCount, maxBytes, /* isShared= */ false));
   }
 
   /** Opens all of {@code pool}, for any number of threads. */
   public MemoryAccount openSharedAccount(MemoryPool pool) {
-    return addAccount(pool, new MemoryAccount(this, 1, /* isShared= */ true));
+    return openSharedAccount(pool, 1);
+  }
+
+  public MemoryAccount openSharedAccount(MemoryPool pool, int partCount) {
+    return addAccount(
+        pool, new MemoryAccount(this, partCount, Long.MAX_VALUE, /* isShared= */ true));
   }
 
   public synchronized long getUsedBytes(MemoryPool pool) {
-    return accounts.get(pool).stream().mapToLong(MemoryAccount::getUsedBytes).sum();
+    long usedBytes = 0;
+    for (MemoryAccount account : accounts.get(pool)) {
+      usedBytes += account.getUsedBytes();
+    }
+    return usedBytes;
   }
 
   public synchronized long getLimitBytes(MemoryPool pool) {
     return accounts.get(pool).stream().mapToLong(MemoryAccount::getLimitBytes).sum();
   }
 
-  synchronized void updateLimits() {
+  /** Recomputes the limits from the current usage. */
+  public synchronized void updateLimits() {
     long unreservedBytes = totalBytes;
     for (MemoryPool pool : MemoryPool.values()) {
       unreservedBytes -= pool.getReservedBytes(totalBytes);
     }
     for (MemoryPool pool : MemoryPool.values()) {
       long reservedBytes = pool.getReservedBytes(totalBytes);
-      long limitBytes = Math.min(pool.getMaxBytes(totalBytes), reservedBytes + unreservedBytes);
+      long limitBytes =
+          Math.min(
+              pool.getMaxBytes(totalBytes),
+              pool.isOnHeap() ? reservedBytes + unreservedBytes : totalBytes);
       for (MemoryAccount account : accounts.get(pool)) {
-        account.limitBytes = Math.max(pool.getMinAccountBytes(), limitBytes / account.partCount);
+        account.limitBytes =
+            Math.min(
+                account.maxBytes,
+                Math.max(pool.getMinAccountBytes(), limitBytes / account.partCount));
       }
-      unreservedBytes -= Math.min(unreservedBytes, Math.max(0, getUsedBytes(pool) - reservedBytes));
+      if (pool.isOnHeap()) {
+        unreservedBytes -=
+            Math.min(unreservedBytes, Math.max(0, getUsedBytes(pool) - reservedBytes));
+      }
     }
   }
 

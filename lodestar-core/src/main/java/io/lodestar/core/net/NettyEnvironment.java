@@ -1,6 +1,7 @@
 package io.lodestar.core.net;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
@@ -58,6 +59,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
   /** Returns an environment that logs uncaught exceptions, since it does not own the process. */
   public static NettyEnvironment forClient(TransportConfig config) {
     return new NettyEnvironment(config, (reason, cause) -> LOG.error(reason, cause));
+  }
+
+  /** Makes the client connections that are accepted from now on draw on {@code budget}. */
+  public void setMemoryBudget(MemoryBudget budget) {
+    network.setMemoryBudget(budget);
   }
 
   /** From now on, refuses connections from and to the nodes of any other cluster. */

@@ -1,5 +1,6 @@
 package io.lodestar.core.net;
 
+import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.net.IdentityLoader.Identity;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
@@ -55,7 +56,8 @@ final class NettyNetwork implements Network {
   private final @Nullable IdentityLoader identityLoader;
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
-  private final ClientMemory clientMemory = new ClientMemory(Runtime.getRuntime().maxMemory());
+  private volatile ClientMemory clientMemory =
+      new ClientMemory(new MemoryBudget(Runtime.getRuntime().maxMemory() / 2));
   private volatile @Nullable UUID clusterId;
   private volatile boolean node;
   private volatile boolean pinning;
@@ -123,6 +125,10 @@ final class NettyNetwork implements Network {
   void setClusterId(UUID newClusterId) {
     clusterId = newClusterId;
     node = true;
+  }
+
+  void setMemoryBudget(MemoryBudget budget) {
+    clientMemory = new ClientMemory(budget);
   }
 
   void pinFirstCluster() {

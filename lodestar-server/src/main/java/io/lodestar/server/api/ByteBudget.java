@@ -1,6 +1,7 @@
 package io.lodestar.server.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.server.http.HttpException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -10,13 +11,18 @@ final class ByteBudget {
   /** The limit on connections bounds these, so a small request never waits for a large one. */
   private static final int FREE_BYTES_PER_REQUEST = 4 << 10;
 
+  /** Converting between JSON and rows takes up to about eight times their size. */
+  private static final int HEAP_BYTES_PER_BYTE = 8;
+
+  private final MemoryAccount memory;
   private final String description;
   private final int totalBytes;
   private final Semaphore availableBytes;
 
-  ByteBudget(String description, int totalBytes) {
+  ByteBudget(String description, MemoryAccount memory) {
+    this.memory = memory;
     this.description = description;
-    this.totalBytes = totalBytes;
+    totalBytes = Math.toIntExact(memory.getLimitBytes() / HEAP_BYTES_PER_BYTE);
     availableBytes = new Semaphore(totalBytes);
   }
 
@@ -36,6 +42,7 @@ final class ByteBudget {
         throw new HttpException(
             503, "the node is at its limit of " + totalBytes + " bytes of " + description);
       }
+      memory.acquire((long) HEAP_BYTES_PER_BYTE * (neededBytes - heldBytes));
       heldBytes = neededBytes;
     }
 

@@ -11,6 +11,8 @@ import io.lodestar.client.Table;
 import io.lodestar.client.WriteCallback;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowReader;
@@ -40,16 +42,13 @@ final class RowRoutes {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
   private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Converting between JSON and rows takes up to about eight times their size. */
-  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 128;
-
   private final ByteBudget bodyBudget;
   private final ByteBudget resultBudget;
 
-  RowRoutes(long heapBytes) {
-    long budgetBytes = heapBytes / HEAP_BYTES_PER_BUDGET_BYTE;
-    bodyBudget = new ByteBudget("request bodies", Math.clamp(budgetBytes, MAX_BODY_BYTES, 1 << 30));
-    resultBudget = new ByteBudget("results", Math.clamp(budgetBytes, MAX_RESULT_BYTES, 1 << 30));
+  RowRoutes(MemoryBudget memory) {
+    bodyBudget =
+        new ByteBudget("request bodies", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
+    resultBudget = new ByteBudget("results", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
   }
 
   void write(HttpCall call, Table table) throws IOException {

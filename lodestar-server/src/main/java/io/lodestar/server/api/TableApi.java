@@ -39,8 +39,8 @@ public final class TableApi {
   private TableApi(NodeContext node, Supplier<Lodestar> client) {
     this.node = node;
     long heapBytes = node.config().getMachine().heapBytes();
-    rows = new RowRoutes(heapBytes);
     queries = new QueryRoutes(heapBytes, node.memory());
+    rows = new RowRoutes(node.memory());
     this.client = client;
   }
 

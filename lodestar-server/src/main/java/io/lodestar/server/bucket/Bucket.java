@@ -215,6 +215,14 @@ public final class Bucket implements StateMachine, Changelog {
     return isPinned;
   }
 
+  public int getSessionCount() {
+    return state.getSessions().getSessions().size();
+  }
+
+  public long estimateLogIndexBytes() {
+    return hotLog.estimateIndexBytes();
+  }
+
   public HistoryLagMeter getLagMeter() {
     return lagMeter;
   }
@@ -434,6 +442,11 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public long getTieredOffset() {
     return hotLog.getTieredOffset();
+  }
+
+  @Override
+  public int getMaxEntryBytes() {
+    return replica.getMaxEntryBytes();
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.storage.index.ShardIndex;
+import java.util.function.IntSupplier;
 
 /**
  * What the buckets of one shard share.
  *
  * @param listener receives the events of every bucket
+ * @param maxSessionCount the sessions for which a bucket has memory now
  * @param sessionTimeoutMicros how long a session may be idle before the leader expires it
  */
 public record BucketContext(
@@ -18,6 +20,7 @@ public record BucketContext(
     IndexRecovery indexRecovery,
     HistoryFence historyFence,
     EvaluationMemory evaluationMemory,
+    IntSupplier maxSessionCount,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

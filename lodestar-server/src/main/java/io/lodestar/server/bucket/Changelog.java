@@ -73,6 +73,9 @@ public interface Changelog {
   /** Returns the bytes that this replica has proposed as the leader, and not yet applied. */
   long getBacklogBytes();
 
+  /** Returns how far {@link #readChanges} can exceed its limit, since it reads whole entries. */
+  int getMaxEntryBytes();
+
   /** Allows the deletion of the log below {@code offset}, once its commit marker is durable. */
   void advanceTieredOffset(long offset);
 

@@ -135,8 +135,10 @@ final class EntryBuilder {
     checksum = Entries.getChecksum(payload);
     baseOffset += changeCount;
     changeCount = 0;
-    changes.clear();
-    records.clear();
+    // A busy bucket keeps its buffers, but not those of one large entry.
+    int maxCapacity = Math.clamp(4L * payload.length, MAX_RETAINED_CAPACITY, 512 << 10);
+    changes.clearAndTrim(maxCapacity);
+    records.clearAndTrim(maxCapacity);
     return payload;
   }
 

@@ -16,6 +16,12 @@ final class HotLog {
   private static final int SEARCH_READ_BYTES = 256 << 10;
   private static final int MAX_RESUME_INDEX_COUNT = 4;
 
+  /** A slot of the WAL's ring of entries, which is about two thirds full. */
+  private static final int MEMORY_BYTES_PER_ENTRY = 32;
+
+  /** A sample, and its part of the stored state. */
+  private static final int MEMORY_BYTES_PER_SAMPLE = 96;
+
   private final int bucket;
   private final Replica replica;
   private final LogState state;
@@ -37,6 +43,11 @@ final class HotLog {
 
   HotLogIndex getIndex() {
     return index;
+  }
+
+  long estimateIndexBytes() {
+    return MEMORY_BYTES_PER_ENTRY * (replica.getLastIndex() - replica.getLogStartIndex())
+        + (long) MEMORY_BYTES_PER_SAMPLE * index.getSampleCount();
   }
 
   long getStartOffset() {

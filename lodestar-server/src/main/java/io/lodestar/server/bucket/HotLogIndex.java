@@ -21,6 +21,10 @@ final class HotLogIndex {
     samples.add(start);
   }
 
+  int getSampleCount() {
+    return samples.size();
+  }
+
   LogPosition getStart() {
     return samples.getFirst();
   }

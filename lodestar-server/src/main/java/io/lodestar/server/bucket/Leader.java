@@ -131,7 +131,7 @@ final class Leader {
     entry = new EntryBuilder(state.getPosition());
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay);
-    sessions = new SessionOverlay(state.getSessions());
+    sessions = new SessionOverlay(state.getSessions(), context.maxSessionCount());
     loader =
         new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::drainQueue);
     evaluator = new Evaluator(table.schema(), overlay, loader, entry);

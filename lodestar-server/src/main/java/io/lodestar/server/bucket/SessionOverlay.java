@@ -9,6 +9,7 @@ import io.lodestar.core.schema.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +34,15 @@ final class SessionOverlay {
   }
 
   private final SessionTable table;
+  private final IntSupplier maxSessionCount;
   private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet expiringIds = new LongOpenHashSet();
   private boolean mayLackSessions;
   private long loggedCommitIndex;
 
-  SessionOverlay(SessionTable table) {
+  SessionOverlay(SessionTable table, IntSupplier maxSessionCount) {
+    this.maxSessionCount = maxSessionCount;
     this.table = table;
     mayLackSessions = table.mayLackSessions();
   }
@@ -59,7 +62,8 @@ final class SessionOverlay {
           || run.sessionStamp() > getNewStamp(nowMicros) + maxLeadMicros) {
         return Refusal.SESSION_EXPIRED;
       }
-      if (table.getSessions().size() + activeSessions.size() >= MAX_SESSION_COUNT) {
+      if (table.getSessions().size() + activeSessions.size()
+          >= Math.min(MAX_SESSION_COUNT, maxSessionCount.getAsInt())) {
         return Refusal.OVERLOADED;
       }
     } else if (run.fingerprint()
@@ -89,7 +93,7 @@ final class SessionOverlay {
       default ->
           "the bucket has "
               + MAX_SESSION_COUNT
-              + " sessions, or the session has "
+              + " sessions or its share of memory.budget, or the session has "
               + Limits.MAX_UNCONFIRMED_WRITE_COUNT
               + " unconfirmed writes";
     };

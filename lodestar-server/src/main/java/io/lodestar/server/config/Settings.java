@@ -176,10 +176,15 @@ public final class Settings {
           "The callers whose certificates and tokens are refused.");
 
   public static final Setting<Integer> MAX_CONNECTIONS =
-      define(
+      defineComputed(
           "max-connections",
           ofInteger(1, 1_000_000),
-          String.valueOf(TransportConfig.DEFAULT.maxConnections()),
+          "one per 64KiB of heap, at most " + TransportConfig.DEFAULT.maxConnections(),
+          config ->
+              Math.clamp(
+                  config.getMachine().heapBytes() >> 16,
+                  1,
+                  TransportConfig.DEFAULT.maxConnections()),
           "The limit on client connections. Those of other nodes do not count.");
 
   // Controller
@@ -265,33 +270,20 @@ public final class Settings {
           "lz4",
           "The compression of stream blocks. Choose zstd where readers are limited by the network and not by their CPU.");
 
-  public static final Setting<Long> STREAM_CACHE_SIZE =
-      defineComputed(
-          "stream.cache-size",
-          ofSize("0"),
-          "5% of the heap, at most 1GiB",
-          config -> Math.min(config.getMachine().heapBytes() / 20, 1L << 30),
-          "The node's heap budget for recent changes and the encoded stream blocks of the last minute, from which readers catch up after a stall or a change of leader.");
-
   public static final Setting<Long> INDEX_MEMORY =
       defineComputed(
           "index.memory",
           ofSize("256KiB"),
-          "80% of the heap less 1GiB, from 30% to 55% of the heap",
-          config -> {
-            // Other buffers take up to 1 GiB, and the collector runs constantly without a fifth of
-            // the heap.
-            long percentBytes = config.getMachine().heapBytes() / 100;
-            return Math.clamp(80 * percentBytes - (1 << 30), 30 * percentBytes, 55 * percentBytes);
-          },
-          "The node's heap budget for the index's write buffers, row caches and filters. Each shard gets at least 256KiB.");
+          "what `memory.budget` leaves",
+          config -> Long.MAX_VALUE,
+          "A further limit on the index's write buffers, row caches and filters. Each shard gets at least 256KiB.");
 
   public static final Setting<Boolean> INDEX_DIRECT_IO =
       define(
           "index.direct-io",
           SettingType.BOOLEAN,
           "false",
-          "Whether index files bypass the page cache. Turn it on if the index is many times larger than memory, and then raise `index.memory` and the heap.");
+          "Whether index files bypass the page cache. Turn it on if the index is many times larger than memory, and then raise the heap.");
 
   public static final Setting<Long> REBUILD_RATE =
       define(
@@ -351,14 +343,6 @@ public final class Settings {
           "256MiB",
           "The uncompressed size of a table's changes at which a node writes them before"
               + " `tiering.interval` has passed. At most a 16th of `wal.max-size` is used.");
-
-  public static final Setting<Long> TIERING_BUFFER_SIZE =
-      defineComputed(
-          "tiering.buffer-size",
-          ofSize("0"),
-          "8% of the heap, at most 512MiB",
-          config -> Math.min(config.getMachine().heapBytes() * 8 / 100, 512L << 20),
-          "The node's heap budget for changes that wait for their file, most of them compressed. Those that do not fit are read back from the WAL, which takes more CPU time.");
 
   public static final Setting<Integer> TIERING_THREADS =
       defineComputed(

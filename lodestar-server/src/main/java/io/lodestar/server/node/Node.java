@@ -62,6 +62,7 @@ public final class Node {
   private final NodeListener listener;
   private final EventLoop loop;
   private final Executor storeExecutor;
+  private final MemoryBudget memory;
   private final NodeStore store;
   private final MemberRegistry registry;
   private final RpcServer rpcServer;
@@ -79,6 +80,7 @@ public final class Node {
     this.config = config;
     this.resources = resources;
     this.listener = listener;
+    memory = new MemoryBudget(config.get(Settings.MEMORY_BUDGET));
     Environment environment = resources.environment();
     loop = environment.newEventLoop("control");
     storeExecutor = environment.newBlockingExecutor("metadata", 1);
@@ -144,6 +146,10 @@ public final class Node {
 
   public Optional<HistoryService> findHistory() {
     return Optional.ofNullable(member).map(started -> started.getServices().getHistory());
+  }
+
+  MemoryBudget getMemory() {
+    return memory;
   }
 
   /** Adds the HTTP handlers of a node that has started. */
@@ -271,7 +277,7 @@ public final class Node {
             self,
             config,
             resources.environment(),
-            new MemoryBudget(config.get(Settings.MEMORY_BUDGET)),
+            memory,
             resources.diskScheduler(),
             loop,
             new ClusterClock(loop),

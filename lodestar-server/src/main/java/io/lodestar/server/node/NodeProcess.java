@@ -57,6 +57,7 @@ final class NodeProcess implements NodeListener {
             config,
             new NodeResources(prioritized, diskScheduler, Witness::openDefault, blobs),
             this);
+    environment.setMemoryBudget(node.getMemory());
   }
 
   /** Starts the node, and returns the reason why it cannot go on. */

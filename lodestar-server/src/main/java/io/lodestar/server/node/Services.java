@@ -41,7 +41,7 @@ final class Services {
             node.environment(),
             node.self(),
             bandwidthScheduler,
-            node.config().get(Settings.STREAM_CACHE_SIZE),
+            node.memory(),
             node.config().get(Settings.STREAM_COMPRESSION));
     history = new HistoryService(node, resources.blobs());
     controller.addModule(history.getControllerModule());

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
@@ -8,6 +9,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.replication.ReplicationMemory;
 import io.lodestar.server.replication.ReplicationOptions;
 import io.lodestar.server.replication.ShardIdentity;
 import io.lodestar.server.shard.ShardOptions;
@@ -26,7 +28,8 @@ final class StorageOpener {
   private static final int CONTROLLER_SEGMENT_BYTES = 1 << 20;
   private static final long CONTROLLER_WAL_MAX_BYTES = 1L << 40;
   private static final long CONTROLLER_CACHE_BYTES = 8 << 20;
-  private static final long MAX_WAL_CACHE_BYTES = 64 << 20;
+
+  private static final long CONTROLLER_ENTRY_BYTES = 64 << 20;
   private static final long MIN_SHARD_WAL_BYTES = 64 << 10;
   private static final long MAX_SEGMENT_BYTES = 1 << 30;
 
@@ -56,7 +59,11 @@ final class StorageOpener {
         new IndexFactory(
             resources.environment(),
             resources.diskScheduler(),
-            new IndexOptions(indexBytes, config.get(Settings.INDEX_DIRECT_IO)));
+            new IndexOptions(
+                node.memory(),
+                node.self().shardCount(),
+                indexBytes,
+                config.get(Settings.INDEX_DIRECT_IO)));
   }
 
   /** Completes on the control loop. */
@@ -65,7 +72,11 @@ final class StorageOpener {
     var walConfig =
         new WalConfig(
             directory, CONTROLLER_SEGMENT_BYTES, CONTROLLER_WAL_MAX_BYTES, CONTROLLER_CACHE_BYTES);
-    return openLog(node.controlLoop(), Network.CONTROL_ENDPOINT, walConfig);
+    return openLog(
+        node.controlLoop(),
+        Network.CONTROL_ENDPOINT,
+        walConfig,
+        ReplicationMemory.withFixedLimit(CONTROLLER_ENTRY_BYTES));
   }
 
   /** Starts the loop of a shard, and completes on it. */
@@ -85,20 +96,24 @@ final class StorageOpener {
             directory.resolve("wal"),
             (int) Math.min(MAX_SEGMENT_BYTES, config.get(Settings.WAL_SEGMENT_SIZE)),
             options.maxWalBytes(),
-            Math.min(MAX_WAL_CACHE_BYTES, config.getMachine().heapBytes() / 16 / shardCount));
+            node.memory().openAccount(MemoryPool.WAL_CACHE, shardCount));
 
     return Futures.callBlocking(
             executor, loop, () -> indexFactory.open(loop, directory.resolve("index")))
         .thenComposeAsync(
             index ->
-                openLog(loop, shardIndex, walConfig)
+                openLog(
+                        loop,
+                        shardIndex,
+                        walConfig,
+                        ReplicationMemory.ofShard(node.memory(), shardCount))
                     .thenApply(log -> new ShardStorage(loop, shardIndex, log, index, options)),
             loop);
   }
 
   /** Called on {@code loop}. */
   private CompletableFuture<ReplicatedLog> openLog(
-      EventLoop loop, int endpoint, WalConfig walConfig) {
+      EventLoop loop, int endpoint, WalConfig walConfig, ReplicationMemory memory) {
     Environment environment = resources.environment();
     long startId = loop.getRandom().nextLong();
     var identity = new ShardIdentity(node.metadata().get().clusterId(), node.self(), endpoint);
@@ -126,7 +141,8 @@ final class StorageOpener {
                         wal,
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
-                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE))),
+                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE)),
+                        memory),
                     startId));
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.raft.Entry;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.storage.wal.GroupLog;
@@ -25,11 +26,14 @@ final class EntryApplier {
 
   private final RaftReplica raft;
   private final GroupLog log;
+  private final MemoryGate reads;
   private final Runnable onEntriesLoaded;
   private final ArrayDeque<WalEntry> loadedEntries = new ArrayDeque<>();
+  private long loadedBytes;
   private boolean loading;
 
-  EntryApplier(RaftReplica raft, GroupLog log, Runnable onEntriesLoaded) {
+  EntryApplier(RaftReplica raft, GroupLog log, MemoryGate reads, Runnable onEntriesLoaded) {
+    this.reads = reads;
     this.raft = raft;
     this.log = log;
     this.onEntriesLoaded = onEntriesLoaded;
@@ -45,7 +49,7 @@ final class EntryApplier {
       long index = raft.getAppliedIndex() + 1;
       byte[] payload = findPayload(index);
       if (payload == null) {
-        loadEntries(index);
+        loadEntries(index, canApply);
         break;
       }
       raft.onApplied(index);
@@ -54,7 +58,22 @@ final class EntryApplier {
       }
       byteCount += payload.length + ENTRY_OVERHEAD_BYTES;
     }
+    // Entries that cannot be applied now must not keep other replicas from reading theirs.
+    discardLoadedEntries();
     return false;
+  }
+
+  boolean hasLoadedEntries() {
+    return loadedBytes > 0;
+  }
+
+  void discardLoadedEntries() {
+    if (loadedBytes > 0) {
+      long byteCount = loadedBytes;
+      loadedBytes = 0;
+      loadedEntries.clear();
+      reads.release(byteCount);
+    }
   }
 
   private byte @Nullable [] findPayload(long index) {
@@ -68,20 +87,29 @@ final class EntryApplier {
     return log.getCachedPayload(index);
   }
 
-  private void loadEntries(long fromIndex) {
+  private void loadEntries(long fromIndex, BooleanSupplier canApply) {
     if (loading) {
       return;
     }
     loading = true;
-    log.readEntriesForCatchUp(
-        fromIndex,
-        raft.getApplicableIndex(),
-        READ_BYTES,
-        entries -> {
-          loading = false;
-          loadedEntries.clear();
-          loadedEntries.addAll(entries);
-          onEntriesLoaded.run();
-        });
+    long toIndex = raft.getApplicableIndex();
+    long byteCount = log.countReadBytes(fromIndex, toIndex, READ_BYTES);
+    reads.submit(
+        byteCount,
+        () ->
+            log.readEntriesForCatchUp(
+                fromIndex,
+                canApply.getAsBoolean() ? toIndex : fromIndex - 1,
+                READ_BYTES,
+                entries -> {
+                  loading = false;
+                  discardLoadedEntries();
+                  loadedEntries.addAll(entries);
+                  loadedBytes = byteCount;
+                  if (entries.isEmpty() || !canApply.getAsBoolean()) {
+                    discardLoadedEntries();
+                  }
+                  onEntriesLoaded.run();
+                }));
   }
 }

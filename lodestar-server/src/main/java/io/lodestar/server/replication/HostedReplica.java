@@ -65,13 +65,13 @@ final class HostedReplica implements Replica {
       RaftReplicaHost host, GroupLog log, Placement placement, ReplicationOptions options) {
     this.host = host;
     this.log = log;
-    raftLog = new WalRaftLog(log, this::wake);
+    raftLog = new WalRaftLog(log, host.getMemory().sendReads(), this::wake);
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
         new RaftReplica(
             host.getNodeId(), log.getGroupId(), placement, options.raft(), raftLog, context);
     lease = new Lease(options.leaseMode(), host.getLoop(), raft, this::wake);
-    applier = new EntryApplier(raft, log, this::wake);
+    applier = new EntryApplier(raft, log, host.getMemory().applyReads(), this::wake);
   }
 
   void start(StateMachine newStateMachine) {
@@ -174,6 +174,7 @@ final class HostedReplica implements Replica {
     endLeadership();
     context.announceLeadership(List.of(), 0);
     raft.stop();
+    applier.discardLoadedEntries();
     host.getLoop().execute(this::deliverReads);
   }
 
@@ -212,6 +213,11 @@ final class HostedReplica implements Replica {
   @Override
   public void requestSeal() {
     host.scheduleSeal(this);
+  }
+
+  @Override
+  public int getMaxEntryBytes() {
+    return log.getMaxEntryBytes();
   }
 
   @Override
@@ -382,7 +388,8 @@ final class HostedReplica implements Replica {
 
   private void requestApplying() {
     long entryCount = countUnappliedEntries();
-    if (entryCount > (raft.isLeader() ? 0 : MAX_DELAYED_ENTRY_COUNT)) {
+    if (entryCount > (raft.isLeader() ? 0 : MAX_DELAYED_ENTRY_COUNT)
+        || applier.hasLoadedEntries()) {
       host.scheduleApplying(this);
     } else if (entryCount > 0) {
       host.delayApplying(this);

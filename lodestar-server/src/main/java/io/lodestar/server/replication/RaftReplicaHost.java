@@ -2,6 +2,8 @@ package io.lodestar.server.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
@@ -43,6 +45,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final Wal wal;
   private final int nodeId;
   private final ReplicationOptions options;
+  private final ReplicationMemory memory;
   private final StoredGroups storedGroups;
   private final Peers peers;
   private final DiskMonitor disk;
@@ -83,7 +86,9 @@ public final class RaftReplicaHost implements ReplicaHost {
       Wal wal,
       ShardIdentity identity,
       IntFunction<@Nullable NodeInfo> directory,
-      ReplicationOptions options) {
+      ReplicationOptions options,
+      ReplicationMemory memory) {
+    this.memory = memory;
     this.loop = loop;
     this.wal = wal;
     this.options = options;
@@ -214,6 +219,10 @@ public final class RaftReplicaHost implements ReplicaHost {
     return peers;
   }
 
+  ReplicationMemory getMemory() {
+    return memory;
+  }
+
   DiskMonitor getDisk() {
     return disk;
   }
@@ -315,6 +324,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   private void completeSync() {
     syncing = false;
+    updateUnsyncedMemory();
     disk.onSyncCompleted(wal.getLastSyncNanos());
     currentSyncQueue.drain(
         replica -> {
@@ -349,6 +359,13 @@ public final class RaftReplicaHost implements ReplicaHost {
     }
   }
 
+  @CanIgnoreReturnValue
+  private MemoryAccount updateUnsyncedMemory() {
+    MemoryAccount account = memory.unsyncedEntries();
+    account.acquire(wal.getUnsyncedBytes() - account.getUsedBytes());
+    return account;
+  }
+
   private void closeReplica(long groupId) {
     HostedReplica replica = replicas.remove(groupId);
     if (replica != null) {
@@ -381,7 +398,7 @@ public final class RaftReplicaHost implements ReplicaHost {
       // The leader sends a dropped append again, so a slow disk needs no unbounded buffer.
       if (message instanceof Append append
           && !append.entries().isEmpty()
-          && wal.getUnsyncedBytes() > options.maxUnsyncedBytes()) {
+          && updateUnsyncedMemory().isFull()) {
         return;
       }
       replica.getRaft().receive(senderId, message);

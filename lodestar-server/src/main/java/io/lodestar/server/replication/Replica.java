@@ -39,6 +39,9 @@ public interface Replica {
   /** Returns the bytes that this leader has proposed and not yet applied, for backpressure. */
   long getBacklogBytes();
 
+  /** Returns an upper bound on the length of the entries in the log. */
+  int getMaxEntryBytes();
+
   /**
    * Proves with a majority, after this call, that this replica leads (ReadIndex), and waits until
    * everything that was committed before this call is applied. A replica that has been elected but

@@ -15,7 +15,6 @@ import io.lodestar.raft.RaftOptions;
  *     flushes at once.
  * @param confirmationIntervalNanos the same for rounds that confirm leadership for reads
  * @param stallTicks how long a sync may take before the shard gives up its leaderships
- * @param maxUnsyncedBytes the unsynced WAL bytes above which followers drop appends
  */
 public record ReplicationOptions(
     long tickNanos,
@@ -23,19 +22,11 @@ public record ReplicationOptions(
     long flushIntervalNanos,
     long confirmationIntervalNanos,
     int stallTicks,
-    long maxUnsyncedBytes,
     LeaseMode leaseMode,
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(
-          50_000_000,
-          8_000_000,
-          1_000_000,
-          500_000,
-          30,
-          64 << 20,
-          LeaseMode.OFF,
-          RaftOptions.DEFAULT);
+          50_000_000, 8_000_000, 1_000_000, 500_000, 30, LeaseMode.OFF, RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);
@@ -49,7 +40,6 @@ public record ReplicationOptions(
         flushIntervalNanos,
         confirmationIntervalNanos,
         stallTicks,
-        maxUnsyncedBytes,
         newLeaseMode,
         raft);
   }

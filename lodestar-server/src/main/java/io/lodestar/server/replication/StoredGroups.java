@@ -1,5 +1,7 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
 import io.lodestar.raft.LogPosition;
@@ -51,7 +53,7 @@ final class StoredGroups {
       return;
     }
     if (StoredState.decodeTombstone(log.getHardState()) == null) {
-      var raftLog = new WalRaftLog(log, () -> {});
+      var raftLog = new WalRaftLog(log, new MemoryGate(MemoryAccount.withFixedLimit(0)), () -> {});
       List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
       configurations.addFirst(raftLog.getStart().configuration());
       Configuration latest = configurations.removeLast();

@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Entry;
 import io.lodestar.raft.HardState;
@@ -8,15 +9,18 @@ import io.lodestar.raft.RaftLog;
 import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.WalEntry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RaftLog} in a group's part of the shared WAL. */
 final class WalRaftLog implements RaftLog {
   private final GroupLog log;
+  private final MemoryGate reads;
   private final Runnable onEntriesLoaded;
 
-  WalRaftLog(GroupLog log, Runnable onEntriesLoaded) {
+  WalRaftLog(GroupLog log, MemoryGate reads, Runnable onEntriesLoaded) {
+    this.reads = reads;
     this.log = log;
     this.onEntriesLoaded = onEntriesLoaded;
   }
@@ -66,15 +70,23 @@ final class WalRaftLog implements RaftLog {
   }
 
   @Override
-  public void loadEntries(long fromIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    log.readEntriesForCatchUp(
-        fromIndex,
-        log.getLastIndex(),
-        maxBytes,
-        entries -> {
-          callback.accept(entries.stream().map(WalRaftLog::convertEntry).toList());
-          onEntriesLoaded.run();
-        });
+  public void loadEntries(
+      long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+    long lastIndex = log.getLastIndex();
+    long byteCount = log.countReadBytes(fromIndex, lastIndex, maxBytes);
+    reads.submit(
+        byteCount,
+        () ->
+            // An empty range reads nothing, and calls back in a later task like any other.
+            log.readEntriesForCatchUp(
+                fromIndex,
+                isNeeded.getAsBoolean() ? lastIndex : fromIndex - 1,
+                maxBytes,
+                entries -> {
+                  callback.accept(entries.stream().map(WalRaftLog::convertEntry).toList());
+                  onEntriesLoaded.run();
+                  reads.release(byteCount);
+                }));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRun;
@@ -27,6 +28,7 @@ final class ClientEndpoint implements Responder {
       EventLoop loop,
       ReplicaHost host,
       Connection connection,
+      MemoryAccount responseMemory,
       CreditPool writePool,
       CreditPool lookupPool,
       WriteScheduler scheduler,
@@ -35,7 +37,8 @@ final class ClientEndpoint implements Responder {
     this.lookupPool = lookupPool;
     this.scheduler = scheduler;
     caller = connection.getCaller();
-    responses = new ResponseBuffer(loop, host, connection, this::writeAnnouncements);
+    responses =
+        new ResponseBuffer(loop, host, connection, responseMemory, this::writeAnnouncements);
     writeCredit = writePool.openAccount(responses::requestFlush);
     lookupCredit = lookupPool.openAccount(responses::requestFlush);
     writes = scheduler.openSource(runs -> evaluator.accept(this, runs));

@@ -2,6 +2,7 @@ package io.lodestar.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.index.ShardIndex;
@@ -22,13 +23,20 @@ final class LogRetention {
   private final Wal wal;
   private final ShardIndex index;
   private final Collection<Bucket> buckets;
+  private final MemoryAccount logIndexes;
   private final ShardOptions options;
   private final ArrayDeque<Bucket> pendingBuckets = new ArrayDeque<>();
   private EventLoop.Timer timer;
   private boolean closed;
 
   LogRetention(
-      EventLoop loop, Wal wal, ShardIndex index, Collection<Bucket> buckets, ShardOptions options) {
+      EventLoop loop,
+      Wal wal,
+      ShardIndex index,
+      Collection<Bucket> buckets,
+      MemoryAccount logIndexes,
+      ShardOptions options) {
+    this.logIndexes = logIndexes;
     this.loop = loop;
     this.wal = wal;
     this.index = index;
@@ -76,11 +84,22 @@ final class LogRetention {
   }
 
   private long getRetainedBytes() {
-    return isShortOfSpace() ? 0 : Math.min(options.retainedBytes(), options.maxWalBytes() / 2);
+    // With small entries, the memory that locates them runs out before the disk space does.
+    double indexableBytes =
+        (double) wal.getSizeBytes()
+            * (double) logIndexes.getLimitBytes()
+            / (double) (logIndexes.getUsedBytes() + 1);
+    return isShortOfSpace()
+        ? 0
+        : Math.min(
+            options.retainedBytes(),
+            Math.min(options.maxWalBytes() / 2, (long) (indexableBytes / 4)));
   }
 
   /** Neither retention nor a slow follower may be the reason that writes are refused. */
   private boolean isShortOfSpace() {
-    return wal.getSpacePressure() != SpacePressure.NONE || index.isFlushFailing();
+    return wal.getSpacePressure() != SpacePressure.NONE
+        || index.isFlushFailing()
+        || logIndexes.getUsedBytes() > logIndexes.getLimitBytes() / 4 * 3;
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.CreditRequest;
@@ -43,16 +44,21 @@ final class RequestDispatcher {
   private final CreditPool writeCredit;
   private final CreditPool lookupCredit;
   private final WriteScheduler scheduler;
+  private final MemoryAccount responseMemory;
+  private final MemoryCensus census;
   private long overloadRefusalCount;
 
   RequestDispatcher(
       EventLoop loop,
       MemoryBudget memory,
       int shardCount,
+      MemoryCensus census,
       LongFunction<@Nullable Bucket> buckets,
       Wal wal,
       ReplicaHost host) {
     this.loop = loop;
+    this.census = census;
+    responseMemory = memory.openAccount(MemoryPool.RESPONSE_BUFFERS, shardCount);
     writeCredit =
         new CreditPool(loop, RequestKind.WRITE, memory.openAccount(MemoryPool.WRITES, shardCount));
     lookupCredit =
@@ -74,7 +80,14 @@ final class RequestDispatcher {
 
   ClientEndpoint openEndpoint(Connection connection) {
     return new ClientEndpoint(
-        loop, host, connection, writeCredit, lookupCredit, scheduler, this::submitRuns);
+        loop,
+        host,
+        connection,
+        responseMemory,
+        writeCredit,
+        lookupCredit,
+        scheduler,
+        this::submitRuns);
   }
 
   void dispatchWrites(ClientEndpoint client, byte[] frame) {
@@ -135,6 +148,13 @@ final class RequestDispatcher {
             Refusal.OVERLOADED,
             0,
             "the write-ahead log has reached wal.max-size, or its disk is full");
+      } else if (census.getLogIndexes().isFull() && bucket.isLeader()) {
+        overloadRefusalCount++;
+        client.refuseRun(
+            run,
+            Refusal.OVERLOADED,
+            0,
+            "the write-ahead log has more entries than memory.budget can index");
       } else {
         bucket.submitWrites(client, run);
       }

@@ -1,6 +1,7 @@
 package io.lodestar.server.shard;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.EventLoop;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  */
 final class ResponseBuffer {
   private static final int TARGET_FRAME_BYTES = 128 << 10;
+  private static final int MIN_RETAINED_CAPACITY = 1 << 10;
   private static final int MAX_RETAINED_CAPACITY = 32 << 10;
 
   private static final long MAX_RESULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -28,12 +30,14 @@ final class ResponseBuffer {
 
   private final EventLoop loop;
   private final ReplicaHost host;
+  private final MemoryAccount memory;
   private final Connection connection;
   private final Consumer<ByteWriter> trailerWriter;
   private final ByteWriter frame = new ByteWriter();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Runnable flushTask = this::runScheduledFlush;
   private final Runnable resultFlushTask = this::flushResults;
+  private int retainedBytes;
   private long lastSendNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
@@ -42,9 +46,14 @@ final class ResponseBuffer {
 
   /** {@code trailerWriter} may append to each frame just before it is sent. */
   ResponseBuffer(
-      EventLoop loop, ReplicaHost host, Connection connection, Consumer<ByteWriter> trailerWriter) {
+      EventLoop loop,
+      ReplicaHost host,
+      Connection connection,
+      MemoryAccount memory,
+      Consumer<ByteWriter> trailerWriter) {
     this.trailerWriter = trailerWriter;
     this.host = host;
+    this.memory = memory;
     this.loop = loop;
     this.connection = connection;
     lastSendNanos = loop.getNanoTime() - MAX_RESULT_INTERVAL_NANOS;
@@ -90,6 +99,7 @@ final class ResponseBuffer {
 
   void onClose() {
     closed = true;
+    trimFrame();
     onWritable();
   }
 
@@ -114,6 +124,15 @@ final class ResponseBuffer {
     }
   }
 
+  /** Thousands of connections cannot each keep the buffer of their largest frame. */
+  private void trimFrame() {
+    memory.release(retainedBytes);
+    frame.clearAndTrim(
+        closed ? 0 : memory.isFull() ? MIN_RETAINED_CAPACITY : MAX_RETAINED_CAPACITY);
+    retainedBytes = closed ? 0 : frame.getArray().length;
+    memory.acquire(retainedBytes);
+  }
+
   private void runScheduledFlush() {
     flushScheduled = false;
     flush();
@@ -128,7 +147,7 @@ final class ResponseBuffer {
       connection.send(frame);
       lastSendNanos = loop.getNanoTime();
     }
-    frame.clearAndTrim(MAX_RETAINED_CAPACITY);
+    trimFrame();
     // A client that does not read its responses must not be able to queue more of them.
     if (!readingPaused && isCongested()) {
       readingPaused = true;

@@ -64,6 +64,7 @@ public final class Shard {
   private final BucketContext context;
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
+  private final MemoryCensus census;
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
@@ -93,6 +94,7 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
+    census = new MemoryCensus(loop, index, buckets.values(), memory, self.shardCount());
 
     context =
         new BucketContext(
@@ -103,13 +105,15 @@ public final class Shard {
             indexRecovery,
             historyFence,
             new EvaluationMemory(loop, memory, self.shardCount()),
+            census::getMaxSessionCount,
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            loop, memory, self.shardCount(), this::findUndroppedBucket, wal, host);
-    retention = new LogRetention(loop, wal, index, buckets.values(), options);
+            loop, memory, self.shardCount(), census, this::findUndroppedBucket, wal, host);
+    retention =
+        new LogRetention(loop, wal, index, buckets.values(), census.getLogIndexes(), options);
   }
 
   public EventLoop getLoop() {
@@ -233,6 +237,7 @@ public final class Shard {
   public void close(Runnable onDone) {
     closed = true;
     retention.close();
+    census.close();
     List.copyOf(buckets.values()).forEach(Bucket::close);
     buckets.clear();
     host.close();

@@ -3,6 +3,7 @@ package io.lodestar.server.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class BlockCache {
   private record Key(Channel channel, BucketFeed feed) {}
 
   private final EventLoop loop;
+  private final MemoryAccount memory;
   private final LongSupplier capacityBytes;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Map<Key, RangeIndex> indexes = new HashMap<>();
@@ -49,7 +51,8 @@ final class BlockCache {
   private long nextSequence;
   private long lastPurgeNanos;
 
-  BlockCache(EventLoop loop, LongSupplier capacityBytes) {
+  BlockCache(EventLoop loop, MemoryAccount memory, LongSupplier capacityBytes) {
+    this.memory = memory;
     this.loop = loop;
     this.capacityBytes = capacityBytes;
     lastPurgeNanos = loop.getNanoTime();
@@ -60,6 +63,7 @@ final class BlockCache {
     var entry = new Entry(block, nextSequence++, loop.getNanoTime());
     entries.add(entry);
     byteCount += block.byteCount;
+    memory.acquire(block.byteCount);
     for (int i = 0; i < block.feeds.size(); i++) {
       indexes
           .computeIfAbsent(new Key(channel, block.feeds.get(i)), _ -> new RangeIndex())
@@ -90,6 +94,7 @@ final class BlockCache {
             || nowNanos - entries.getFirst().creationNanos > MAX_AGE_NANOS)) {
       Entry entry = entries.remove();
       byteCount -= entry.getBlock().byteCount;
+      memory.release(entry.getBlock().byteCount);
       entry.block = null;
     }
     if (entries.isEmpty() || nowNanos - lastPurgeNanos > PURGE_INTERVAL_NANOS) {

@@ -1,5 +1,6 @@
 package io.lodestar.server.stream;
 
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.Collection;
 import java.util.List;
@@ -31,9 +32,10 @@ final class CatchUpCache {
   private final BlockCache publishedBlocks;
   private final BlockCache logBlocks;
 
-  CatchUpCache(EventLoop loop, long capacityBytes) {
-    publishedBlocks = new BlockCache(loop, () -> capacityBytes - capacityBytes / 4);
-    logBlocks = new BlockCache(loop, () -> capacityBytes - publishedBlocks.getByteCount());
+  CatchUpCache(EventLoop loop, MemoryAccount memory) {
+    publishedBlocks = new BlockCache(loop, memory, () -> memory.getLimitBytes() / 4 * 3);
+    logBlocks =
+        new BlockCache(loop, memory, () -> memory.getLimitBytes() - publishedBlocks.getByteCount());
   }
 
   BlockCache getPublishedBlocks() {

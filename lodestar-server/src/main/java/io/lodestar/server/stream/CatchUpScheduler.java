@@ -10,6 +10,8 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.core.stream.BlockEncoder;
 import io.lodestar.core.stream.ChangeBlock;
 import io.lodestar.core.stream.Compression;
+import io.lodestar.core.stream.StreamFrames.EventType;
+import io.lodestar.server.bucket.Changelog;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +41,10 @@ final class CatchUpScheduler {
 
   /** Subscribers are at different offsets in each bucket, so few need all of a mixed block. */
   private static final int MIN_OWN_BLOCK_BYTES = 16 << 10;
+
+  /** The result of a bucket that waits for a later read. No offset or node has its value. */
+  private static final ShardTap.ReadResult SKIPPED =
+      new ShardTap.ReadResult(List.of(), EventType.NOT_LEADER, Long.MIN_VALUE);
 
   private final EventLoop loop;
   private final Executor encodingExecutor;
@@ -84,6 +91,9 @@ final class CatchUpScheduler {
     private final ShardTap.ReadResult[] results;
     private final AtomicInteger pendingCount;
 
+    /** A bucket yields at least one entry, so with large rows only a few buckets get a turn. */
+    private final AtomicLong remainingEntryBytes = new AtomicLong(BYTES_PER_READ);
+
     Read(Channel channel, List<Subscriber> cohort) {
       this.channel = channel;
       this.cohort = cohort;
@@ -107,8 +117,15 @@ final class CatchUpScheduler {
         Consumer<ShardTap.ReadResult> callback = result -> addResult(index, result);
         tap.getLoop()
             .execute(
-                () ->
-                    tap.readRange(groupId, ranges.get(index), maxBytes, prefersHistory, callback));
+                () -> {
+                  Changelog changelog = tap.findChangelog(groupId);
+                  int entryBytes = changelog == null ? 0 : changelog.getMaxEntryBytes();
+                  if (entryBytes > maxBytes && remainingEntryBytes.getAndAdd(-entryBytes) <= 0) {
+                    callback.accept(SKIPPED);
+                  } else {
+                    tap.readRange(groupId, ranges.get(index), maxBytes, prefersHistory, callback);
+                  }
+                });
       }
     }
 
@@ -187,6 +204,7 @@ final class CatchUpScheduler {
       for (int i = 0; i < results.length; i++) {
         BucketReader reader = subscriber.findReader(feeds.get(i));
         if (results[i].batches().isEmpty()
+            && results[i].eventValue() != SKIPPED.eventValue()
             && reader != null
             && reader.getNextOffset() == ranges.get(i).startOffset()) {
           reader.release(results[i].eventType(), results[i].eventValue());

@@ -1,6 +1,7 @@
 package io.lodestar.server.stream;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.Epoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -64,16 +65,14 @@ final class RecentChanges {
     }
   }
 
-  private final long capacityBytes;
+  private final MemoryAccount memory;
   private final Long2ObjectOpenHashMap<Tail> tails = new Long2ObjectOpenHashMap<>();
 
   /** The tail of each batch, oldest first. */
   private final ArrayDeque<Tail> evictionOrder = new ArrayDeque<>();
 
-  private long byteCount;
-
-  RecentChanges(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  RecentChanges(MemoryAccount memory) {
+    this.memory = memory;
   }
 
   /** Returns the tail that the changes from {@code nextOffset} on will continue. */
@@ -96,8 +95,8 @@ final class RecentChanges {
     tail.endOffset = batch.getEndOffset();
     tail.tailByteCount += batch.byteCount();
     evictionOrder.add(tail);
-    byteCount += batch.byteCount() + BATCH_OVERHEAD_BYTES;
-    evictBatches(capacityBytes);
+    memory.acquire(batch.byteCount() + BATCH_OVERHEAD_BYTES);
+    evictBatches(memory.getLimitBytes());
   }
 
   void clear() {
@@ -107,11 +106,11 @@ final class RecentChanges {
   }
 
   private synchronized void evictBatches(long maxByteCount) {
-    while (byteCount > maxByteCount) {
+    while (memory.getUsedBytes() > maxByteCount) {
       Tail oldest = evictionOrder.remove();
       int batchBytes = oldest.batches.remove().byteCount();
       oldest.tailByteCount -= batchBytes;
-      byteCount -= batchBytes + BATCH_OVERHEAD_BYTES;
+      memory.release(batchBytes + BATCH_OVERHEAD_BYTES);
     }
   }
 }

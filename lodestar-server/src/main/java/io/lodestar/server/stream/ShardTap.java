@@ -2,6 +2,7 @@ package io.lodestar.server.stream;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
@@ -44,9 +45,9 @@ final class ShardTap implements ChangelogListener {
   private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
 
-  ShardTap(int nodeId, EventLoop loop, StreamEndpoint endpoint, long recentBytes) {
+  ShardTap(int nodeId, EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     this.nodeId = nodeId;
-    recentChanges = new RecentChanges(recentBytes);
+    recentChanges = new RecentChanges(recentMemory);
     this.loop = loop;
     this.endpoint = endpoint;
   }

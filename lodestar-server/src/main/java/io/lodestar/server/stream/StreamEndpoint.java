@@ -1,5 +1,6 @@
 package io.lodestar.server.stream;
 
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Connection;
@@ -42,11 +43,11 @@ final class StreamEndpoint {
       Executor catchUpExecutor,
       BandwidthScheduler bandwidthScheduler,
       int shardCount,
-      long cacheBytes,
+      MemoryAccount cacheMemory,
       Compression compression) {
     this.loop = loop;
     this.bandwidthScheduler = bandwidthScheduler;
-    cache = new CatchUpCache(loop, cacheBytes);
+    cache = new CatchUpCache(loop, cacheMemory);
     publisher =
         new Publisher(
             loop,

@@ -1,5 +1,7 @@
 package io.lodestar.server.stream;
 
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
@@ -22,18 +24,18 @@ public final class StreamService {
   private final Int2ObjectLinkedOpenHashMap<StreamEndpoint> endpoints =
       new Int2ObjectLinkedOpenHashMap<>();
   private final int nodeId;
-  private final long recentBytesPerShard;
+  private final MemoryBudget memory;
+  private final int shardCount;
 
-  /** {@code cacheBytes} is the node's memory for recent changes and encoded blocks. */
   public StreamService(
       Environment environment,
       NodeInfo node,
       BandwidthScheduler bandwidthScheduler,
-      long cacheBytes,
+      MemoryBudget memory,
       Compression compression) {
     nodeId = node.id();
-    int shardCount = node.shardCount();
-    recentBytesPerShard = cacheBytes / 8 / shardCount;
+    shardCount = node.shardCount();
+    this.memory = memory;
     Executor liveExecutor = environment.newBlockingExecutor("stream-encoder", shardCount);
     int[] endpointIds =
         IntStream.range(0, shardCount).map(StreamFrames::getEndpoint).distinct().toArray();
@@ -46,7 +48,7 @@ public final class StreamService {
               environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
               bandwidthScheduler,
               shardCount,
-              (cacheBytes - cacheBytes / 8) / endpointIds.length,
+              memory.openAccount(MemoryPool.STREAM_CACHE, endpointIds.length),
               compression));
     }
   }
@@ -60,7 +62,9 @@ public final class StreamService {
   /** Returns the listener that the shard must notify. Called on {@code shardLoop}. */
   public ChangelogListener attachShard(int shardIndex, EventLoop shardLoop, RpcServer rpcServer) {
     StreamEndpoint endpoint = endpoints.get(StreamFrames.getEndpoint(shardIndex));
-    var tap = new ShardTap(nodeId, shardLoop, endpoint, recentBytesPerShard);
+    var tap =
+        new ShardTap(
+            nodeId, shardLoop, endpoint, memory.openAccount(MemoryPool.RECENT_CHANGES, shardCount));
     rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(tap::findChangelog));
     endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, tap));
     return tap;

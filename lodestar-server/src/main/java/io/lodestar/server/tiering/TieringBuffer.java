@@ -1,6 +1,7 @@
 package io.lodestar.server.tiering;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.EncodedChanges;
@@ -23,30 +24,29 @@ final class TieringBuffer {
 
   private final EventLoop loop;
   private final PageEncoder encoder;
-  private final long capacityBytes;
+  private final MemoryAccount memory;
   private final int maxPageBytes;
   private final Long2ObjectOpenHashMap<BucketPages> buckets = new Long2ObjectOpenHashMap<>();
-  private long retainedBytes;
 
-  TieringBuffer(EventLoop loop, Executor executor, long capacityBytes, int maxPageBytes) {
+  TieringBuffer(EventLoop loop, Executor executor, MemoryAccount memory, int maxPageBytes) {
     this.loop = loop;
-    this.capacityBytes = capacityBytes;
+    this.memory = memory;
     this.maxPageBytes = maxPageBytes;
     encoder = new PageEncoder(loop, executor, this::acceptEncodedPage);
   }
 
   long getRetainedBytes() {
-    return retainedBytes;
+    return memory.getUsedBytes();
   }
 
   /** Adds the next committed batch, unless the buffer is full. */
   void addBatch(long groupId, int epoch, Schema schema, ChangeBatch batch) {
     long byteCount = Page.getRetainedBytes(batch);
-    if (retainedBytes + byteCount > capacityBytes) {
+    if (memory.getUsedBytes() + byteCount > memory.getLimitBytes()) {
       return;
     }
     ArrayDeque<Page> pages = getPages(groupId, epoch);
-    retainedBytes += byteCount;
+    memory.acquire(byteCount);
     Page last = pages.peekLast();
     if (last != null && !last.isSealed()) {
       boolean isContinued = last.isContinuedBy(batch);
@@ -150,20 +150,20 @@ final class TieringBuffer {
       if (page.isSealed()) {
         rest.seal();
       }
-      retainedBytes += rest.getRetainedBytes();
+      memory.acquire(rest.getRetainedBytes());
       pages.addFirst(rest);
     }
     return new ChangeRun.Batches(taken);
   }
 
   private void acceptEncodedPage(Page page, EncodedChanges changes) {
-    retainedBytes -= page.getRetainedBytes();
+    memory.release(page.getRetainedBytes());
     page.setEncoded(changes);
-    retainedBytes += page.getRetainedBytes();
+    memory.acquire(page.getRetainedBytes());
   }
 
   private void releasePage(Page page) {
-    retainedBytes -= page.getRetainedBytes();
+    memory.release(page.getRetainedBytes());
     page.release();
   }
 }

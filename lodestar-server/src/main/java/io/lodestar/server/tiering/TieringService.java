@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.EventLoop;
@@ -90,7 +91,7 @@ public final class TieringService {
         new TieringBuffer(
             shardLoop,
             encoderExecutor,
-            node.config().get(Settings.TIERING_BUFFER_SIZE) / node.self().shardCount(),
+            node.memory().openAccount(MemoryPool.TIERING_BUFFER, node.self().shardCount()),
             (int) Math.min(ChangeEncoder.MAX_PAGE_BYTES, context.fileBytes() / MIN_PAGES_PER_FILE));
     var shard =
         new ShardTiering(

@@ -65,6 +65,7 @@ class PrefetchTest {
             createStub(IndexRecovery.class),
             createStub(HistoryFence.class),
             new EvaluationMemory(loop, memory, 1),
+            () -> Integer.MAX_VALUE,
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             Long.MAX_VALUE);

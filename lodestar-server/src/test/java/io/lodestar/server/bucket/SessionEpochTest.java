@@ -54,7 +54,7 @@ class SessionEpochTest {
   void lostSessionOfClientWhoseClockIsAheadCannotOpen() {
     apply(sealEpoch(40, false));
     copyState(state.getPosition());
-    var sessions = new SessionOverlay(state.getSessions());
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
     long laterMicros = 3 * NOW_MICROS;
     assertThat(sessions.check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), laterMicros))
         .isEqualTo(Refusal.SESSION_EXPIRED);
@@ -80,7 +80,7 @@ class SessionEpochTest {
     for (int key = 1; key <= SessionOverlay.MAX_SESSION_COUNT; key++) {
       commitKey(key);
     }
-    var sessions = new SessionOverlay(state.getSessions());
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
     assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS))
         .isEqualTo(Refusal.OVERLOADED);
     assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), NOW_MICROS)).isNull();
@@ -99,7 +99,7 @@ class SessionEpochTest {
   }
 
   private void commitKey(long sessionId) {
-    var sessions = new SessionOverlay(state.getSessions());
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(newRun(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
     entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), "");

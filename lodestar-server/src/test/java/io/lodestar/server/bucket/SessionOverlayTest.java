@@ -14,7 +14,8 @@ class SessionOverlayTest {
 
   private final LogState state = new LogState();
   private final EntryBuilder entry = new EntryBuilder(state.getPosition());
-  private final SessionOverlay sessions = new SessionOverlay(state.getSessions());
+  private final SessionOverlay sessions =
+      new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
 
   @Test
   void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {

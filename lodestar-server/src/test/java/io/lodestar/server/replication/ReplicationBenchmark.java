@@ -138,7 +138,8 @@ class ReplicationBenchmark {
               wal,
               new ShardIdentity(new UUID(0, 0), node, 0),
               id -> nodes.get(id - 1),
-              ReplicationOptions.DEFAULT);
+              ReplicationOptions.DEFAULT,
+              ReplicationMemory.withFixedLimit(64 << 20));
       for (int group = 0; group < GROUP_COUNT; group++) {
         List<Integer> voters = List.of(1 + group % 3, 1 + (group + 1) % 3, 1 + (group + 2) % 3);
         opened.openReplica(group, new Placement(1, voters, true), LatencyRecorder::new);

@@ -3,6 +3,7 @@ package io.lodestar.server.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.server.replication.ReplicaHost;
@@ -71,7 +72,8 @@ class ResponseBufferTest {
               }
               return roundTrip.toNanos();
             });
-    return new ResponseBuffer(loop, host, new RecordingConnection(), _ -> {});
+    return new ResponseBuffer(
+        loop, host, new RecordingConnection(), MemoryAccount.withFixedLimit(1 << 20), _ -> {});
   }
 
   private final class RecordingConnection extends DiscardingConnection {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.DiscardingConnection;
 import io.lodestar.core.runtime.ManualEventLoop;
@@ -27,8 +28,15 @@ class SubscriberFuzzTest {
   void mutatedFramesNeverRaiseAnotherException() {
     var random = new SplittableRandom(1);
     var endpoint =
-        new StreamEndpoint(loop, loop, loop, new BandwidthScheduler(), 1, 1 << 20, Compression.LZ4);
-    endpoint.addShard(0, new ShardTap(1, loop, endpoint, 1 << 20));
+        new StreamEndpoint(
+            loop,
+            loop,
+            loop,
+            new BandwidthScheduler(),
+            1,
+            MemoryAccount.withFixedLimit(1 << 20),
+            Compression.LZ4);
+    endpoint.addShard(0, new ShardTap(1, loop, endpoint, MemoryAccount.withFixedLimit(1 << 20)));
     var bits = BitSet.valueOf(new long[] {-1});
     List<ByteWriter> validFrames =
         List.of(

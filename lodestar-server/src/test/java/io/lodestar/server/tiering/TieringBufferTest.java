@@ -6,6 +6,7 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Column;
@@ -37,7 +38,9 @@ class TieringBufferTest {
   void returnsRunsThatStartAtTheRequestedOffsetAndStaysWithinItsCapacity(long seed) {
     var random = new SplittableRandom(seed);
     long capacityBytes = seed % 2 == 0 ? 3000 : 1 << 20;
-    var buffer = new TieringBuffer(loop, tasks::add, capacityBytes, PAGE_BYTES);
+    var buffer =
+        new TieringBuffer(
+            loop, tasks::add, MemoryAccount.withFixedLimit(capacityBytes), PAGE_BYTES);
     var entryEnds = new TreeSet<Long>();
     long offset = 0;
     int encodedCount = 0;
@@ -101,7 +104,8 @@ class TieringBufferTest {
   }
 
   private TieringBuffer createFilledBuffer() {
-    var buffer = new TieringBuffer(loop, tasks::add, 1 << 20, PAGE_BYTES);
+    var buffer =
+        new TieringBuffer(loop, tasks::add, MemoryAccount.withFixedLimit(1 << 20), PAGE_BYTES);
     for (int count = 0; count < 100; count++) {
       buffer.addBatch(GROUP_ID, 0, SCHEMA, createBatch(1));
     }

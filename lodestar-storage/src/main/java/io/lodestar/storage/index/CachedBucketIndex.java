@@ -172,6 +172,7 @@ final class CachedBucketIndex implements BucketIndex {
       preloads.put(sortKey, read);
       read.submitToDisk();
     }
+    scratchRow.clear();
   }
 
   @Override
@@ -212,6 +213,7 @@ final class CachedBucketIndex implements BucketIndex {
             callback);
     batch.drain();
     if (failure != null || owner.isResident() || read.findCachedRow()) {
+      scratchRow.clear();
       read.queue.submitCompletion(read);
     } else {
       read.submitToDisk();
@@ -425,6 +427,7 @@ final class CachedBucketIndex implements BucketIndex {
         scratchRow.wrap(row, 0);
       }
       receiver.onRow(scratchRow.isTombstone() ? null : scratchRow);
+      scratchRow.clear();
     }
 
     private byte[] createTombstone() {

@@ -1,10 +1,12 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.IndexMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,8 +53,8 @@ final class CachedShardIndex implements ShardIndex {
   private final Executor flushExecutor;
   private final RowCache cache;
   private final AccessBatch batch;
-  private final long writeBufferBytes;
-  private final long maxUnflushedPutBytes;
+  private final IndexMemory memory;
+  private final MemoryGate scanGate;
 
   private final long flushStepLength;
 
@@ -81,7 +83,7 @@ final class CachedShardIndex implements ShardIndex {
   CachedShardIndex(
       EventLoop loop,
       IndexEngine engine,
-      IndexOptions options,
+      IndexMemory memory,
       ReadQueue lookupReads,
       ReadQueue writeReads,
       Executor scanExecutor,
@@ -95,11 +97,11 @@ final class CachedShardIndex implements ShardIndex {
     transferExecutor =
         scheduler.newBackgroundQueue("index-transfer", IoClass.TRANSFER, () -> TRANSFER_BACKLOG);
     flushExecutor = scheduler.newBackgroundQueue("index-flush", IoClass.FLUSH, () -> flushBacklog);
-    writeBufferBytes = options.getWriteBufferBytes();
-    maxUnflushedPutBytes = options.getMaxUnflushedPutBytes();
+    this.memory = memory;
+    scanGate = memory.openReadGate();
 
-    flushStepLength = Math.min(DiskScheduler.REQUEST_LENGTH, writeBufferBytes / 8);
-    cache = new RowCache(options, scanExecutor, this::flushIfBufferIsFull);
+    flushStepLength = Math.min(DiskScheduler.REQUEST_LENGTH, memory.getWriteBufferBytes() / 8);
+    cache = new RowCache(memory, scanExecutor, this::flushIfBufferIsFull);
     batch = new AccessBatch(cache);
     engine.setMergeListener(this::onMergeStep);
     // The lock keeps an early report of corruption from seeing the buckets half recovered.
@@ -116,7 +118,7 @@ final class CachedShardIndex implements ShardIndex {
       }
     }
     warmer =
-        engine.getStatistics().diskBytes() <= 2 * options.getCacheBytes()
+        engine.getStatistics().diskBytes() <= 2 * memory.getCacheBytes()
             ? new CacheWarmer(cache, batch)
             : null;
   }
@@ -160,7 +162,8 @@ final class CachedShardIndex implements ShardIndex {
   public boolean isFull() {
     double maxFill = isFlushFailing ? 1 : UNTHROTTLED_FILL + (1 - UNTHROTTLED_FILL) * flushProgress;
     return (runningFlush != null
-            && cache.getActiveDirtyBytes() >= (long) (maxFill * (double) writeBufferBytes))
+            && cache.getActiveDirtyBytes()
+                >= (long) (maxFill * (double) memory.getWriteBufferBytes()))
         || isAwaitingMerges();
   }
 
@@ -182,6 +185,14 @@ final class CachedShardIndex implements ShardIndex {
     flushCallbacks.add(callback);
     flushBacklog = 1;
     requestFlush();
+  }
+
+  @Override
+  public void evictExcessRows() {
+    batch.drain();
+    if (cache.evictExcess()) {
+      executeOnLoop(this::evictExcessRows);
+    }
   }
 
   @Override
@@ -217,6 +228,10 @@ final class CachedShardIndex implements ShardIndex {
 
   ReadQueue getReadQueue(BucketIndex.ReadPurpose purpose) {
     return purpose == BucketIndex.ReadPurpose.LOOKUP ? lookupReads : writeReads;
+  }
+
+  MemoryGate getScanGate() {
+    return scanGate;
   }
 
   void countMiss() {
@@ -260,8 +275,8 @@ final class CachedShardIndex implements ShardIndex {
   }
 
   private void flushIfBufferIsFull() {
-    if (cache.getActiveDirtyBytes() >= writeBufferBytes
-        || batch.getTotalPutBytes() - putBytesAtLastFlush >= maxUnflushedPutBytes) {
+    if (cache.getActiveDirtyBytes() >= memory.getWriteBufferBytes()
+        || batch.getTotalPutBytes() - putBytesAtLastFlush >= memory.getMaxUnflushedPutBytes()) {
       requestFlush();
     }
   }
@@ -335,9 +350,9 @@ final class CachedShardIndex implements ShardIndex {
     flushProgress = progress;
     double fill =
         Math.max(
-            (double) cache.getActiveDirtyBytes() / (double) writeBufferBytes,
+            (double) cache.getActiveDirtyBytes() / (double) memory.getWriteBufferBytes(),
             (double) (batch.getTotalPutBytes() - putBytesAtLastFlush)
-                / (double) maxUnflushedPutBytes);
+                / (double) memory.getMaxUnflushedPutBytes());
     boolean isAwaited = isFlushFailing || !flush.callbacks().isEmpty() || !flushCallbacks.isEmpty();
     flushBacklog = isAwaited ? 1 : (fill - TARGET_FILL * progress) / MAX_EXCESS_FILL;
   }

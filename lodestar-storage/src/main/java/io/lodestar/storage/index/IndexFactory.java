@@ -5,6 +5,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.runs.RunEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,21 +59,29 @@ public final class IndexFactory {
    * are damaged is left out, and so opens empty and without a state.
    */
   public ShardIndex open(EventLoop loop, Path directory) throws IOException {
+    IndexMemory memory = options.openMemory();
     IndexEngine engine =
         new RunEngine(
-            environment,
-            scheduler,
-            directory.resolve("runs"),
-            options.getEngineBytes(),
-            options.usesDirectIo());
+            environment, scheduler, directory.resolve("runs"), memory, options.usesDirectIo());
     try {
       return new CachedShardIndex(
           loop,
           engine,
-          options,
-          new ReadQueue(loop, engine, lookupExecutor, MAX_LOOKUP_DEPTH, ReadQueue.MAX_BATCH_SIZE),
+          memory,
           new ReadQueue(
-              loop, engine, writeReadExecutor, MAX_WRITE_READ_DEPTH, INITIAL_WRITE_BATCH_SIZE),
+              loop,
+              engine,
+              memory.openReadGate(),
+              lookupExecutor,
+              MAX_LOOKUP_DEPTH,
+              ReadQueue.MAX_BATCH_SIZE),
+          new ReadQueue(
+              loop,
+              engine,
+              memory.openReadGate(),
+              writeReadExecutor,
+              MAX_WRITE_READ_DEPTH,
+              INITIAL_WRITE_BATCH_SIZE),
           scanExecutor,
           scheduler);
     } catch (IOException | RuntimeException e) {

@@ -2,22 +2,21 @@ package io.lodestar.storage.index;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.storage.index.engine.IndexMemory;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The configuration of one shard's index.
+ * The configuration of the index of each of {@code shardCount} shards.
  *
- * @param memoryBytes the budget for the write buffer, the row cache and the filters
+ * @param budget null outside of a node
+ * @param memoryBytes a limit on one shard's write buffers, row cache and filters, besides {@code
+ *     budget}
  * @param usesDirectIo whether the engine's files bypass the page cache
  */
-public record IndexOptions(long memoryBytes, boolean usesDirectIo) {
+public record IndexOptions(
+    @Nullable MemoryBudget budget, int shardCount, long memoryBytes, boolean usesDirectIo) {
   public static final long MIN_MEMORY_BYTES = 256 << 10;
-
-  private static final long MAX_WRITE_BUFFER_BYTES = 1 << 30;
-
-  /** Bounds the WAL that a restart replays. */
-  private static final long MAX_UNFLUSHED_PUT_BYTES = 1536 << 20;
-
-  /** The row cache addresses 64 GiB, part of which is slack for writes beyond the budget. */
-  private static final long MAX_CACHE_BYTES = 48L << 30;
 
   public IndexOptions {
     checkArgument(
@@ -27,27 +26,18 @@ public record IndexOptions(long memoryBytes, boolean usesDirectIo) {
         MIN_MEMORY_BYTES);
   }
 
+  /** Configures one shard outside of a node, so that only {@code memoryBytes} limits it. */
+  public IndexOptions(long memoryBytes, boolean usesDirectIo) {
+    this(null, 1, memoryBytes, usesDirectIo);
+  }
+
   public IndexOptions(long memoryBytes) {
     this(memoryBytes, false);
   }
 
-  /** Returns the memory for the write buffers and the row cache. */
-  long getCacheBytes() {
-    return Math.min(memoryBytes - memoryBytes / 8, MAX_CACHE_BYTES);
-  }
-
-  /** Returns the memory for the engine's filters. */
-  long getEngineBytes() {
-    return memoryBytes - getCacheBytes();
-  }
-
-  /** Returns the dirty bytes that start a flush. As many again may accumulate during it. */
-  long getWriteBufferBytes() {
-    return Math.min(getCacheBytes() / 3, MAX_WRITE_BUFFER_BYTES);
-  }
-
-  /** Returns the length of the puts that starts a flush even if they overwrite each other. */
-  long getMaxUnflushedPutBytes() {
-    return Math.min(getCacheBytes(), MAX_UNFLUSHED_PUT_BYTES);
+  /** Opens the accounts of one shard. */
+  public IndexMemory openMemory() {
+    return new IndexMemory(
+        budget != null ? budget : new MemoryBudget(2 * memoryBytes), shardCount, memoryBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowLookup;
@@ -26,6 +27,20 @@ final class ReadQueue {
     void complete();
   }
 
+  /** A read that holds memory of {@code gate} until the loop has taken its row. */
+  private record LargeRead(Request request, MemoryGate gate, long byteCount) implements Request {
+    @Override
+    public RowLookup getLookup() {
+      return request.getLookup();
+    }
+
+    @Override
+    public void complete() {
+      request.complete();
+      gate.release(byteCount);
+    }
+  }
+
   /** Bounds a task, so that shards share the threads and the loop handles other events. */
   private static final int MAX_TASK_REQUEST_COUNT = 256;
 
@@ -38,6 +53,7 @@ final class ReadQueue {
 
   private final EventLoop loop;
   private final IndexEngine engine;
+  private final MemoryGate largeReads;
   private final Executor executor;
   private final int initialBatchSize;
   private final int maxBatchSize;
@@ -59,9 +75,15 @@ final class ReadQueue {
    * initialBatchSize} reads, and more while many are waiting.
    */
   ReadQueue(
-      EventLoop loop, IndexEngine engine, Executor executor, int maxDepth, int initialBatchSize) {
+      EventLoop loop,
+      IndexEngine engine,
+      MemoryGate largeReads,
+      Executor executor,
+      int maxDepth,
+      int initialBatchSize) {
     this.loop = loop;
     this.engine = engine;
+    this.largeReads = largeReads;
     this.executor = executor;
     maxBatchSize = Math.min(engine.getMaxLookupCount(), MAX_BATCH_SIZE);
     this.initialBatchSize = Math.min(initialBatchSize, maxBatchSize);
@@ -69,6 +91,17 @@ final class ReadQueue {
   }
 
   void submitRead(Request request) {
+    RowLookup lookup = request.getLookup();
+    // The block and the copy of its row are in memory together.
+    long byteCount = 2L * lookup.getPartition().getLargeBlockLength(lookup.getSortKey());
+    if (byteCount == 0) {
+      addToBurst(request);
+    } else {
+      largeReads.submit(byteCount, () -> addToBurst(new LargeRead(request, largeReads, byteCount)));
+    }
+  }
+
+  private void addToBurst(Request request) {
     burst.add(request);
     if (burst.size() == 1) {
       loop.execute(this::publishBurst);

@@ -3,6 +3,7 @@ package io.lodestar.storage.index;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.storage.index.engine.CacheCoverage;
+import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -34,13 +35,12 @@ final class RowCache {
 
   private final AddressTable table;
   private final RecordLog log;
-  private final long capacityBytes;
-  private final long writeBufferBytes;
-  private final long headroomBytes;
+  private final IndexMemory limits;
   private final Runnable onDirtyBytesAdded;
   private final Int2ObjectMap<RecordOwner> owners = new Int2ObjectOpenHashMap<>();
   private final int[] evictionOffsets = new int[EVICTION_BATCH_SIZE];
   private final int[] evictionHashes = new int[EVICTION_BATCH_SIZE];
+  private long capacityBytes;
   private int lastOwnerId;
 
   /** The length of the registered owners' records in the address table. */
@@ -58,14 +58,12 @@ final class RowCache {
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private long touchSum;
 
-  RowCache(IndexOptions options, Executor executor, Runnable onDirtyBytesAdded) {
+  RowCache(IndexMemory limits, Executor executor, Runnable onDirtyBytesAdded) {
     this.onDirtyBytesAdded = onDirtyBytesAdded;
-    capacityBytes = options.getCacheBytes();
-    writeBufferBytes = options.getWriteBufferBytes();
+    this.limits = limits;
+    capacityBytes = limits.getCacheBytes();
     table = new AddressTable(capacityBytes);
     log = new RecordLog(capacityBytes, executor);
-    headroomBytes =
-        Math.max((long) MIN_HEADROOM_CHUNK_COUNT * log.getChunkLength(), capacityBytes / 16);
   }
 
   RecordLog getLog() {
@@ -82,7 +80,7 @@ final class RowCache {
 
   /** Returns whether all rows in the cache can stay there. */
   boolean hasSpareCapacity() {
-    return liveBytes + table.getMemoryBytes() < capacityBytes - capacityBytes / 4;
+    return liveBytes + table.getMemoryBytes() < limits.getCacheBytes() / 4 * 3;
   }
 
   RecordOwner registerOwner(RecordOwner.Residency residency) {
@@ -220,9 +218,16 @@ final class RowCache {
 
   /** Frees memory in proportion to what was appended since the last call. Moves records. */
   void evictIfNeeded() {
+    long limitBytes = limits.getCacheBytes();
+    long headroomBytes =
+        Math.max((long) MIN_HEADROOM_CHUNK_COUNT * log.getChunkLength(), limitBytes / 16);
+    // The capacity follows a falling limit only as memory is freed. Exceeding it evicts live rows.
+    capacityBytes = Math.max(limitBytes, Math.min(capacityBytes, getMemoryBytes() + headroomBytes));
     // A small index does not take the whole budget just to hold overwritten records.
     long targetBytes =
-        Math.min(capacityBytes - headroomBytes, 2 * liveBytes + writeBufferBytes + headroomBytes);
+        Math.min(
+            limitBytes - headroomBytes,
+            2 * liveBytes + limits.getWriteBufferBytes() + headroomBytes);
     double scanRatio =
         MAX_SCAN_RATIO * Math.min(1, (double) (getMemoryBytes() - targetBytes) / headroomBytes);
     scanCredit = scanRatio > 0 ? scanCredit + (long) (scanRatio * appendedBytesSinceEviction) : 0;
@@ -239,7 +244,18 @@ final class RowCache {
         scanOffset = 0;
       }
     }
+    limits.reportCacheUsage(getMemoryBytes());
     onDirtyBytesAdded.run();
+  }
+
+  /** Takes one step toward a limit that has fallen, and returns whether another one is due. */
+  boolean evictExcess() {
+    if (getMemoryBytes() <= limits.getCacheBytes() || log.getOldestEvictableChunk() == null) {
+      return false;
+    }
+    appendedBytesSinceEviction += EVICTION_BATCH_LENGTH / 4;
+    evictIfNeeded();
+    return true;
   }
 
   /** Moves or evicts the next live records of {@code chunk}, and returns the length scanned. */

@@ -33,6 +33,9 @@ public interface ShardIndex {
   /** Flushes every changed bucket, and runs {@code callback} when that is durable. */
   void flush(Runnable callback);
 
+  /** Starts to shrink the row cache if its limit has fallen. Puts and reads do so too. */
+  void evictExcessRows();
+
   IndexStatistics getStatistics();
 
   /** Stops background work and closes the files, without flushing. No callback runs afterwards. */

@@ -13,15 +13,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a bucket's dirty rows with its stored ones. It first copies the dirty rows, so that a slow
- * reader does not pin the write buffer. At most one of its tasks is on the executor at a time.
+ * Merges a bucket's dirty rows with its stored ones. A snapshot first copies the dirty rows, so
+ * that a slow reader does not pin the write buffer. A scan of one bucket key is short, so it pins
+ * them instead, and waits for the memory of its batch. At most one of its tasks is on the executor
+ * at a time.
  */
 final class SnapshotCursor implements IndexCursor {
   private static final int COPY_SEGMENT_LENGTH = 1 << 20;
+
+  /** A batch with the slack of its buffer, and the blocks of a few runs. */
+  private static final int SCAN_MEMORY_BYTES = 2 << 20;
 
   private final CachedShardIndex shard;
   private final CachedBucketIndex bucket;
@@ -36,6 +42,7 @@ final class SnapshotCursor implements IndexCursor {
   /** Whether the current row of {@link #rows} belongs to the next batch. */
   private boolean hasPendingRow;
 
+  private Runnable memoryRelease = () -> {};
   private boolean isTaskRunning;
   private boolean isClosed;
   private @Nullable Callback callback;
@@ -59,14 +66,34 @@ final class SnapshotCursor implements IndexCursor {
   void start(List<DirtyRows.Snapshot> newestFirst) {
     RecordLog log = shard.getCache().getLog();
     long pinnedGeneration = log.pinDirtyGenerations();
+    if (prefix.length == 0) {
+      openRows(newestFirst, SnapshotCursor::copyRows, () -> log.unpinGeneration(pinnedGeneration));
+      return;
+    }
+    memoryRelease =
+        () -> {
+          log.unpinGeneration(pinnedGeneration);
+          shard.getScanGate().release(SCAN_MEMORY_BYTES);
+        };
+    isTaskRunning = true;
+    shard
+        .getScanGate()
+        .submit(SCAN_MEMORY_BYTES, () -> openRows(newestFirst, dirtyRows -> dirtyRows, () -> {}));
+  }
+
+  private void openRows(
+      List<DirtyRows.Snapshot> newestFirst,
+      Function<DirtyRowIterator, RowIterator> prepareRows,
+      Runnable onOpened) {
     runTask(
         () -> {
           List<RowIterator> sources = new ArrayList<>();
-          newestFirst.forEach(each -> sources.add(copyRows(each.sortRows(minSortKey, maxSortKey))));
+          newestFirst.forEach(
+              each -> sources.add(prepareRows.apply(each.sortRows(minSortKey, maxSortKey))));
           sources.add(rows);
           rows = new MergingIterator(sources);
           return () -> {
-            log.unpinGeneration(pinnedGeneration);
+            onOpened.run();
             if (callback != null && !isClosed) {
               startRead();
             }
@@ -89,9 +116,14 @@ final class SnapshotCursor implements IndexCursor {
     if (!isClosed) {
       isClosed = true;
       if (!isTaskRunning) {
-        rows.close();
+        closeRows();
       }
     }
+  }
+
+  private void closeRows() {
+    rows.close();
+    memoryRelease.run();
   }
 
   /** Runs {@code task} on the executor, and the continuation that it returns on the loop. */
@@ -105,7 +137,7 @@ final class SnapshotCursor implements IndexCursor {
               () -> {
                 isTaskRunning = false;
                 if (isClosed) {
-                  rows.close();
+                  closeRows();
                 }
                 continuation.run();
               });

@@ -1,5 +1,6 @@
 package io.lodestar.storage.wal;
 
+import io.lodestar.core.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 
@@ -8,16 +9,16 @@ final class EntryCache {
   /** The array header and this queue's slots. */
   private static final int OVERHEAD_BYTES = 40;
 
-  private final long capacityBytes;
+  private final MemoryAccount memory;
   private final ArrayDeque<EntryIndex> owners = new ArrayDeque<>();
 
   /** Per element of {@link #owners}: the entry's index, then its size. */
   private final LongArrayFIFOQueue indexesAndSizes = new LongArrayFIFOQueue();
 
-  private long sizeBytes;
-
-  EntryCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  EntryCache(MemoryAccount memory) {
+    this.memory = memory;
+    // An account that is used again belonged to a WAL that is closed.
+    memory.reportUsage(0);
   }
 
   void addPayload(EntryIndex entries, long index, byte[] payload) {
@@ -26,12 +27,12 @@ final class EntryCache {
       owners.add(entries);
       indexesAndSizes.enqueue(index);
       indexesAndSizes.enqueue(payload.length + OVERHEAD_BYTES);
-      sizeBytes += payload.length + OVERHEAD_BYTES;
+      memory.acquire(payload.length + OVERHEAD_BYTES);
     }
   }
 
   void evictPayloads(long syncedPosition) {
-    while (sizeBytes > capacityBytes) {
+    while (memory.getUsedBytes() > memory.getLimitBytes()) {
       EntryIndex entries = owners.getFirst();
       long index = indexesAndSizes.firstLong();
       // The entry may have been removed or replaced since it was queued.
@@ -43,7 +44,7 @@ final class EntryCache {
       }
       owners.removeFirst();
       indexesAndSizes.dequeueLong();
-      sizeBytes -= indexesAndSizes.dequeueLong();
+      memory.release(indexesAndSizes.dequeueLong());
     }
   }
 }

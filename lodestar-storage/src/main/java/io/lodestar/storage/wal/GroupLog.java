@@ -78,4 +78,10 @@ public interface GroupLog {
 
   /** Returns the bytes that the entries occupy in the WAL. */
   long getSizeBytes();
+
+  /** Returns the length of the longest record of an entry since the WAL was opened. */
+  int getMaxEntryBytes();
+
+  /** Returns the size of the entries that {@link #readEntries} would read with these arguments. */
+  long countReadBytes(long fromIndex, long toIndex, int maxBytes);
 }

@@ -17,6 +17,7 @@ final class SharedGroupLog implements GroupLog {
   private final EntryCache cache;
   private final EntryReader reader;
   private long sizeBytes;
+  private int maxEntryBytes;
 
   /** Counts removals of a suffix, which invalidate the reads in progress. */
   private int truncationCount;
@@ -151,12 +152,16 @@ final class SharedGroupLog implements GroupLog {
     startRead(fromIndex, toIndex, maxBytes, /* isCatchUp= */ true, callback);
   }
 
-  private void startRead(
-      long fromIndex,
-      long toIndex,
-      int maxBytes,
-      boolean isCatchUp,
-      Consumer<List<WalEntry>> callback) {
+  @Override
+  public long countReadBytes(long fromIndex, long toIndex, int maxBytes) {
+    long byteCount = 0;
+    for (int i = countReadEntries(fromIndex, toIndex, maxBytes) - 1; i >= 0; i--) {
+      byteCount += entries.getRecordLength(fromIndex + i);
+    }
+    return byteCount;
+  }
+
+  private int countReadEntries(long fromIndex, long toIndex, int maxBytes) {
     int count = 0;
     long byteCount = 0;
     for (long index = fromIndex; index <= toIndex && entries.contains(index); index++) {
@@ -166,6 +171,16 @@ final class SharedGroupLog implements GroupLog {
       }
       count++;
     }
+    return count;
+  }
+
+  private void startRead(
+      long fromIndex,
+      long toIndex,
+      int maxBytes,
+      boolean isCatchUp,
+      Consumer<List<WalEntry>> callback) {
+    int count = countReadEntries(fromIndex, toIndex, maxBytes);
     int initialTruncationCount = truncationCount;
     reader.readEntries(
         state.groupId,
@@ -204,6 +219,11 @@ final class SharedGroupLog implements GroupLog {
   @Override
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  @Override
+  public int getMaxEntryBytes() {
+    return maxEntryBytes;
   }
 
   void drop() {
@@ -307,6 +327,7 @@ final class SharedGroupLog implements GroupLog {
       int byteCount = sign * entries.getRecordLength(index);
       log.addLiveBytes(entries.getPosition(index), byteCount);
       sizeBytes += byteCount;
+      maxEntryBytes = Math.max(maxEntryBytes, byteCount);
     }
   }
 

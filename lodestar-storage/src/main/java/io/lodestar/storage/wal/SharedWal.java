@@ -55,7 +55,7 @@ public final class SharedWal implements Wal {
     log = recovery.log();
     reserve = files.getReserve();
     hasLostData = recovery.hasLostData();
-    cache = new EntryCache(config.cacheSize());
+    cache = new EntryCache(config.cacheMemory());
     this.files = files;
     fileExecutor = files.getExecutor();
     Executor readExecutor =

@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.memory.MemoryAccount;
 import java.nio.file.Path;
 
 /**
@@ -10,9 +11,9 @@ import java.nio.file.Path;
  * @param directory holds the segments and nothing else
  * @param segmentSize reduced to an eighth of {@code maxSize}, since only whole segments are freed
  * @param maxSize the size above which {@link Wal#isFull} is true
- * @param cacheSize the memory for recent entries
+ * @param cacheMemory the memory for recent entries
  */
-public record WalConfig(Path directory, int segmentSize, long maxSize, long cacheSize) {
+public record WalConfig(Path directory, int segmentSize, long maxSize, MemoryAccount cacheMemory) {
   private static final int MIN_SEGMENT_SIZE = 4096;
   private static final int MAX_SEGMENT_SIZE = 1 << 30;
 
@@ -25,7 +26,11 @@ public record WalConfig(Path directory, int segmentSize, long maxSize, long cach
         MAX_SEGMENT_SIZE);
     checkArgument(
         maxSize >= 8 * MIN_SEGMENT_SIZE, "maxSize=%s is below %s", maxSize, 8 * MIN_SEGMENT_SIZE);
-    checkArgument(cacheSize >= 0, "cacheSize=%s is negative", cacheSize);
+
     segmentSize = (int) Math.min(segmentSize, maxSize / 8);
+  }
+
+  public WalConfig(Path directory, int segmentSize, long maxSize, long cacheSize) {
+    this(directory, segmentSize, maxSize, MemoryAccount.withFixedLimit(cacheSize));
   }
 }

@@ -49,24 +49,20 @@ final class DelayedReadTest {
   }
 
   private ShardIndex openIndex() throws IOException {
-    var options = new IndexOptions(IndexOptions.MIN_MEMORY_BYTES);
+    var memory = new IndexOptions(IndexOptions.MIN_MEMORY_BYTES).openMemory();
     var scheduler = new DiskScheduler(environment, new MemoryDisk());
     var engine =
-        new RunEngine(
-            environment,
-            scheduler,
-            Path.of("/runs"),
-            options.getEngineBytes(),
-            /* usesDirectIo= */ false);
+        new RunEngine(environment, scheduler, Path.of("/runs"), memory, /* usesDirectIo= */ false);
     var reads =
         new ReadQueue(
             readEnvironment,
             engine,
+            memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
             ReadQueue.MAX_BATCH_SIZE,
             ReadQueue.MAX_BATCH_SIZE);
     Executor executor = environment.newBlockingExecutor("scan", 1);
-    return new CachedShardIndex(environment, engine, options, reads, reads, executor, scheduler);
+    return new CachedShardIndex(environment, engine, memory, reads, reads, executor, scheduler);
   }
 
   private void evictRows(ModelBucket bucket) {

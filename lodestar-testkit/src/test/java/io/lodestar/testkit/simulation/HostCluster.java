@@ -14,6 +14,7 @@ import io.lodestar.raft.Placement;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.replication.ReplicationMemory;
 import io.lodestar.server.replication.ReplicationOptions;
 import io.lodestar.server.replication.ShardIdentity;
 import io.lodestar.server.replication.StateMachine;
@@ -134,7 +135,8 @@ final class HostCluster {
               wal,
               new ShardIdentity(new UUID(1, 2), info, 0),
               id -> servers.get(id - 1).info,
-              ReplicationOptions.DEFAULT);
+              ReplicationOptions.DEFAULT,
+              ReplicationMemory.withFixedLimit(64 << 20));
       process
           .getNetwork()
           .listen(

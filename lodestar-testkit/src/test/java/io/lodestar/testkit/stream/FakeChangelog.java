@@ -162,6 +162,11 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
+  public int getMaxEntryBytes() {
+    return 0;
+  }
+
+  @Override
   public long getBacklogBytes() {
     return 0;
   }

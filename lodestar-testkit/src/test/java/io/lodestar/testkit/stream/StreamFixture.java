@@ -10,6 +10,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcServer;
@@ -96,7 +97,12 @@ abstract class StreamFixture {
         AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(tableInfo, 1, replicas, nodes));
     var service =
         new StreamService(
-            node, nodes.get(1), new BandwidthScheduler(), cacheBytes, Compression.LZ4);
+            node,
+            nodes.get(1),
+            new BandwidthScheduler(),
+            // The two pools of streams take 8% of a budget.
+            new MemoryBudget(cacheBytes * 100 / 8),
+            Compression.LZ4);
     ChangelogListener listener = service.attachShard(0, serverLoop, rpcServer);
     for (int bucket = 0; bucket < tableInfo.bucketCount(); bucket++) {
       replicas.put(bucket, List.of(1));

@@ -58,7 +58,7 @@ final class StreamLoad {
             simulation,
             3,
             Map.of(
-                "stream.cache-size", "64MiB",
+                "memory.budget", "800MiB",
                 "wal.retained-size", "256MiB",
                 "tiering.interval", "5min",
                 "balance.leader-delay", "2s"));

@@ -18,6 +18,12 @@ public interface IndexEngine extends AutoCloseable {
     boolean mayContain(long sortKey);
 
     /**
+     * Returns the length of the longest block that a lookup of {@code sortKey} may read, or 0 if
+     * the queue depth suffices to bound their memory. Does not block.
+     */
+    int getLargeBlockLength(long sortKey);
+
+    /**
      * Returns the rows and tombstones in an inclusive range of sort keys, as of now. This call does
      * not block, but the iterator's methods do.
      */

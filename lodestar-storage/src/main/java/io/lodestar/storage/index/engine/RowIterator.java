@@ -30,6 +30,11 @@ public abstract class RowIterator implements AutoCloseable {
     return RowLayout.isTombstone(array, offset);
   }
 
+  /** Drops the reference to the last row. */
+  protected final void releaseRow() {
+    array = new byte[0];
+  }
+
   @SuppressWarnings("ReferenceEquality")
   protected final void setRow(byte[] rowArray, int rowOffset) {
     // The array rarely changes, and a reference store costs a garbage collector barrier.

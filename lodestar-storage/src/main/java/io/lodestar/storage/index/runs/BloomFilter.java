@@ -1,35 +1,78 @@
 package io.lodestar.storage.index.runs;
 
+import io.lodestar.storage.index.engine.CorruptIndexException;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A Bloom filter over sort keys whose probe reads one word. False positives are 1.9% with 10 bits
- * per key, 0.5% with 16 and 0.15% with 24.
+ * per key, 0.5% with 16 and 0.15% with 24. Each fold ORs adjacent words, and so halves the memory
+ * for more false positives: about 12% with 5 bits per key.
  */
 final class BloomFilter {
   private static final int BITS_SET_PER_KEY = 5;
 
-  private BloomFilter() {}
+  /** Before folding. */
+  private final int wordCount;
 
-  static long getWordCount(long keyCount, int bitsPerKey) {
-    return Math.ceilDiv(keyCount * bitsPerKey, Long.SIZE);
+  private final int foldCount;
+  private final long[] words;
+
+  BloomFilter(int wordCount, int foldCount) {
+    this.wordCount = wordCount;
+    this.foldCount = foldCount;
+    words = new long[getFoldedWordCount(wordCount, foldCount)];
+  }
+
+  static BloomFilter read(WordReader input, int wordCount, int foldCount)
+      throws CorruptIndexException {
+    var filter = new BloomFilter(wordCount, foldCount);
+    for (int i = 0; i < wordCount; i++) {
+      filter.words[i >>> foldCount] |= input.readWord();
+    }
+    input.verifyChecksum();
+    return filter;
+  }
+
+  static int getFoldedWordCount(int wordCount, int foldCount) {
+    return Math.ceilDiv(wordCount, 1 << foldCount);
+  }
+
+  static double estimateFalsePositiveRate(double bitsPerKey) {
+    return Math.pow(1 - Math.exp(-BITS_SET_PER_KEY / bitsPerKey), BITS_SET_PER_KEY);
   }
 
   static long hashSortKey(long sortKey) {
     return HashCommon.murmurHash3(sortKey);
   }
 
-  static void addHash(long[] words, long hash) {
-    words[getWordIndex(words, hash)] |= getMask(hash);
+  long[] getWords() {
+    return words;
   }
 
-  static boolean mayContainHash(long[] words, long hash) {
+  int getFoldCount() {
+    return foldCount;
+  }
+
+  /** Returns a copy with {@code newFoldCount}, which is at least this filter's. */
+  BloomFilter fold(int newFoldCount) {
+    var folded = new BloomFilter(wordCount, newFoldCount);
+    for (int i = 0; i < words.length; i++) {
+      folded.words[i >>> (newFoldCount - foldCount)] |= words[i];
+    }
+    return folded;
+  }
+
+  void addHash(long hash) {
+    words[getWordIndex(hash)] |= getMask(hash);
+  }
+
+  boolean mayContainHash(long hash) {
     long mask = getMask(hash);
-    return (words[getWordIndex(words, hash)] & mask) == mask;
+    return (words[getWordIndex(hash)] & mask) == mask;
   }
 
-  private static int getWordIndex(long[] words, long hash) {
-    return (int) (((hash >>> 32) * words.length) >>> 32);
+  private int getWordIndex(long hash) {
+    return (int) (((hash >>> 32) * wordCount) >>> 32) >>> foldCount;
   }
 
   private static long getMask(long hash) {

@@ -1,85 +1,133 @@
 package io.lodestar.storage.index.runs;
 
-import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.core.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 
 /**
- * Keeps as many filters in memory as a budget allows. Bases come last: their filters are the
- * largest, and save a read only for absent keys. A miss then still costs about one read.
+ * Keeps filters within their account, by folding or evicting those whose memory saves the fewest
+ * reads. A false positive costs a read whatever the run's size, so large runs shrink first, and
+ * bases before them: their filters save a read only for absent keys.
  */
 final class FilterCache {
-  private record Candidate(RunPartition partition, Run run, boolean isBase) {}
+  /** The assumed share of the lookups that reach a base and do not find their key there. */
+  private static final double ABSENT_KEY_SHARE = 1.0 / 32;
 
-  private static final Comparator<Candidate> PRIORITY =
-      Comparator.comparing(Candidate::isBase)
-          .thenComparingLong(candidate -> candidate.run().getFilterBytes());
+  /** With fewer, a filter saves less per byte than with more. */
+  private static final double MIN_BITS_PER_KEY = 2.4;
 
-  private final long budgetBytes;
+  /** Favors what is in memory, so that similar filters do not take turns being read. */
+  private static final double RESIDENT_BONUS = 1.5;
 
-  /** Whether the filters of runs other than bases are close to eviction. */
+  /** The planned size of one run's filter. */
+  private static final class Plan {
+    final RunPartition partition;
+    final Run run;
+    final boolean isBase;
+    int foldCount;
+
+    /** The reads per lookup that the next fold or the eviction adds, per byte that it frees. */
+    double cost;
+
+    Plan(RunPartition partition, Run run, boolean isBase) {
+      this.partition = partition;
+      this.run = run;
+      this.isBase = isBase;
+    }
+
+    long getByteCount() {
+      return run.getFilterBytes(foldCount);
+    }
+
+    int getNextFoldCount() {
+      return getBitsPerKey(foldCount) < 2 * MIN_BITS_PER_KEY || getByteCount() == Long.BYTES
+          ? Run.NO_FILTER
+          : foldCount + 1;
+    }
+
+    void updateCost() {
+      int next = getNextFoldCount();
+      double addedRate =
+          (next == Run.NO_FILTER ? 1 : BloomFilter.estimateFalsePositiveRate(getBitsPerKey(next)))
+              - BloomFilter.estimateFalsePositiveRate(getBitsPerKey(foldCount));
+      double weight =
+          (isBase ? ABSENT_KEY_SHARE : 1)
+              * (run.getFilterFoldCount() <= foldCount ? RESIDENT_BONUS : 1);
+      cost = weight * addedRate / (double) (getByteCount() - run.getFilterBytes(next));
+    }
+
+    private double getBitsPerKey(int folds) {
+      return (double) (Byte.SIZE * run.getFilterBytes(folds))
+          / (double) Math.max(1, run.getDescriptor().rowCount());
+    }
+  }
+
+  private final MemoryAccount memory;
+
+  /** Whether a run other than a base lacks part of its filter. */
   private volatile boolean isShortOfMemory;
 
-  FilterCache(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  FilterCache(MemoryAccount memory) {
+    this.memory = memory;
   }
 
-  long getBudgetBytes() {
-    return budgetBytes;
-  }
-
-  /** Returns the filter size for a new run, or zero if such a filter could never be kept. */
+  /** Returns the filter size for a new run, or zero if such a filter would not be kept. */
   int getFilterWordCount(RunPartition partition, long rowCount) {
-    long wordCount = BloomFilter.getWordCount(rowCount, chooseBitsPerKey(partition, rowCount));
-    return wordCount * Long.BYTES > budgetBytes || wordCount > 1 << 30 ? 0 : (int) wordCount;
-  }
-
-  /**
-   * A false positive costs a read whatever the run's size, so the many small runs get more bits.
-   * Those of the base serve only absent keys.
-   */
-  private int chooseBitsPerKey(RunPartition partition, long rowCount) {
     List<Run> runs = partition.getRuns();
     long baseRowCount = runs.isEmpty() ? 0 : runs.getLast().getDescriptor().rowCount();
-    if (isShortOfMemory || 2 * rowCount > baseRowCount) {
-      return 10;
-    }
-    return 16 * rowCount > baseRowCount ? 16 : 24;
+    int bitsPerKey = 2 * rowCount > baseRowCount ? 10 : 16 * rowCount > baseRowCount ? 16 : 24;
+    long maxWordCount = Math.min(memory.getLimitBytes() / Long.BYTES, 1 << 30);
+    long wordCount = Math.min(Math.ceilDiv(rowCount * bitsPerKey, Long.SIZE), maxWordCount);
+    // The filter of a large base would take much memory while it is built, and then be evicted.
+    boolean isUseless =
+        isShortOfMemory && rowCount >= baseRowCount && wordCount > maxWordCount / 16;
+    return isUseless || (double) (wordCount * Long.SIZE) < MIN_BITS_PER_KEY * (double) rowCount
+        ? 0
+        : (int) wordCount;
   }
 
-  /** Loads and evicts filters. Blocks. */
+  /** Loads, folds and evicts filters. Blocks. */
   void rebalance(List<RunPartition> partitions, BiConsumer<RunPartition, Throwable> onCorruption) {
-    List<Candidate> candidates = new ArrayList<>();
-    long totalBytes = 0;
-    long newerBytes = 0;
+    List<Plan> plans = new ArrayList<>();
     for (RunPartition partition : partitions) {
       List<Run> runs = partition.getRuns();
       for (int i = 0; i < runs.size(); i++) {
-        candidates.add(new Candidate(partition, runs.get(i), i == runs.size() - 1));
-        totalBytes += runs.get(i).getFilterBytes();
-        newerBytes += i == runs.size() - 1 ? 0 : runs.get(i).getFilterBytes();
+        if (runs.get(i).getDescriptor().filterWordCount() > 0) {
+          plans.add(new Plan(partition, runs.get(i), i == runs.size() - 1));
+        }
       }
     }
-    isShortOfMemory = newerBytes > budgetBytes / 4 * 3;
-    if (totalBytes > budgetBytes) {
-      candidates.sort(PRIORITY);
+    shrinkPlans(plans);
+    isShortOfMemory = plans.stream().anyMatch(plan -> !plan.isBase && plan.foldCount > 0);
+    plans.forEach(plan -> plan.run.shrinkFilter(plan.foldCount));
+    // Before the loads, so that the row cache starts to make room for them.
+    memory.reportUsage(plans.stream().mapToLong(Plan::getByteCount).sum());
+    for (Plan plan : plans) {
+      if (plan.foldCount < plan.run.getFilterFoldCount()) {
+        plan.partition.readRun(plan.run, () -> plan.run.loadFilter(plan.foldCount), onCorruption);
+      }
     }
-    long remainingBytes = budgetBytes;
-    for (Candidate candidate : candidates) {
-      Run run = candidate.run();
-      remainingBytes -= run.getFilterBytes();
-      if (remainingBytes < 0) {
-        run.setFilter(null);
-      } else if (!candidate.partition().isCorrupt && run.tryRetain()) {
-        try {
-          run.loadFilter();
-        } catch (CorruptIndexException e) {
-          onCorruption.accept(candidate.partition(), e);
-        } finally {
-          run.release();
-        }
+  }
+
+  private void shrinkPlans(List<Plan> plans) {
+    long excessBytes = plans.stream().mapToLong(Plan::getByteCount).sum() - memory.getLimitBytes();
+    if (excessBytes <= 0) {
+      return;
+    }
+    var cheapestFirst = new PriorityQueue<Plan>(Comparator.comparingDouble(plan -> plan.cost));
+    plans.forEach(Plan::updateCost);
+    cheapestFirst.addAll(plans);
+    while (excessBytes > 0) {
+      Plan plan = cheapestFirst.remove();
+      excessBytes -= plan.getByteCount();
+      plan.foldCount = plan.getNextFoldCount();
+      excessBytes += plan.getByteCount();
+      if (plan.foldCount != Run.NO_FILTER) {
+        plan.updateCost();
+        cheapestFirst.add(plan);
       }
     }
   }

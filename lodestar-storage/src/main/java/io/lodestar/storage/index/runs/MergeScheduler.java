@@ -33,6 +33,7 @@ final class MergeScheduler {
   private final Executor executor;
   private final RunDirectory directory;
   private final RunCatalog catalog;
+  private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
   private final boolean[] hasJob = new boolean[SIZE_CLASS_LIMITS.length];
   private final AtomicBoolean isPlanningScheduled = new AtomicBoolean();
@@ -49,10 +50,15 @@ final class MergeScheduler {
   private boolean isSpaceScarce;
 
   MergeScheduler(
-      DiskScheduler scheduler, RunDirectory directory, RunCatalog catalog, FilterCache filters) {
+      DiskScheduler scheduler,
+      RunDirectory directory,
+      RunCatalog catalog,
+      BlockIndexCache blockIndexes,
+      FilterCache filters) {
     executor = scheduler.newBackgroundQueue("index-merge", IoClass.MERGE, () -> backlog);
     this.directory = directory;
     this.catalog = catalog;
+    this.blockIndexes = blockIndexes;
     this.filters = filters;
   }
 
@@ -85,6 +91,7 @@ final class MergeScheduler {
     if (isClosed) {
       return;
     }
+    blockIndexes.rebalance(catalog.getPartitions(), this::reportCorruption);
     filters.rebalance(catalog.getPartitions(), this::reportCorruption);
     // The partitions with the most runs are the ones that slow reads and stall writes.
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
@@ -165,7 +172,7 @@ final class MergeScheduler {
       this.merges = merges;
       boolean bypassesCache =
           merges.stream().noneMatch(merge -> merge.getPartition().coverage.isPartial());
-      writer = new RunWriter(directory, filters.getBudgetBytes(), bypassesCache);
+      writer = new RunWriter(directory, blockIndexes, bypassesCache);
     }
 
     @Override

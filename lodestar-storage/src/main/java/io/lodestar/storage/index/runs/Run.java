@@ -5,23 +5,20 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable, sorted sequence of one bucket's rows, with its block index in memory. */
+/** An immutable, sorted sequence of one bucket's rows. */
 final class Run {
-  static final long MEMORY_BYTES_PER_BLOCK = 2 * Long.BYTES;
+  /** The fold count of a filter that is not in memory. */
+  static final int NO_FILTER = Integer.MAX_VALUE;
 
   private final RunFile file;
   private final RunDescriptor descriptor;
 
-  /** The last sort key of each block. Rows with equal sort keys are in one block. */
-  private final long[] lastSortKeys;
-
-  /** The file position after each block's checksum. */
-  private final long[] blockEnds;
+  private final BlockIndex blockIndex;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Null while the filter is not in memory. */
-  private volatile long @Nullable [] filter;
+  private volatile @Nullable BloomFilter filter;
 
   /** That of the newest flush whose rows the run holds, or 0 if that preceded the restart. */
   private final long generation;
@@ -34,17 +31,18 @@ final class Run {
       RunFile file,
       RunDescriptor descriptor,
       long generation,
-      long[] lastSortKeys,
-      long[] blockEnds) {
+      BlockIndex blockIndex,
+      @Nullable BloomFilter filter) {
     this.file = file;
     this.generation = generation;
     this.descriptor = descriptor;
-    this.lastSortKeys = lastSortKeys;
-    this.blockEnds = blockEnds;
+    this.blockIndex = blockIndex;
+    this.filter = filter;
     file.addRun(descriptor);
   }
 
-  static Run open(RunFile file, RunDescriptor descriptor) throws CorruptIndexException {
+  static Run open(RunFile file, RunDescriptor descriptor, long maxPagesBytes)
+      throws CorruptIndexException {
     long end = descriptor.position() + descriptor.getTotalLength();
     if (file.getLength() < end) {
       throw new CorruptIndexException(
@@ -54,8 +52,8 @@ final class Run {
         file,
         descriptor,
         /* generation= */ 0,
-        file.readWords(descriptor.getSortKeysPosition(), descriptor.blockCount()),
-        file.readWords(descriptor.getBlockEndsPosition(), descriptor.blockCount()));
+        BlockIndex.read(file, descriptor, maxPagesBytes),
+        /* filter= */ null);
   }
 
   RunFile getFile() {
@@ -64,6 +62,10 @@ final class Run {
 
   RunDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  BlockIndex getBlockIndex() {
+    return blockIndex;
   }
 
   long getGeneration() {
@@ -82,26 +84,41 @@ final class Run {
   }
 
   boolean mayContain(long filterHash) {
-    long[] words = filter;
-    return words == null ? blockEnds.length > 0 : BloomFilter.mayContainHash(words, filterHash);
+    BloomFilter current = filter;
+    return current == null ? descriptor.blockCount() > 0 : current.mayContainHash(filterHash);
   }
 
-  long getFilterBytes() {
-    return (long) descriptor.filterWordCount() * Long.BYTES;
+  int getFilterFoldCount() {
+    BloomFilter current = filter;
+    return current == null ? NO_FILTER : current.getFoldCount();
+  }
+
+  long getFilterBytes(int foldCount) {
+    return foldCount == NO_FILTER
+        ? 0
+        : (long) BloomFilter.getFoldedWordCount(descriptor.filterWordCount(), foldCount)
+            * Long.BYTES;
   }
 
   long getMemoryBytes() {
-    return MEMORY_BYTES_PER_BLOCK * blockEnds.length + (filter == null ? 0 : getFilterBytes());
+    return blockIndex.getDirectoryBytes()
+        + blockIndex.getResidentPagesBytes()
+        + getFilterBytes(getFilterFoldCount());
   }
 
-  void setFilter(long @Nullable [] words) {
-    filter = words;
-  }
-
-  void loadFilter() throws CorruptIndexException {
-    if (filter == null && descriptor.filterWordCount() > 0) {
-      filter = file.readWords(descriptor.getFilterPosition(), descriptor.filterWordCount());
+  /** Folds the filter unless it has {@code foldCount} or more already. */
+  void shrinkFilter(int foldCount) {
+    BloomFilter current = filter;
+    if (current != null && current.getFoldCount() < foldCount) {
+      filter = foldCount == NO_FILTER ? null : current.fold(foldCount);
     }
+  }
+
+  void loadFilter(int foldCount) throws CorruptIndexException {
+    int wordCount = descriptor.filterWordCount();
+    filter =
+        BloomFilter.read(
+            new WordReader(file, descriptor.getFilterPosition(), wordCount), wordCount, foldCount);
   }
 
   byte[] readState() throws CorruptIndexException {
@@ -109,31 +126,5 @@ final class Run {
     file.read(descriptor.getStatePosition(), section, section.length);
     file.verifySection(descriptor.getStatePosition(), section, 0, descriptor.stateLength());
     return Arrays.copyOf(section, descriptor.stateLength());
-  }
-
-  int getBlockCount() {
-    return blockEnds.length;
-  }
-
-  /** Returns the block that holds the first row at or after {@code sortKey}, or the block count. */
-  int findBlock(long sortKey) {
-    int index = Arrays.binarySearch(lastSortKeys, sortKey);
-    return index >= 0 ? index : -index - 1;
-  }
-
-  long getBlockStart(int block) {
-    return block == 0
-        ? descriptor.position()
-        : RunDescriptor.alignBlockStart(blockEnds[block - 1], descriptor.maxPaddingLength());
-  }
-
-  /** Returns the position after the checksum of {@code block}. */
-  long getBlockEnd(int block) {
-    return blockEnds[block];
-  }
-
-  /** Returns the length of the rows of {@code block}, without the checksum. */
-  int getBlockLength(int block) {
-    return (int) (blockEnds[block] - getBlockStart(block)) - RunFile.CHECKSUM_LENGTH;
   }
 }

@@ -6,6 +6,7 @@ import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLookup;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class RunEngine implements IndexEngine {
   private final Path path;
   private final RunDirectory directory;
   private final RunCatalog catalog;
+  private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
   private final MergeScheduler merges;
   private final LongAdder blockReadCount = new LongAdder();
@@ -49,7 +51,7 @@ public final class RunEngine implements IndexEngine {
       Environment environment,
       DiskScheduler scheduler,
       Path path,
-      long filterBudgetBytes,
+      IndexMemory memory,
       boolean usesDirectIo) {
     disk = scheduler.getDisk();
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
@@ -61,8 +63,9 @@ public final class RunEngine implements IndexEngine {
             environment.newBackgroundExecutor("index-delete", 1),
             scheduler.getDeleter());
     catalog = new RunCatalog(environment, disk, path);
-    filters = new FilterCache(filterBudgetBytes);
-    merges = new MergeScheduler(scheduler, directory, catalog, filters);
+    blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
+    filters = new FilterCache(memory.getFilters());
+    merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters);
   }
 
   @Override
@@ -111,7 +114,7 @@ public final class RunEngine implements IndexEngine {
     return new RunCommit(
         updates,
         droppedPartitions,
-        new RunWriter(directory, filters.getBudgetBytes(), bypassesCache),
+        new RunWriter(directory, blockIndexes, bypassesCache),
         filters,
         catalog,
         writtenLength -> {
@@ -174,7 +177,7 @@ public final class RunEngine implements IndexEngine {
     List<Run> runs = new ArrayList<>();
     try {
       for (RunDescriptor descriptor : descriptors) {
-        runs.add(Run.open(directory.openFile(descriptor.fileId()), descriptor));
+        runs.add(blockIndexes.openRun(directory.openFile(descriptor.fileId()), descriptor));
       }
       RunPartition partition = new RunPartition(groupId);
       partition.setRuns(runs);

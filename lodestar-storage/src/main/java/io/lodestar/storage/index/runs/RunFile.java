@@ -13,8 +13,6 @@ import java.util.zip.CRC32C;
 final class RunFile {
   static final int CHECKSUM_LENGTH = Integer.BYTES;
 
-  private static final int MAX_TRANSFER_WORD_COUNT = 128 << 10;
-
   private final RunDirectory directory;
   private final long id;
 
@@ -85,26 +83,6 @@ final class RunFile {
     }
   }
 
-  /** Reads and verifies a section of {@code wordCount} longs. */
-  long[] readWords(long position, int wordCount) throws CorruptIndexException {
-    long[] words = new long[wordCount];
-    byte[] buffer =
-        new byte[Math.min(wordCount, MAX_TRANSFER_WORD_COUNT) * Long.BYTES + CHECKSUM_LENGTH];
-    CRC32C checksum = new CRC32C();
-    int start = 0;
-    int count;
-    do {
-      count = Math.min(wordCount - start, MAX_TRANSFER_WORD_COUNT);
-      read(position + (long) start * Long.BYTES, buffer, count * Long.BYTES + CHECKSUM_LENGTH);
-      checksum.update(buffer, 0, count * Long.BYTES);
-      for (int i = 0; i < count; i++) {
-        words[start++] = Bytes.getLong(buffer, i * Long.BYTES);
-      }
-    } while (start < wordCount);
-    verifyChecksum(checksum, position, Bytes.getInt(buffer, count * Long.BYTES));
-    return words;
-  }
-
   /** Verifies the section that was read from {@code position}, and is followed by its checksum. */
   void verifySection(long position, byte[] array, int offset, int count)
       throws CorruptIndexException {
@@ -118,8 +96,7 @@ final class RunFile {
     return (int) (checksum.getValue() ^ HashCommon.murmurHash3((id << 40) + position));
   }
 
-  private void verifyChecksum(CRC32C checksum, long position, int expected)
-      throws CorruptIndexException {
+  void verifyChecksum(CRC32C checksum, long position, int expected) throws CorruptIndexException {
     if (finishChecksum(checksum, position) != expected) {
       throw new CorruptIndexException("checksum mismatch at position " + position + " of " + this);
     }

@@ -1,8 +1,11 @@
 package io.lodestar.storage.index.runs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.RowIterator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a range of a run sequentially, and verifies each block before it yields a row of it. */
 final class RunIterator extends RowIterator {
@@ -12,8 +15,11 @@ final class RunIterator extends RowIterator {
   private final long minSortKey;
   private final long maxSortKey;
 
-  /** The exclusive end of the blocks that the range touches. */
-  private final int endBlock;
+  private int nextPage;
+  private @Nullable BlockPage page;
+
+  /** The exclusive end of the page's blocks that the range touches. */
+  private int endBlock;
 
   private byte[] buffer = new byte[0];
   private long bufferPosition;
@@ -27,8 +33,7 @@ final class RunIterator extends RowIterator {
     this.run = run;
     this.minSortKey = minSortKey;
     this.maxSortKey = maxSortKey;
-    nextBlock = run.findBlock(minSortKey);
-    endBlock = Math.min(run.findBlock(maxSortKey) + 1, run.getBlockCount());
+    nextPage = run.getBlockIndex().findPage(minSortKey);
   }
 
   @Override
@@ -41,6 +46,9 @@ final class RunIterator extends RowIterator {
         return sortKey <= maxSortKey;
       }
     }
+    // A job keeps its finished merges until all are committed.
+    buffer = new byte[0];
+    releaseRow();
     return false;
   }
 
@@ -50,28 +58,43 @@ final class RunIterator extends RowIterator {
   }
 
   private boolean enterNextBlock() throws CorruptIndexException {
-    if (nextBlock >= endBlock) {
+    if (nextBlock >= endBlock && !enterNextPage()) {
       return false;
     }
+    BlockPage blocks = requireNonNull(page);
     if (nextBlock >= bufferedEndBlock) {
-      fillBuffer();
+      fillBuffer(blocks);
     }
-    long position = run.getBlockStart(nextBlock);
-    int length = run.getBlockLength(nextBlock++);
+    long position = blocks.getBlockStart(nextBlock);
+    int length = (int) (blocks.getBlockEnd(nextBlock++) - position) - RunFile.CHECKSUM_LENGTH;
     rowOffset = (int) (position - bufferPosition);
     blockEndOffset = rowOffset + length;
     run.getFile().verifySection(position, buffer, rowOffset, length);
     return true;
   }
 
-  private void fillBuffer() throws CorruptIndexException {
-    bufferPosition = run.getBlockStart(nextBlock);
+  private boolean enterNextPage() throws CorruptIndexException {
+    BlockIndex index = run.getBlockIndex();
+    if (nextPage >= index.getPageCount()) {
+      return false;
+    }
+    page = index.loadPage(nextPage);
+    boolean isLast = maxSortKey <= index.getLastSortKey(nextPage);
+    nextBlock = page.findFirstBlock(minSortKey);
+    bufferedEndBlock = nextBlock;
+    endBlock = isLast ? page.findLastBlock(maxSortKey) + 1 : page.getBlockCount();
+    nextPage = isLast ? index.getPageCount() : nextPage + 1;
+    return true;
+  }
+
+  private void fillBuffer(BlockPage blocks) throws CorruptIndexException {
+    bufferPosition = blocks.getBlockStart(nextBlock);
     bufferedEndBlock = nextBlock + 1;
     while (bufferedEndBlock < endBlock
-        && run.getBlockEnd(bufferedEndBlock) - bufferPosition <= MAX_READ_LENGTH) {
+        && blocks.getBlockEnd(bufferedEndBlock) - bufferPosition <= MAX_READ_LENGTH) {
       bufferedEndBlock++;
     }
-    int length = (int) (run.getBlockEnd(bufferedEndBlock - 1) - bufferPosition);
+    int length = (int) (blocks.getBlockEnd(bufferedEndBlock - 1) - bufferPosition);
     if (buffer.length < length) {
       buffer = new byte[bufferedEndBlock < endBlock ? Math.max(length, MAX_READ_LENGTH) : length];
     }

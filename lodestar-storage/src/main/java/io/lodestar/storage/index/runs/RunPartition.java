@@ -1,15 +1,22 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CacheCoverage;
+import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one bucket. Readers use them without a lock. */
 final class RunPartition implements IndexEngine.Partition {
+
+  /** Reads part of a run. */
+  interface RunRead {
+    void run() throws CorruptIndexException;
+  }
 
   private final long groupId;
 
@@ -38,6 +45,19 @@ final class RunPartition implements IndexEngine.Partition {
     runs = List.copyOf(newestFirst);
   }
 
+  /** Runs {@code read} unless {@code run} is deleted or corrupt. Confined to the merge executor. */
+  void readRun(Run run, RunRead read, BiConsumer<RunPartition, Throwable> onCorruption) {
+    if (!isCorrupt && run.tryRetain()) {
+      try {
+        read.run();
+      } catch (CorruptIndexException e) {
+        onCorruption.accept(this, e);
+      } finally {
+        run.release();
+      }
+    }
+  }
+
   @Override
   public long estimateRowCount() {
     return runs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
@@ -57,6 +77,17 @@ final class RunPartition implements IndexEngine.Partition {
       mayContain |= currentRuns.get(i).mayContain(filterHash);
     }
     return mayContain;
+  }
+
+  @Override
+  public int getLargeBlockLength(long sortKey) {
+    int maxLength = 0;
+    List<Run> currentRuns = runs;
+    for (int i = 0; i < currentRuns.size(); i++) {
+      maxLength =
+          Math.max(maxLength, currentRuns.get(i).getBlockIndex().getLargeBlockLength(sortKey));
+    }
+    return maxLength;
   }
 
   @Override

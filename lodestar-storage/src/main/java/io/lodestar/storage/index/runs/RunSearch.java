@@ -1,6 +1,7 @@
 package io.lodestar.storage.index.runs;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.FileRead;
@@ -33,7 +34,15 @@ final class RunSearch {
   private final byte[] sharedBuffer;
   private List<Run> runs;
   private int runIndex;
+
+  /** Not null while the search has retained the current run. */
+  private @Nullable BlockPage page;
+
   private int block;
+  private int lastBlock;
+  private long blockStart;
+  private int blockLength;
+  private int readCount;
   private byte[] buffer;
 
   private RunSearch(int index, RowLookup lookup, byte[] sharedBuffer) {
@@ -48,7 +57,7 @@ final class RunSearch {
     filterHash = BloomFilter.hashSortKey(lookup.getSortKey());
   }
 
-  /** Completes {@code lookups}, overlapping their reads, and returns the number of blocks read. */
+  /** Completes {@code lookups}, overlapping their reads, and returns the number of reads. */
   static int searchAll(Disk disk, List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
     List<byte[]> buffers = Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), ArrayList::new);
     List<RunSearch> searches = new ArrayList<>(lookups.size());
@@ -58,7 +67,7 @@ final class RunSearch {
       }
       searches.add(new RunSearch(i, lookups.get(i), buffers.get(i)));
     }
-    int readCount = 0;
+    List<RunSearch> allSearches = List.copyOf(searches);
     while (!searches.isEmpty()) {
       IntList decidedIndexes = new IntArrayList(searches.size());
       List<RunSearch> reading = new ArrayList<>(searches.size());
@@ -73,7 +82,7 @@ final class RunSearch {
         }
       }
       disk.readAll(reads);
-      readCount += reads.size();
+
       searches.clear();
       for (int i = 0; i < reads.size(); i++) {
         RunSearch search = reading.get(i);
@@ -89,59 +98,97 @@ final class RunSearch {
       }
     }
     IDLE_BUFFERS.addFirst(buffers);
+    int readCount = 0;
+    for (RunSearch search : allSearches) {
+      readCount += search.readCount;
+    }
     return readCount;
   }
 
-  /** Retains the next run that may have the key and returns its read, or null if there is none. */
+  /** Returns the read of the next block that may have the key, or null if the lookup is decided. */
   private @Nullable FileRead planRead() {
+    try {
+      if (page == null && !enterNextRun()) {
+        return null;
+      }
+    } catch (CorruptIndexException e) {
+      lookup.setFailure(e);
+      leaveRun();
+      return null;
+    }
+    blockStart = requireNonNull(page).getBlockStart(block);
+    blockLength = (int) (page.getBlockEnd(block) - blockStart) - RunFile.CHECKSUM_LENGTH;
+    int length = blockLength + RunFile.CHECKSUM_LENGTH;
+    buffer = length <= BUFFER_LENGTH ? sharedBuffer : new byte[length];
+    readCount++;
+    return new FileRead(runs.get(runIndex).getFile().getDiskFile(), blockStart, buffer, length);
+  }
+
+  /** Retains the next run that may have the key, and finds its blocks. */
+  private boolean enterNextRun() throws CorruptIndexException {
     for (; runIndex < runs.size(); runIndex++) {
       Run run = runs.get(runIndex);
-      block = run.mayContain(filterHash) ? run.findBlock(lookup.getSortKey()) : run.getBlockCount();
-      if (block == run.getBlockCount()) {
+      BlockIndex blocks = run.getBlockIndex();
+      int pageNumber =
+          run.mayContain(filterHash) ? blocks.findPage(lookup.getSortKey()) : blocks.getPageCount();
+      if (pageNumber == blocks.getPageCount()) {
         continue;
       }
       if (!run.tryRetain()) {
         // A merge has replaced the run, and its output is already in the partition.
         runs = partition.getRuns();
         runIndex = 0;
-        return planRead();
+        return enterNextRun();
       }
-      int length = run.getBlockLength(block) + RunFile.CHECKSUM_LENGTH;
-      buffer = length <= BUFFER_LENGTH ? sharedBuffer : new byte[length];
-      return new FileRead(run.getFile().getDiskFile(), run.getBlockStart(block), buffer, length);
+      readCount += blocks.isResident(pageNumber) ? 0 : BlockIndex.READS_PER_PAGE;
+      page = blocks.loadPage(pageNumber);
+      block = page.findFirstBlock(lookup.getSortKey());
+      lastBlock = page.findLastBlock(lookup.getSortKey());
+      return true;
     }
-    return null;
+    return false;
+  }
+
+  private void leaveRun() {
+    runs.get(runIndex++).release();
+    page = null;
   }
 
   /** Searches the block that was read, and returns whether that decides the lookup. */
   private boolean finishRead(FileRead read) {
-    Run run = runs.get(runIndex++);
+    RunFile file = runs.get(runIndex).getFile();
     try {
       IOException failure = read.getFailure();
       if (failure != null) {
         throw new CorruptIndexException(
-            "cannot read block " + block + " of a run in " + run.getFile(), failure);
+            "cannot read the block at position " + blockStart + " of " + file, failure);
       }
-      int length = run.getBlockLength(block);
-      run.getFile().verifySection(run.getBlockStart(block), buffer, 0, length);
-      lookup.setRow(findRow(length));
+      file.verifySection(blockStart, buffer, 0, blockLength);
+      if (searchBlock() || block++ == lastBlock) {
+        leaveRun();
+      }
       return lookup.getRow() != null;
     } catch (CorruptIndexException e) {
       lookup.setFailure(e);
+      leaveRun();
       return true;
     } finally {
-      run.release();
+      buffer = sharedBuffer;
     }
   }
 
-  private byte @Nullable [] findRow(int blockLength) {
+  /** Sets the lookup's row if the block has it, and returns whether no later block can have it. */
+  private boolean searchBlock() {
     byte[] key = lookup.getKey();
+    long sortKey = Long.MIN_VALUE;
     for (int offset = 0; offset < blockLength; offset += RowLayout.getLength(buffer, offset)) {
-      if (RowLayout.getSortKey(buffer, offset) == lookup.getSortKey()
-          && RowLayout.hasKey(buffer, offset, key, 0, key.length)) {
-        return Arrays.copyOfRange(buffer, offset, offset + RowLayout.getLength(buffer, offset));
+      sortKey = RowLayout.getSortKey(buffer, offset);
+      if (sortKey == lookup.getSortKey() && RowLayout.hasKey(buffer, offset, key, 0, key.length)) {
+        lookup.setRow(
+            Arrays.copyOfRange(buffer, offset, offset + RowLayout.getLength(buffer, offset)));
+        break;
       }
     }
-    return null;
+    return sortKey >= lookup.getSortKey();
   }
 }

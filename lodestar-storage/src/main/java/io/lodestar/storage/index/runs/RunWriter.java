@@ -34,12 +34,9 @@ final class RunWriter implements AutoCloseable {
 
   private static final byte[] PADDING = new byte[MAX_PADDING_LENGTH];
 
-  /** Keeps the block index at 0.2 bytes per 200-byte row. Longer reads would cost too many IOPS. */
-  private static final int MAX_BLOCK_LENGTH = 16 << 10;
-
   private final RunDirectory directory;
   private final boolean bypassesCache;
-  private final long blockIndexBudgetBytes;
+  private final BlockIndexCache blockIndexes;
   private final long initialDiskBytes;
   private final ByteWriter buffer = new ByteWriter(4096);
   private final CRC32C checksum = new CRC32C();
@@ -53,7 +50,7 @@ final class RunWriter implements AutoCloseable {
   private long runPosition;
   private int targetBlockLength;
   private long rowCount;
-  private long[] filter = new long[0];
+  private @Nullable BloomFilter filter;
   private int blockOffset;
 
   /** The offset in the buffer that the rows of the current block should not exceed. */
@@ -64,8 +61,8 @@ final class RunWriter implements AutoCloseable {
   /**
    * {@code bypassesCache} saves the page cache's CPU and memory if no lookup will read the runs.
    */
-  RunWriter(RunDirectory directory, long blockIndexBudgetBytes, boolean bypassesCache) {
-    this.blockIndexBudgetBytes = blockIndexBudgetBytes;
+  RunWriter(RunDirectory directory, BlockIndexCache blockIndexes, boolean bypassesCache) {
+    this.blockIndexes = blockIndexes;
     initialDiskBytes = directory.getTotalLength();
     this.bypassesCache = bypassesCache;
     this.directory = directory;
@@ -85,9 +82,9 @@ final class RunWriter implements AutoCloseable {
       file = directory.createFile(bypassesCache);
     }
     runPosition = getPosition();
-    targetBlockLength = chooseBlockLength(Math.max(initialDiskBytes, expectedLength));
+    targetBlockLength = blockIndexes.chooseBlockLength(Math.max(initialDiskBytes, expectedLength));
     rowCount = 0;
-    filter = new long[filterWordCount];
+    filter = filterWordCount == 0 ? null : new BloomFilter(filterWordCount, 0);
     lastSortKeys.clear();
     blockEnds.clear();
   }
@@ -115,8 +112,8 @@ final class RunWriter implements AutoCloseable {
     buffer.writeBytes(source.getArray(), source.getOffset(), length);
     lastSortKey = sortKey;
     rowCount++;
-    if (filter.length > 0) {
-      BloomFilter.addHash(filter, BloomFilter.hashSortKey(sortKey));
+    if (filter != null) {
+      filter.addHash(BloomFilter.hashSortKey(sortKey));
     }
   }
 
@@ -127,7 +124,8 @@ final class RunWriter implements AutoCloseable {
     long dataLength = getPosition() - runPosition;
     writeWords(lastSortKeys.elements(), lastSortKeys.size());
     writeWords(blockEnds.elements(), blockEnds.size());
-    writeWords(filter, filter.length);
+    long[] filterWords = filter == null ? new long[0] : filter.getWords();
+    writeWords(filterWords, filterWords.length);
     int stateOffset = buffer.getLength();
     buffer.writeBytes(state);
     endSection(stateOffset);
@@ -139,14 +137,12 @@ final class RunWriter implements AutoCloseable {
             dataLength,
             rowCount,
             blockEnds.size(),
-            filter.length,
+            filterWords.length,
             state.length,
             MAX_PADDING_LENGTH);
-    Run run =
-        new Run(
-            runFile, descriptor, generation, lastSortKeys.toLongArray(), blockEnds.toLongArray());
-    run.setFilter(filter.length > 0 ? filter : null);
-    runs.add(run);
+    BlockIndex blockIndex =
+        BlockIndex.create(runFile, descriptor, lastSortKeys.elements(), blockEnds.elements());
+    runs.add(new Run(runFile, descriptor, generation, blockIndex, filter));
   }
 
   /** Syncs the runs and returns them in order. The caller takes over their references. */
@@ -168,13 +164,6 @@ final class RunWriter implements AutoCloseable {
       file.release();
       file = null;
     }
-  }
-
-  /** Returns the shortest block length at which the indexes of {@code diskBytes} fit the budget. */
-  private int chooseBlockLength(long diskBytes) {
-    long pageCount =
-        Math.ceilDiv(diskBytes / BLOCK_LENGTH * Run.MEMORY_BYTES_PER_BLOCK, blockIndexBudgetBytes);
-    return Math.clamp(pageCount * BLOCK_LENGTH, BLOCK_LENGTH, MAX_BLOCK_LENGTH);
   }
 
   private long getPosition() {

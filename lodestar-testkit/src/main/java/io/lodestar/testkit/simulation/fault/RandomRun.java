@@ -210,7 +210,7 @@ public final class RandomRun {
     }
     // A small file has small pages, which a simulated load fills.
     settings.put("tiering.size", pick(random, "4KiB", "32KiB", "256MiB"));
-    settings.put("tiering.buffer-size", pick(random, "0", "8KiB", "2MiB", "2MiB"));
+    settings.put("memory.budget", pick(random, "0", "96KiB", "24MiB", "24MiB"));
     return settings;
   }
 
