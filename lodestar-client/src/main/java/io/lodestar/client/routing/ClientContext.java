@@ -11,6 +11,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.UnconfirmedExpiryException;
+import io.lodestar.client.stream.StreamConnections;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.TableInfo;
@@ -43,6 +44,7 @@ public final class ClientContext {
   private final Environment environment;
   private final EventLoop loop;
   private final RpcClient rpc;
+  private final StreamConnections streamConnections;
   private final NodeSelector nodes;
   private final Supplier<Executor> blockingExecutor;
   private final Map<UUID, TableContext> tables = new ConcurrentHashMap<>();
@@ -55,6 +57,7 @@ public final class ClientContext {
     this.environment = environment;
     this.loop = loop;
     rpc = new RpcClient(environment.getNetwork(), loop);
+    streamConnections = new StreamConnections(environment.getNetwork(), loop);
     nodes = new NodeSelector(config.servers());
     blockingExecutor =
         Suppliers.memoize(
@@ -95,6 +98,10 @@ public final class ClientContext {
    */
   public RpcClient getRpc() {
     return rpc;
+  }
+
+  public StreamConnections getStreamConnections() {
+    return streamConnections;
   }
 
   /** Returns the executor for reading and decoding files. */

@@ -1,6 +1,5 @@
 package io.lodestar.client.stream;
 
-import io.lodestar.client.routing.ClientContext;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.OffsetRange;
@@ -8,14 +7,14 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
-import io.lodestar.core.runtime.Network;
 import io.lodestar.core.stream.ChangeBlock;
+import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's connection to one endpoint, with its credit. Owned by the client's event loop. */
+/** A stream's subscription at one endpoint, with its credit. Owned by the client's event loop. */
 final class Flow implements ConnectionListener {
   /** Identifies an endpoint. */
   record Key(int nodeId, Address address, int endpoint) {}
@@ -32,27 +31,42 @@ final class Flow implements ConnectionListener {
 
   private final Key key;
   private final StreamSession session;
-  private final Connection connection;
+  private final int tableId;
+  private final Multiplexer<Flow> multiplexer;
+  private final Multiplexer<Flow>.Sender sender;
   private @Nullable List<OffsetRange> selection;
   private long creditBytes;
   private long checkedByteCount;
   private int silentCheckCount;
   private boolean closed;
 
-  Flow(Key key, ClientContext client, StreamFrames.Subscribe request, StreamSession session) {
+  Flow(
+      Key key,
+      Multiplexer<Flow> multiplexer,
+      StreamFrames.Subscribe request,
+      StreamSession session) {
     this.key = key;
     this.session = session;
-    Network network = client.getEnvironment().getNetwork();
-    connection = network.connect(client.getLoop(), key.address(), key.endpoint(), this);
-    connection.send(request.encode());
+    this.multiplexer = multiplexer;
+    tableId = request.tableId();
+    sender = multiplexer.addSubscription(this);
+    sender.selectSubscription().send(request.encode());
   }
 
   Key getKey() {
     return key;
   }
 
+  int getTableId() {
+    return tableId;
+  }
+
+  Multiplexer<Flow> getMultiplexer() {
+    return multiplexer;
+  }
+
   void addBucket(OffsetRange range) {
-    connection.send(StreamFrames.encodeAddBucket(range));
+    sender.selectSubscription().send(StreamFrames.encodeAddBucket(range));
   }
 
   /**
@@ -61,7 +75,7 @@ final class Flow implements ConnectionListener {
   void grantCredit(int windowBytes) {
     int byteCount = (int) (windowBytes - creditBytes);
     if (byteCount >= MIN_GRANT_BYTES) {
-      connection.send(StreamFrames.encodeCredit(byteCount));
+      sender.selectSubscription().send(StreamFrames.encodeCredit(byteCount));
       creditBytes = windowBytes;
     }
   }
@@ -71,7 +85,7 @@ final class Flow implements ConnectionListener {
    * count and not frames, because one block can take seconds on a congested network.
    */
   boolean checkSilence(boolean isProbe) {
-    long byteCount = connection.getReceivedByteCount();
+    long byteCount = multiplexer.getConnection().getReceivedByteCount();
     silentCheckCount = byteCount == checkedByteCount ? silentCheckCount + 1 : 0;
     checkedByteCount = byteCount;
     return silentCheckCount >= (isProbe ? MAX_SILENT_PROBE_CHECK_COUNT : MAX_SILENT_CHECK_COUNT);
@@ -79,7 +93,7 @@ final class Flow implements ConnectionListener {
 
   void close() {
     closed = true;
-    connection.close();
+    sender.close();
   }
 
   @Override

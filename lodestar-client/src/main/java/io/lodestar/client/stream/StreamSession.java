@@ -45,6 +45,7 @@ final class StreamSession {
   private final ClientContext client;
   private final EventLoop loop;
   private final StreamFrames.Subscribe subscription;
+  private final boolean sharesConnections;
   private final long outageTimeoutNanos;
   private final DeliveryQueue queue;
   private final HistorySource history;
@@ -82,6 +83,7 @@ final class StreamSession {
             plan.getBucketSet(),
             plan.getColumnSet(),
             options.prefersHistory());
+    sharesConnections = options.end() instanceof StreamEnd.Never && !options.prefersHistory();
     Duration outageTimeout = options.outageTimeout();
     outageTimeoutNanos =
         outageTimeout == null && options.end() instanceof StreamEnd.Never
@@ -329,7 +331,7 @@ final class StreamSession {
     ShardAddress leader = table.getLeader(state.bucket);
     var key =
         new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
-    Flow flow = flows.computeIfAbsent(key, unused -> new Flow(key, client, subscription, this));
+    Flow flow = flows.computeIfAbsent(key, this::openFlow);
     if (silentEndpoints.contains(key)) {
       retryElsewhere(state, flow, NodeInfo.NO_NODE);
       // One silent replica is skipped without a delay.
@@ -343,6 +345,16 @@ final class StreamSession {
       state.flow = flow;
       flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
     }
+  }
+
+  private Flow openFlow(Flow.Key key) {
+    return new Flow(
+        key,
+        client
+            .getStreamConnections()
+            .openConnection(key, subscription.tableId(), sharesConnections),
+        subscription,
+        this);
   }
 
   private void resumeLater() {
@@ -367,6 +379,7 @@ final class StreamSession {
     for (Flow flow : List.copyOf(flows.values())) {
       if (flow.checkSilence(silentEndpoints.contains(flow.getKey()))) {
         silentEndpoints.add(flow.getKey());
+        client.getStreamConnections().retireConnection(flow.getKey(), flow.getMultiplexer());
         handleDisconnect(flow, null);
       }
     }

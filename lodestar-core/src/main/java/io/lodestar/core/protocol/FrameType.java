@@ -36,6 +36,8 @@ public final class FrameType {
   public static final int STREAM_CHANGES = 37;
   public static final int STREAM_HEARTBEAT = 38;
   public static final int STREAM_SELECTION = 39;
+  public static final int STREAM_SWITCH = 40;
+  public static final int STREAM_UNSUBSCRIBE = 41;
 
   // 48 to 63: replication.
 

@@ -16,8 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The control frames of a stream connection, which carries one subscription. {@code
- * docs/formats/stream.md} describes the exchange.
+ * The control frames of a stream connection. {@code docs/formats/stream.md} describes the exchange.
  */
 public final class StreamFrames {
   public static final int VERSION = 2;
@@ -29,7 +28,7 @@ public final class StreamFrames {
   private static final int SHARDS_PER_ENDPOINT = 4;
 
   /**
-   * The first frame of a connection.
+   * The first frame of a subscription.
    *
    * @param buckets all that the stream reads, on any node; equal sets share their blocks
    * @param columns the projection; it may name columns that do not exist yet
@@ -179,6 +178,16 @@ public final class StreamFrames {
 
   public static ByteWriter encodeHeartbeat() {
     return startFrame(FrameType.STREAM_HEARTBEAT);
+  }
+
+  static ByteWriter encodeSwitch(int subscriptionId) {
+    ByteWriter frame = startFrame(FrameType.STREAM_SWITCH);
+    frame.writeVarInt(subscriptionId);
+    return frame;
+  }
+
+  static ByteWriter encodeUnsubscribe() {
+    return startFrame(FrameType.STREAM_UNSUBSCRIBE);
   }
 
   private static ByteWriter startFrame(int frameType) {

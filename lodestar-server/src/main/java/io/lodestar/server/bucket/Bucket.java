@@ -450,11 +450,6 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   @Override
-  public long getBacklogBytes() {
-    return getReplica().getBacklogBytes();
-  }
-
-  @Override
   public long estimateBytesFrom(long offset) {
     return hotLog.estimateBytesFrom(offset);
   }

@@ -70,9 +70,6 @@ public interface Changelog {
   /** Returns an estimate of the encoded size of the changes from {@code offset} to the end. */
   long estimateBytesFrom(long offset);
 
-  /** Returns the bytes that this replica has proposed as the leader, and not yet applied. */
-  long getBacklogBytes();
-
   /** Returns how far {@link #readChanges} can exceed its limit, since it reads whole entries. */
   int getMaxEntryBytes();
 

@@ -67,7 +67,7 @@ public final class BandwidthScheduler {
     Arrays.fill(pacingRates, UNLIMITED);
   }
 
-  /** Records that a busy bucket commits late. Only then do live streams yield. */
+  /** Records that a bucket with readers commits late. Only then do live streams yield. */
   public synchronized void recordCommitDelay(long nowNanos) {
     commitsDelayed = true;
     lastCommitDelayNanos = nowNanos;

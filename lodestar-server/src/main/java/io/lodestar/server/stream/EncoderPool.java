@@ -9,25 +9,56 @@ import io.lodestar.core.stream.Compression;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Encodes blocks in parallel, and hands them to the loop in the order of their submission. */
+/**
+ * Encodes blocks in parallel. Those of one publication reach the loop in one task, so that they
+ * share a socket write per reader, and publications reach it in their order.
+ */
 final class EncoderPool {
   private static final int MAX_IDLE_ENCODER_COUNT = 8;
 
-  private static final class Job {
-    final long byteCount;
+  /** The blocks of one publication. */
+  final class Job {
+    private final List<Runnable> completions = new ArrayList<>();
 
-    /** Null until the job is encoded. */
-    @Nullable Runnable completion;
+    /** One more until {@link #finishSubmission}. */
+    private final AtomicInteger pendingPartCount = new AtomicInteger(1);
 
-    Job(long byteCount) {
-      this.byteCount = byteCount;
+    private long byteCount;
+
+    void encodeBlocks(
+        Schema schema, List<ChangeBatch> batches, BitSet columns, Consumer<ChangeBlock> consumer) {
+      long totalBytes = batches.stream().mapToLong(ChangeBatch::byteCount).sum();
+      byteCount += totalBytes;
+      pendingByteCount += totalBytes;
+      for (List<ChangeBatch> part : splitBatches(batches, totalBytes)) {
+        List<ChangeBlock> blocks = new ArrayList<>();
+        completions.add(() -> blocks.forEach(consumer));
+        pendingPartCount.incrementAndGet();
+        executor.execute(
+            () -> {
+              BlockEncoder encoder = takeEncoder(schema);
+              blocks.addAll(encoder.encodeBlocks(part, columns));
+              returnEncoder(encoder);
+              finishPart();
+            });
+      }
+    }
+
+    /** {@code action} runs after the consumers of all blocks. */
+    void finishSubmission(Runnable action) {
+      completions.add(action);
+      finishPart();
+    }
+
+    private void finishPart() {
+      if (pendingPartCount.decrementAndGet() == 0) {
+        loop.execute(EncoderPool.this::completeJobs);
+      }
     }
   }
 
@@ -52,38 +83,9 @@ final class EncoderPool {
     return pendingByteCount;
   }
 
-  /** The blocks are handed over in one task, so that they share a socket write per reader. */
-  void encodeBlocks(
-      Schema schema, List<ChangeBatch> batches, BitSet columns, Consumer<ChangeBlock> consumer) {
-    var job = new Job(batches.stream().mapToLong(ChangeBatch::byteCount).sum());
-    List<List<ChangeBatch>> parts = splitBatches(batches, job.byteCount);
-    if (parts.isEmpty()) {
-      return;
-    }
-    jobs.add(job);
-    pendingByteCount += job.byteCount;
-    List<List<ChangeBlock>> blocks = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
-    var pendingPartCount = new AtomicInteger(parts.size());
-    for (int index = 0; index < parts.size(); index++) {
-      int partIndex = index;
-      executor.execute(
-          () -> {
-            BlockEncoder encoder = takeEncoder(schema);
-            blocks.set(partIndex, encoder.encodeBlocks(parts.get(partIndex), columns));
-            returnEncoder(encoder);
-            if (pendingPartCount.decrementAndGet() == 0) {
-              loop.execute(
-                  () -> completeJob(job, () -> blocks.forEach(part -> part.forEach(consumer))));
-            }
-          });
-    }
-  }
-
-  /** Runs {@code action} once the blocks of all earlier calls have been handed over. */
-  void runAfterPendingJobs(Runnable action) {
-    var job = new Job(0);
-    jobs.add(job);
-    completeJob(job, action);
+  Job startJob() {
+    jobs.add(new Job());
+    return jobs.getLast();
   }
 
   /** Returns parts of similar size, each of which normally makes one block. */
@@ -103,12 +105,11 @@ final class EncoderPool {
     return parts;
   }
 
-  private void completeJob(Job job, Runnable completion) {
-    job.completion = completion;
-    for (Job first; (first = jobs.peek()) != null && first.completion != null; ) {
-      jobs.remove();
-      pendingByteCount -= first.byteCount;
-      first.completion.run();
+  private void completeJobs() {
+    while (!jobs.isEmpty() && jobs.getFirst().pendingPartCount.get() == 0) {
+      Job job = jobs.remove();
+      pendingByteCount -= job.byteCount;
+      job.completions.forEach(Runnable::run);
     }
   }
 

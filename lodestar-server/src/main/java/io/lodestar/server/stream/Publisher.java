@@ -98,7 +98,8 @@ final class Publisher {
   private void publishUpdates(List<Inbox.Update> updates) {
     Map<Channel, List<BucketReader>> joining = joiningReaders;
     joiningReaders = new LinkedHashMap<>();
-    joining.values().forEach(this::encodeGaps);
+    EncoderPool.Job job = encoders.startJob();
+    joining.values().forEach(readers -> encodeGaps(job, readers));
     Map<Channel, Map<BucketFeed, List<ChangeBatch>>> batchesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
@@ -106,8 +107,8 @@ final class Publisher {
         assignUpdate(update, batchesByChannel);
       }
     }
-    batchesByChannel.forEach(this::encodeUpdates);
-    encoders.runAfterPendingJobs(
+    batchesByChannel.forEach((channel, batches) -> encodeUpdates(job, channel, batches));
+    job.finishSubmission(
         () -> {
           updates.forEach(update -> update.feed.finishPublication(update.endOffset));
           joining.values().forEach(readers -> readers.forEach(BucketReader::finishJoin));
@@ -118,7 +119,7 @@ final class Publisher {
   }
 
   /** {@code readers} are of one channel, and share the blocks. */
-  private void encodeGaps(List<BucketReader> readers) {
+  private void encodeGaps(EncoderPool.Job job, List<BucketReader> readers) {
     Map<BucketFeed, Long> startOffsets = new LinkedHashMap<>();
     Set<Subscriber> subscribers = new LinkedHashSet<>();
     for (BucketReader reader : readers) {
@@ -131,7 +132,10 @@ final class Publisher {
     startOffsets.forEach((feed, offset) -> gaps.put(feed, feed.listRecentBatches(offset)));
     if (!gaps.isEmpty()) {
       encodeBlocks(
-          gaps, subscribers, block -> subscribers.forEach(target -> target.offerBlock(block, 1)));
+          job,
+          gaps,
+          subscribers,
+          block -> subscribers.forEach(target -> target.offerBlock(block, 1)));
     }
   }
 
@@ -164,8 +168,10 @@ final class Publisher {
             || cache.findBlock(reader) != null);
   }
 
-  private void encodeUpdates(Channel channel, Map<BucketFeed, List<ChangeBatch>> batchesByFeed) {
+  private void encodeUpdates(
+      EncoderPool.Job job, Channel channel, Map<BucketFeed, List<ChangeBatch>> batchesByFeed) {
     encodeBlocks(
+        job,
         batchesByFeed,
         channel.getSubscribers(),
         block -> {
@@ -177,7 +183,8 @@ final class Publisher {
         });
   }
 
-  private void encodeBlocks(
+  private static void encodeBlocks(
+      EncoderPool.Job job,
       Map<BucketFeed, List<ChangeBatch>> batchesByFeed,
       Collection<Subscriber> subscribers,
       Consumer<SharedBlock> consumer) {
@@ -191,7 +198,7 @@ final class Publisher {
     Schema schema = BucketFeed.findNewestSchema(batchesByFeed.keySet());
     BitSet columns = Channel.joinProjections(subscribers);
     long timestampMicros = SharedBlock.findNewestTimestamp(batches);
-    encoders.encodeBlocks(
+    job.encodeBlocks(
         schema,
         batches,
         columns,

@@ -29,9 +29,10 @@ final class ShardTap implements ChangelogListener {
 
   private record Watch(BucketFeed feed, Epoch epoch) {}
 
-  // Only a hot bucket whose followers are slow to receive has both this backlog and this latency.
-  private static final long DELAYED_BACKLOG_BYTES = 256 << 10;
-  private static final long DELAYED_COMMIT_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+  /** The backlog is no evidence: clients without credit keep their writes. */
+  private static final long DELAYED_COMMIT_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
+  private static final int BATCHES_PER_DELAY_CHECK = 8;
 
   // During an election, readers wait here for its result instead of polling all replicas.
   private static final long ELECTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -44,6 +45,7 @@ final class ShardTap implements ChangelogListener {
   private final Long2ObjectOpenHashMap<Changelog> changelogs = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Watch> watches = new Long2ObjectOpenHashMap<>();
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
+  private long batchCount;
 
   ShardTap(int nodeId, EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     this.nodeId = nodeId;
@@ -83,7 +85,7 @@ final class ShardTap implements ChangelogListener {
     if (watch == null) {
       return;
     }
-    if (changelog.getBacklogBytes() >= DELAYED_BACKLOG_BYTES
+    if (++batchCount % BATCHES_PER_DELAY_CHECK == 0
         && changelog.readTime().micros() - batch.timestampMicros() > DELAYED_COMMIT_MICROS) {
       endpoint.getBandwidthScheduler().recordCommitDelay(loop.getNanoTime());
     }

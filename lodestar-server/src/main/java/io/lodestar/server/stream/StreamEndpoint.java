@@ -7,8 +7,11 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.stream.Compression;
+import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -89,10 +92,7 @@ final class StreamEndpoint {
   }
 
   ConnectionListener accept(Connection connection) {
-    var subscriber = new Subscriber(this, connection);
-    subscribers.add(subscriber);
-    scheduleHeartbeat();
-    return subscriber;
+    return new ReaderConnection(connection).multiplexer;
   }
 
   Channel openChannel(Channel.Key key) {
@@ -156,6 +156,32 @@ final class StreamEndpoint {
           .filter(feed -> feed.getTap() == tap)
           .toList()
           .forEach(feed -> feed.close(StreamFrames.EventType.NOT_LEADER, NodeInfo.NO_NODE));
+    }
+  }
+
+  /** The subscriptions of one connection, which have one pacing rate. */
+  private final class ReaderConnection {
+    final Connection connection;
+    final Multiplexer<Subscriber> multiplexer;
+    final PacedFlow flow;
+
+    ReaderConnection(Connection connection) {
+      this.connection = connection;
+      multiplexer = new Multiplexer<>(connection, this::addSubscriber);
+      flow = new PacedFlow(bandwidthScheduler, loop, connection, this::getTrafficClass);
+    }
+
+    private Subscriber addSubscriber(Multiplexer<Subscriber>.Sender sender) {
+      var subscriber = new Subscriber(StreamEndpoint.this, connection, sender, flow);
+      subscribers.add(subscriber);
+      scheduleHeartbeat();
+      return subscriber;
+    }
+
+    private TrafficClass getTrafficClass() {
+      return multiplexer.listListeners().stream().anyMatch(Subscriber::isLagging)
+          ? TrafficClass.CATCH_UP
+          : TrafficClass.LIVE_STREAM;
     }
   }
 }

@@ -13,9 +13,9 @@ import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.SharedFrame;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.stream.Multiplexer;
 import io.lodestar.core.stream.StreamFrames;
 import io.lodestar.server.network.PacedFlow;
-import io.lodestar.server.network.TrafficClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The connection of one stream reader. It holds offsets and credit, and never any changes. */
+/** The subscription of one stream reader. It holds offsets and credit, and never any changes. */
 final class Subscriber implements ConnectionListener {
   // A turn of a catch-up is short, so that publications and other subscribers get the loop.
   private static final int MAX_BYTES_PER_TURN = 256 << 10;
@@ -35,6 +35,7 @@ final class Subscriber implements ConnectionListener {
 
   private final StreamEndpoint endpoint;
   private final Connection connection;
+  private final Multiplexer<Subscriber>.Sender sender;
   private final PacedFlow flow;
   private final Int2ObjectLinkedOpenHashMap<BucketReader> readers =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -54,15 +55,15 @@ final class Subscriber implements ConnectionListener {
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
 
-  Subscriber(StreamEndpoint endpoint, Connection connection) {
+  Subscriber(
+      StreamEndpoint endpoint,
+      Connection connection,
+      Multiplexer<Subscriber>.Sender sender,
+      PacedFlow flow) {
     this.endpoint = endpoint;
     this.connection = connection;
-    flow =
-        new PacedFlow(
-            endpoint.getBandwidthScheduler(),
-            endpoint.getLoop(),
-            connection,
-            () -> laggingReaders.isEmpty() ? TrafficClass.LIVE_STREAM : TrafficClass.CATCH_UP);
+    this.sender = sender;
+    this.flow = flow;
   }
 
   @Override
@@ -70,7 +71,7 @@ final class Subscriber implements ConnectionListener {
     var body = new ByteReader(frame);
     int frameType = body.readByte();
     if ((frameType == FrameType.STREAM_SUBSCRIBE) != (request == null)) {
-      throw new MalformedDataException("a stream connection must start with one subscription");
+      throw new MalformedDataException("a subscription must start with one SUBSCRIBE frame");
     }
     switch (frameType) {
       case FrameType.STREAM_SUBSCRIBE -> {
@@ -116,8 +117,12 @@ final class Subscriber implements ConnectionListener {
     return connection.getCaller().hasPermission(Permission.READ, tableName);
   }
 
+  boolean isLagging() {
+    return !laggingReaders.isEmpty();
+  }
+
   boolean canCatchUp() {
-    return !laggingReaders.isEmpty() && canSend();
+    return isLagging() && canSend();
   }
 
   private boolean canSend() {
@@ -164,13 +169,13 @@ final class Subscriber implements ConnectionListener {
   }
 
   void sendEvent(StreamFrames.BucketEvent event) {
-    connection.send(event.encode());
+    sender.selectSubscription().send(event.encode());
   }
 
   /** Called once per heartbeat interval. */
   void sendHeartbeat() {
     if (!sentSinceHeartbeat && connection.isWritable()) {
-      connection.send(StreamFrames.encodeHeartbeat());
+      sender.selectSubscription().send(StreamFrames.encodeHeartbeat());
     }
     sentSinceHeartbeat = false;
   }
@@ -273,20 +278,20 @@ final class Subscriber implements ConnectionListener {
         selection.add(reader.getUnsentRange(ranges.get(i).endOffset()));
       }
     }
-    connection.send(StreamFrames.encodeSelection(selection));
+    sender.selectSubscription().send(StreamFrames.encodeSelection(selection));
   }
 
   private void sendBlock(SharedBlock block) {
     if (block.schema.getColumnCount() > announcedColumnCount) {
       announcedColumnCount = block.schema.getColumnCount();
-      connection.send(StreamFrames.encodeSchema(block.schema));
+      sender.selectSubscription().send(StreamFrames.encodeSchema(block.schema));
     }
     SharedFrame frame =
         endpoint.getFrameAssembler().assembleFrame(block, getProjection(), connection);
     creditBytes -= frame.getLength();
     flow.startSampling();
     sentSinceHeartbeat = true;
-    connection.send(frame);
+    sender.selectSubscription().send(frame);
   }
 
   private void addBucket(OffsetRange range) {

@@ -134,6 +134,13 @@ public final class SimulatedNetwork {
     return frameCount;
   }
 
+  /** Returns the number of connections that {@code host} has open. */
+  public long countConnections(String host) {
+    return openConnections.stream()
+        .filter(connection -> connection.getProcess().getHost().name.equals(host))
+        .count();
+  }
+
   /** Returns the number of shared frames that their creators have not closed. */
   public int getOpenSharedFrameCount() {
     return openSharedFrameCount;

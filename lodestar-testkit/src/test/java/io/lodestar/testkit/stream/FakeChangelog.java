@@ -167,11 +167,6 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
-  public long getBacklogBytes() {
-    return 0;
-  }
-
-  @Override
   public long estimateBytesFrom(long offset) {
     throw new UnsupportedOperationException();
   }
