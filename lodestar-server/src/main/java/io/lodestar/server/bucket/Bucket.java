@@ -54,7 +54,6 @@ public final class Bucket implements StateMachine, Changelog {
   private final Replica replica;
   private final BucketRows rows;
   private final Lookups lookups;
-  private final KeyAnnouncer announcer;
   private final HistoryLagMeter lagMeter;
   private TableInfo table;
   private LogState state;
@@ -98,7 +97,6 @@ public final class Bucket implements StateMachine, Changelog {
     }
     rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
     lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
-    announcer = new KeyAnnouncer(table.schema(), index);
     lagMeter = new HistoryLagMeter(context, this);
     adoptLoggedSchema();
     rows.updateReadiness();
@@ -148,18 +146,6 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public boolean isDropped() {
     return dropped;
-  }
-
-  /** Starts to load the session of {@code run} into the CPU cache. Calls in a row overlap. */
-  public void announceSession(WriteRun run) {
-    state.getSessions().prefetch(run.sessionId());
-  }
-
-  /** Tells the index which keys {@code run} will read, before any run of its frame is submitted. */
-  public void announceWrites(WriteRun run) {
-    if (leader != null) {
-      announcer.announce(run);
-    }
   }
 
   public void submitWrites(Responder responder, WriteRun run) {
@@ -352,10 +338,13 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   @Override
-  public void sealEntries() {
-    if (leader != null) {
-      leader.seal();
-    }
+  public int prepareEntry() {
+    return leader == null ? 0 : leader.prepareEntry();
+  }
+
+  @Override
+  public boolean sealEntry() {
+    return leader != null && leader.sealEntry();
   }
 
   @Override
@@ -571,7 +560,7 @@ public final class Bucket implements StateMachine, Changelog {
     Leader current = leader;
     if (current != null && rows.isReady()) {
       // In a task of its own, because the overlay may still hold the entry that is being applied.
-      context.loop().execute(current::drainQueue);
+      context.loop().execute(current::resume);
     }
   }
 }

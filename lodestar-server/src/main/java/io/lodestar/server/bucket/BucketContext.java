@@ -21,6 +21,7 @@ public record BucketContext(
     HistoryFence historyFence,
     EvaluationMemory evaluationMemory,
     IntSupplier maxSessionCount,
+    EvaluationWorkspace workspace,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

@@ -8,10 +8,10 @@ import io.lodestar.core.schema.Schema;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
 final class EntryBuilder {
-  private static final int MAX_RETAINED_CAPACITY = 32 << 10;
+  private static final int MAX_RETAINED_CAPACITY = 1 << 20;
 
-  private final ByteWriter changes = new ByteWriter();
-  private final ByteWriter records = new ByteWriter();
+  private final ByteWriter changes;
+  private final ByteWriter records;
   private long baseOffset;
   private int changeCount;
   private int sessionStart;
@@ -20,6 +20,13 @@ final class EntryBuilder {
   private long checksum;
 
   EntryBuilder(LogPosition position) {
+    this(position, new ByteWriter(), new ByteWriter());
+  }
+
+  /** Builders may share buffers if each seals its entry before another one adds anything. */
+  EntryBuilder(LogPosition position, ByteWriter changes, ByteWriter records) {
+    this.changes = changes;
+    this.records = records;
     baseOffset = position.endOffset();
     timestampMicros = position.timestampMicros();
     checksum = position.checksum();
@@ -135,18 +142,8 @@ final class EntryBuilder {
     checksum = Entries.getChecksum(payload);
     baseOffset += changeCount;
     changeCount = 0;
-    // A busy bucket keeps its buffers, but not those of one large entry.
-    int maxCapacity = Math.clamp(4L * payload.length, MAX_RETAINED_CAPACITY, 512 << 10);
-    changes.clearAndTrim(maxCapacity);
-    records.clearAndTrim(maxCapacity);
+    changes.clearAndTrim(MAX_RETAINED_CAPACITY);
+    records.clearAndTrim(MAX_RETAINED_CAPACITY);
     return payload;
-  }
-
-  /** Frees large buffers of an empty builder. A busy bucket would have to grow them again. */
-  void trimBuffers() {
-    if (getLength() == 0) {
-      changes.clearAndTrim(MAX_RETAINED_CAPACITY);
-      records.clearAndTrim(MAX_RETAINED_CAPACITY);
-    }
   }
 }

@@ -27,13 +27,17 @@ public final class EvaluationMemory {
     loadedRows = memory.openAccount(MemoryPool.LOADED_ROWS, shardCount);
   }
 
-  /** Returns whether {@code leader} may evaluate a write, and if not, drains its queue later. */
+  /** Returns whether {@code leader} may evaluate a write, and if not, resumes it later. */
   boolean checkSpace(Leader leader) {
     if (changes.isFull()) {
       waitingLeaders.add(leader);
       return false;
     }
     return true;
+  }
+
+  void cancelWait(Leader leader) {
+    waitingLeaders.remove(leader);
   }
 
   /** Counts changes that were evaluated or, if {@code byteCount} is negative, applied. */
@@ -65,7 +69,11 @@ public final class EvaluationMemory {
   private void resumeLeaders() {
     isResumeScheduled = false;
     while (!waitingLeaders.isEmpty() && !changes.isFull()) {
-      waitingLeaders.removeFirst().drainQueue();
+      // Outside a round, so that the leaders take the space in the order in which they waited.
+      Leader leader = waitingLeaders.removeFirst();
+      if (leader.sealEntry()) {
+        leader.resume();
+      }
     }
   }
 }

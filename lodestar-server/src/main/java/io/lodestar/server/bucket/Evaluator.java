@@ -18,20 +18,17 @@ import org.jspecify.annotations.Nullable;
  * Turns one write into its changes and its result, against the overlay and then the applied rows.
  */
 final class Evaluator {
+  /** The bucket that a write goes to. All of a shard's buckets of one schema share an evaluator. */
+  record Target(Overlay overlay, RowSource rows, EntryBuilder entry) {}
+
   private final Schema schema;
-  private final Overlay overlay;
-  private final RowSource rows;
-  private final EntryBuilder entry;
   private final OperationReader operation;
   private final RowReader before;
   private final ImageWriter images;
   private final RowImage current = new RowImage();
 
-  Evaluator(Schema schema, Overlay overlay, RowSource rows, EntryBuilder entry) {
+  Evaluator(Schema schema) {
     this.schema = schema;
-    this.overlay = overlay;
-    this.rows = rows;
-    this.entry = entry;
     operation = new OperationReader(schema);
     before = new RowReader(schema);
     images = new ImageWriter(schema, operation);
@@ -45,7 +42,8 @@ final class Evaluator {
    * Adds the write's changes, all or none, and its result to the entry. Returns false, having added
    * nothing, if a row must be read from disk first.
    */
-  boolean evaluate(byte[] array, int offset, int length) {
+  boolean evaluate(Target target, byte[] array, int offset, int length) {
+    EntryBuilder entry = target.entry();
     ByteWriter output = entry.getChanges();
     int outputStart = output.getLength();
     long firstOffset = entry.getEndOffset();
@@ -59,7 +57,7 @@ final class Evaluator {
       }
       status = WriteStatus.APPLIED;
       for (int index = 0; status == WriteStatus.APPLIED && operation.next(); index++) {
-        status = evaluateOperation(firstOffset + index);
+        status = evaluateOperation(target, firstOffset + index);
         OperationWriter.checkOperationLength(output.getLength() - outputStart);
       }
       if (status == WriteStatus.APPLIED) {
@@ -71,7 +69,7 @@ final class Evaluator {
     }
     if (status != WriteStatus.APPLIED) {
       output.truncate(outputStart);
-      overlay.rollBack(firstOffset);
+      target.overlay().rollBack(firstOffset);
     }
     if (status != null) {
       entry.addResult(status, firstOffset, error);
@@ -79,21 +77,12 @@ final class Evaluator {
     return status != null;
   }
 
-  /**
-   * Drops the references to the last frame and row, which each idle bucket would otherwise keep.
-   */
-  void releaseInput() {
-    operation.releaseInput();
-    before.releaseArrays();
-    current.setAbsent();
-  }
-
   /** Starts the disk reads that the write will need, so that they overlap with those of others. */
-  void prefetch(byte[] array, int offset, int length) {
+  void prefetch(Target target, byte[] array, int offset, int length) {
     try {
       operation.wrap(array, offset, length);
       while (operation.next()) {
-        boolean unused = findCurrentRow(hashKey());
+        boolean unused = findCurrentRow(target, hashKey());
       }
     } catch (IllegalArgumentException | MalformedDataException e) {
       // The write is rejected when its turn comes.
@@ -120,9 +109,9 @@ final class Evaluator {
   }
 
   /** Returns null if the row must be read from disk first. */
-  private @Nullable WriteStatus evaluateOperation(long offset) {
+  private @Nullable WriteStatus evaluateOperation(Target target, long offset) {
     long keyHash = hashKey();
-    if (!findCurrentRow(keyHash)) {
+    if (!findCurrentRow(target, keyHash)) {
       return null;
     }
     if (operation.hasConditions() && !testConditions()) {
@@ -133,7 +122,7 @@ final class Evaluator {
       return WriteStatus.NOT_FOUND;
     }
 
-    ByteWriter output = entry.getChanges();
+    ByteWriter output = target.entry().getChanges();
     ChangeType type =
         isDelete ? ChangeType.DELETE : current.exists() ? ChangeType.UPDATE : ChangeType.INSERT;
     ChangeWriter.writeHeader(output, type, current.version);
@@ -147,8 +136,10 @@ final class Evaluator {
     } else {
       images.writeUpdate(current, output);
     }
-    overlay.add(keyHash, offset, isDelete, output.getArray(), sizedKeyOffset);
-    rows.invalidate(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
+    target.overlay().add(keyHash, offset, isDelete, output.getArray(), sizedKeyOffset);
+    target
+        .rows()
+        .invalidate(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
     return WriteStatus.APPLIED;
   }
 
@@ -156,10 +147,12 @@ final class Evaluator {
     return Schema.hashKey(operation.getArray(), operation.getKeyOffset(), operation.getKeyLength());
   }
 
-  private boolean findCurrentRow(long keyHash) {
+  private boolean findCurrentRow(Target target, long keyHash) {
     byte[] array = operation.getArray();
-    return overlay.find(keyHash, array, operation.getKeyOffset(), operation.getKeyLength(), current)
-        || rows.find(array, operation.getKeyOffset(), operation.getKeyLength(), current);
+    return target
+            .overlay()
+            .find(keyHash, array, operation.getKeyOffset(), operation.getKeyLength(), current)
+        || target.rows().find(array, operation.getKeyOffset(), operation.getKeyLength(), current);
   }
 
   private boolean testConditions() {

@@ -3,7 +3,6 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.OperationWriter;
-import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.index.BucketIndex;
@@ -13,40 +12,39 @@ import io.lodestar.storage.index.BucketIndex;
  * overlap.
  */
 final class KeyAnnouncer {
-  private final Schema schema;
-  private final BucketIndex index;
-  private final ByteReader operations = new ByteReader();
   private final ByteReader operation = new ByteReader();
 
-  KeyAnnouncer(Schema schema, BucketIndex index) {
-    this.schema = schema;
-    this.index = index;
+  /** Announces up to {@code maxCount} of the sized {@code writes}, and returns their number. */
+  int announceKeys(Schema schema, ByteReader writes, int maxCount, BucketIndex index) {
+    int count = 0;
+    for (; count < maxCount && writes.hasRemaining(); count++) {
+      int length = writes.readVarInt();
+      operation.wrap(writes.getArray(), writes.skip(length), length);
+      try {
+        announceKey(schema, index);
+      } catch (MalformedDataException e) {
+        // Evaluation rejects the write.
+      }
+    }
+    return count;
   }
 
-  void announce(WriteRun run) {
-    byte[] frame = run.frame();
-    operations.wrap(frame, run.operationsOffset(), run.operationsLength());
-    try {
-      while (operations.hasRemaining()) {
-        int length = operations.readVarInt();
-        operation.wrap(frame, operations.skip(length), length);
-        if (operation.readByte() != OperationWriter.BATCH) {
-          int keyLength = operation.readVarInt();
-          int keyOffset = operation.getPosition();
-          for (int slot = 0; slot < schema.getBucketKeyColumnCount(); slot++) {
-            int width = schema.getWidth(schema.getKeyColumn(slot));
-            operation.skip(width == DataType.VARIABLE_WIDTH ? operation.readVarInt() : width);
-          }
-          int prefixLength = operation.getPosition() - keyOffset;
-          operation.skip(keyLength - prefixLength);
-          index.prefetch(
-              frame, keyOffset, keyLength, Schema.hashKey(frame, keyOffset, prefixLength));
-        }
-      }
-    } catch (MalformedDataException e) {
-      // Evaluation rejects the write.
+  private void announceKey(Schema schema, BucketIndex index) {
+    if (operation.readByte() == OperationWriter.BATCH) {
+      return;
     }
-    operations.clear();
-    operation.clear();
+    int keyLength = operation.readVarInt();
+    int keyOffset = operation.skip(keyLength);
+    byte[] frame = operation.getArray();
+    int prefixLength = keyLength;
+    if (schema.getBucketKeyColumnCount() < schema.getKeyColumnCount()) {
+      operation.wrap(frame, keyOffset, keyLength);
+      for (int slot = 0; slot < schema.getBucketKeyColumnCount(); slot++) {
+        int width = schema.getWidth(schema.getKeyColumn(slot));
+        operation.skip(width == DataType.VARIABLE_WIDTH ? operation.readVarInt() : width);
+      }
+      prefixLength = operation.getPosition() - keyOffset;
+    }
+    index.prefetch(frame, keyOffset, keyLength, Schema.hashKey(frame, keyOffset, prefixLength));
   }
 }

@@ -4,51 +4,53 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.server.replication.Replica;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Proposes a leader's entries, and tells those who wait for one when it is applied. */
 final class Proposer {
-  /** Waits for the entry that is being built. Exactly one of its methods is called. */
-  interface Waiter {
-    void onApplied();
+  /** Receives the runs of each entry, in order. */
+  interface RunListener {
+    void onApplied(List<PendingRun> runs);
 
     /** The leader stepped down; the entry may still commit. */
-    void onAbandoned();
+    void onAbandoned(PendingRun run);
+  }
 
-    /**
-     * Reads what {@link #onApplied} will, which has left the CPU cache, and returns any sum of it.
-     */
-    default long prefetch() {
-      return 0;
-    }
+  /** Waits for the next entry. */
+  interface Waiter {
+    /** {@code isApplied} is false if the leader stepped down; the entry may then still commit. */
+    void onFinished(boolean isApplied);
   }
 
   /** An entry is cut at this size, which keeps the pipeline to the followers full. */
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
 
-  private record Proposal(long index, int waiterCount) {}
+  private record Proposal(long index, List<PendingRun> runs, List<Waiter> waiters) {}
 
   private final Replica replica;
   private final Timestamper timestamper;
   private final EntryBuilder entry;
   private final Overlay overlay;
-  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-
-  private int unsealedWaiterCount;
+  private final RunListener listener;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
+  private List<Waiter> unsealedWaiters = List.of();
   private boolean sealRequested;
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the reads.
-  private long prefetchSum;
-
-  Proposer(Replica replica, Timestamper timestamper, EntryBuilder entry, Overlay overlay) {
+  Proposer(
+      Replica replica,
+      Timestamper timestamper,
+      EntryBuilder entry,
+      Overlay overlay,
+      RunListener listener) {
     this.replica = replica;
     this.timestamper = timestamper;
     this.entry = entry;
     this.overlay = overlay;
+    this.listener = listener;
   }
 
-  /** Makes sure that the current entry is proposed with the next flush, even if it is empty. */
+  /** Makes sure that this leader takes part in the next round. */
   void requestSeal() {
     if (!sealRequested) {
       sealRequested = true;
@@ -56,9 +58,12 @@ final class Proposer {
     }
   }
 
+  /** Makes sure that an entry is proposed, even an empty one. */
   void awaitEntry(Waiter waiter) {
-    waiters.addLast(waiter);
-    unsealedWaiterCount++;
+    if (unsealedWaiters.isEmpty()) {
+      unsealedWaiters = new ArrayList<>();
+    }
+    unsealedWaiters.add(waiter);
     requestSeal();
   }
 
@@ -66,15 +71,16 @@ final class Proposer {
     return entry.getLength() >= TARGET_ENTRY_BYTES;
   }
 
-  void seal() {
+  /** Proposes the entry, which holds the last results of {@code runs}, unless it has no purpose. */
+  void seal(List<PendingRun> runs) {
     sealRequested = false;
-    if (entry.getLength() == 0 && unsealedWaiterCount == 0) {
+    if (entry.getLength() == 0 && runs.isEmpty() && unsealedWaiters.isEmpty()) {
       return;
     }
     byte[] payload = timestamper.sealEntry();
     overlay.relocate(payload);
-    proposals.addLast(new Proposal(replica.propose(payload), unsealedWaiterCount));
-    unsealedWaiterCount = 0;
+    proposals.addLast(new Proposal(replica.propose(payload), runs, unsealedWaiters));
+    unsealedWaiters = List.of();
   }
 
   void onApplied(LogPosition position) {
@@ -84,22 +90,18 @@ final class Proposer {
         "applied index=%s, but the oldest proposal has index=%s",
         position.index(),
         proposal.index());
-    Iterator<Waiter> iterator = waiters.iterator();
-    for (int remaining = proposal.waiterCount(); remaining > 0; remaining--) {
-      prefetchSum += iterator.next().prefetch();
-    }
     overlay.removeApplied(position.endOffset());
-    for (int remaining = proposal.waiterCount(); remaining > 0; remaining--) {
-      waiters.removeFirst().onApplied();
-    }
-    if (proposals.isEmpty()) {
-      entry.trimBuffers();
-    }
+    listener.onApplied(proposal.runs());
+    proposal.waiters().forEach(waiter -> waiter.onFinished(true));
   }
 
   void abandon() {
-    while (!waiters.isEmpty()) {
-      waiters.removeFirst().onAbandoned();
+    proposals.addLast(new Proposal(0, List.of(), unsealedWaiters));
+    unsealedWaiters = List.of();
+    while (!proposals.isEmpty()) {
+      Proposal proposal = proposals.removeFirst();
+      proposal.runs().forEach(listener::onAbandoned);
+      proposal.waiters().forEach(waiter -> waiter.onFinished(false));
     }
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -142,6 +143,38 @@ final class SessionOverlay {
     active.runCount++;
     active.nextSequence = Math.max(active.nextSequence, run.confirmedSequence());
     return active;
+  }
+
+  /** Writes the committed results of an admitted run whose entries are applied, and releases it. */
+  void answerRun(WriteRun run, ActiveSession active, Responder responder) {
+    Session committed = requireNonNull(table.find(run.sessionId()));
+    checkState(
+        run.getEndSequence() <= committed.getNextSequence(),
+        "a run ends at sequence=%s, but its committed results at %s",
+        run.getEndSequence(),
+        committed.getNextSequence());
+    if (run.hasIdempotencyKey() && run.firstSequence() < committed.getConfirmedSequence()) {
+      Refusal refusal = Refusal.OUTCOME_UNKNOWN;
+      Responses.writeWriteRefusal(responder.getFrame(), run, refusal, 0, describe(refusal));
+    }
+    for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
+        answered < run.getEndSequence();
+        answered++) {
+      Responses.writeWriteResult(
+          responder.getResultFrame(),
+          run.tag(),
+          answered,
+          committed.getStatus(answered),
+          committed.getOffset(answered),
+          committed.getError(answered));
+    }
+    release(run, active);
+  }
+
+  /** Starts to load a session into the CPU cache, and returns a sum of it. */
+  long touchSession(long id) {
+    table.prefetch(id);
+    return 0;
   }
 
   void release(WriteRun run, ActiveSession active) {

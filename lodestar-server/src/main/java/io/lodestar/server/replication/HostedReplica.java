@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.Configuration;
@@ -163,10 +164,13 @@ final class HostedReplica implements Replica {
     }
   }
 
-  void sealEntries() {
-    if (isServingTermCurrent()) {
-      getStateMachine().sealEntries();
-    }
+  @CanIgnoreReturnValue
+  int prepareEntry() {
+    return isServingTermCurrent() ? getStateMachine().prepareEntry() : 0;
+  }
+
+  boolean sealEntry() {
+    return isServingTermCurrent() && getStateMachine().sealEntry();
   }
 
   void close() {
@@ -206,13 +210,13 @@ final class HostedReplica implements Replica {
     // committed.
     lastProposedIndex = isServingTermCurrent() ? raft.propose(payload) : lastProposedIndex + 1;
     addBacklog(payload.length);
-    host.scheduleFlush(this);
+    host.getRounds().onProposed(this);
     return lastProposedIndex;
   }
 
   @Override
   public void requestSeal() {
-    host.scheduleSeal(this);
+    host.getRounds().add(this);
   }
 
   @Override

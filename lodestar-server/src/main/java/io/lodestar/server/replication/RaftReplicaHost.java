@@ -57,12 +57,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ReplicaQueue nextSyncQueue = new ReplicaQueue(Kind.NEXT_SYNC);
   private final ReplicaQueue currentSyncQueue = new ReplicaQueue(Kind.CURRENT_SYNC);
   private final ReplicaQueue tickQueue = new ReplicaQueue(Kind.TICK);
-  private final ReplicaQueue sealQueue = new ReplicaQueue(Kind.SEAL);
   private final ReplicaQueue readQueue = new ReplicaQueue(Kind.READ);
   private final ApplyQueue leaderApplyQueue;
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
-  private final SealPacer sealPacer;
+  private final RoundRunner rounds;
   private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
   private EventLoop.Timer tickTimer;
@@ -103,7 +102,13 @@ public final class RaftReplicaHost implements ReplicaHost {
     followerApplyQueue = new ApplyQueue(loop, Kind.FOLLOWER_APPLY);
     applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
-    sealPacer = new SealPacer(loop, options.sealIntervalNanos(), this::requestFlush);
+    rounds =
+        new RoundRunner(
+            loop,
+            options.sealIntervalNanos(),
+            this::getRoundTripNanos,
+            this::requestFlush,
+            this::scheduleFlush);
     flushTask = new PacedTask(loop, options.flushIntervalNanos(), FLUSH_BURST, this::flush);
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
   }
@@ -223,6 +228,10 @@ public final class RaftReplicaHost implements ReplicaHost {
     return memory;
   }
 
+  RoundRunner getRounds() {
+    return rounds;
+  }
+
   DiskMonitor getDisk() {
     return disk;
   }
@@ -274,14 +283,6 @@ public final class RaftReplicaHost implements ReplicaHost {
     requestFlush();
   }
 
-  void scheduleSeal(HostedReplica replica) {
-    sealQueue.add(replica);
-    sealPacer.recordRequest();
-    if (sealPacer.isDue()) {
-      requestFlush();
-    }
-  }
-
   private void requestFlush() {
     if (!flushing) {
       flushTask.request();
@@ -293,14 +294,11 @@ public final class RaftReplicaHost implements ReplicaHost {
       return;
     }
     flushing = true;
-    if (!sealQueue.isEmpty() && sealPacer.isDue()) {
-      sealPacer.recordRound(sealQueue.size(), peers.getRoundTrip().getNanos());
-      sealQueue.drain(HostedReplica::sealEntries);
-    }
+    rounds.startIfDue();
     flushQueue.drain(this::flushReplica);
     peers.flushMessages();
     flushing = false;
-    if (!flushQueue.isEmpty() || (!sealQueue.isEmpty() && sealPacer.isDue())) {
+    if (!flushQueue.isEmpty() || rounds.isDue()) {
       requestFlush();
     }
     if (!syncing && !nextSyncQueue.isEmpty()) {

@@ -33,7 +33,7 @@ public interface Replica {
   /** Appends {@code payload} and returns its index. Requires {@link #isLeader}. */
   long propose(byte[] payload);
 
-  /** Asks for one call of {@link StateMachine#sealEntries}: at once if few groups are busy. */
+  /** Asks for a call of {@link StateMachine#sealEntry}: at once if few groups are busy. */
   void requestSeal();
 
   /** Returns the bytes that this leader has proposed and not yet applied, for backpressure. */

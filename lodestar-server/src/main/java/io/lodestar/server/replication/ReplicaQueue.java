@@ -13,6 +13,7 @@ final class ReplicaQueue {
     FOLLOWER_APPLY,
     APPLY_DELAY,
     SEAL,
+    SEALED,
     FLUSH,
     NEXT_SYNC,
     CURRENT_SYNC,
@@ -53,10 +54,15 @@ final class ReplicaQueue {
 
   /** Removes the first replica, and visits it if it is open. */
   void visitFirst(Consumer<HostedReplica> action) {
-    HostedReplica replica = waiting.remove();
-    replica.queueFlags &= ~flag;
+    HostedReplica replica = removeFirst();
     if (!replica.isClosed()) {
       action.accept(replica);
     }
+  }
+
+  HostedReplica removeFirst() {
+    HostedReplica replica = waiting.remove();
+    replica.queueFlags &= ~flag;
+    return replica;
   }
 }

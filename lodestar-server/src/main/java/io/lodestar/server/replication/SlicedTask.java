@@ -14,7 +14,7 @@ public final class SlicedTask {
 
   private final EventLoop loop;
   private final BooleanSupplier step;
-  private final Runnable runner = this::runSlice;
+  private final Runnable runner = this::runScheduledSlice;
   private boolean scheduled;
 
   /** {@code step} does one short piece of work, and returns whether more is left. */
@@ -31,8 +31,13 @@ public final class SlicedTask {
     }
   }
 
-  private void runSlice() {
+  private void runScheduledSlice() {
     scheduled = false;
+    runSlice();
+  }
+
+  /** Like {@link #request}, but runs the first slice in this call. */
+  void runSlice() {
     long startNanos = loop.getNanoTime();
     while (step.getAsBoolean()) {
       if (loop.getNanoTime() - startNanos >= SLICE_NANOS) {

@@ -42,10 +42,20 @@ public interface StateMachine {
   default void onConfigurationCommitted(Configuration configuration) {}
 
   /**
-   * Proposes the pending changes. Called on the leader just before the flush that follows {@link
-   * Replica#requestSeal}.
+   * Starts to load what {@link #sealEntry} will read into the CPU cache, and returns the number of
+   * those writes. Several leaders are prepared in a row, so that their cache misses overlap.
    */
-  default void sealEntries() {}
+  default int prepareEntry() {
+    return 0;
+  }
+
+  /**
+   * Proposes one entry of the waiting writes, and returns whether more could be proposed at once.
+   * Called on the leader in the round that follows {@link Replica#requestSeal}.
+   */
+  default boolean sealEntry() {
+    return false;
+  }
 
   /**
    * Returns a snapshot for a follower that needs entries before the log start, at an index between

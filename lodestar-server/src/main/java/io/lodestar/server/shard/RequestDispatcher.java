@@ -22,7 +22,6 @@ import io.lodestar.server.bucket.Responder;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -114,25 +113,9 @@ final class RequestDispatcher {
 
   private void submitRuns(ClientEndpoint client, List<WriteRun> runs) {
     Caller caller = client.getCaller();
-    @Nullable Bucket[] targets = new Bucket[runs.size()];
-    Arrays.setAll(targets, index -> buckets.apply(runs.get(index).groupId()));
-    // Cache misses overlap only within a short loop.
-    for (int index = 0; index < targets.length; index++) {
-      Bucket bucket = targets[index];
-      if (bucket != null) {
-        bucket.announceSession(runs.get(index));
-      }
-    }
-    for (int index = 0; index < targets.length; index++) {
-      Bucket bucket = targets[index];
-      if (bucket != null) {
-        bucket.announceWrites(runs.get(index));
-      }
-    }
     boolean isWalFull = wal.isFull();
-    for (int index = 0; index < targets.length; index++) {
-      WriteRun run = runs.get(index);
-      Bucket bucket = targets[index];
+    for (WriteRun run : runs) {
+      Bucket bucket = buckets.apply(run.groupId());
       if (bucket == null) {
         client.refuseRun(run, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
       } else if (!caller.hasPermission(Permission.WRITE, bucket.getTable().name())) {

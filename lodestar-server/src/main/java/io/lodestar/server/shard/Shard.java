@@ -23,6 +23,7 @@ import io.lodestar.server.bucket.BucketContext;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.EvaluationMemory;
+import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.RequestMetrics;
@@ -106,6 +107,7 @@ public final class Shard {
             historyFence,
             new EvaluationMemory(loop, memory, self.shardCount()),
             census::getMaxSessionCount,
+            new EvaluationWorkspace(),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));

@@ -57,7 +57,7 @@ class EvaluatorTest {
         @Override
         public void invalidate(byte[] key, int keyOffset, int keyLength) {}
       };
-  private Evaluator evaluator = new Evaluator(SCHEMA, overlay, rowSource, entry);
+  private Evaluator evaluator = new Evaluator(SCHEMA);
   private Map<Integer, ModelRow> model = new HashMap<>();
   private long modelEndOffset;
   private long sequence;
@@ -100,7 +100,7 @@ class EvaluatorTest {
   @Test
   void nonFiniteIncrementsOfNullAreRejected() {
     Schema schema = Schema.parse("id INT, score DOUBLE", "id");
-    evaluator = new Evaluator(schema, overlay, rowSource, entry);
+    evaluator = new Evaluator(schema);
     double[] amounts = {Double.POSITIVE_INFINITY, Double.NaN, 1.5};
     for (int id = 0; id < amounts.length; id++) {
       ByteWriter write = new ByteWriter();
@@ -225,7 +225,9 @@ class EvaluatorTest {
     entry.startSession(new WriteRun(0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0), sequence++);
     boolean evaluated = false;
     while (!evaluated) {
-      evaluated = evaluator.evaluate(write, 0, write.length);
+      evaluated =
+          evaluator.evaluate(
+              new Evaluator.Target(overlay, rowSource, entry), write, 0, write.length);
     }
   }
 

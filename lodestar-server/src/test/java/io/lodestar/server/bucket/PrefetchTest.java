@@ -49,6 +49,7 @@ class PrefetchTest {
 
     isFlushed = true;
     pendingReads.remove().onRow(null);
+    assertThat(leader.sealEntry()).isFalse();
 
     assertThat(pendingReads).hasSize(2 * RUN_LENGTH - 1);
   }
@@ -66,6 +67,7 @@ class PrefetchTest {
             createStub(HistoryFence.class),
             new EvaluationMemory(loop, memory, 1),
             () -> Integer.MAX_VALUE,
+            new EvaluationWorkspace(),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             Long.MAX_VALUE);

@@ -57,6 +57,9 @@ public interface BucketIndex {
   /** Returns about how many rows a snapshot has to read, replaced ones included. */
   long estimateRowCount();
 
+  /** Returns whether every row is in memory, so that no {@link #probe} needs a read. */
+  boolean isResident();
+
   /** Inserts or replaces a row. Consecutive puts are batched across buckets, to overlap misses. */
   void put(
       byte[] key,

@@ -134,6 +134,11 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public boolean isResident() {
+    return owner.isResident();
+  }
+
+  @Override
   public void delete(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     addPut(sortKey, RowLayout.TOMBSTONE_VERSION, key, keyOffset, keyLength, NO_BYTES, 0, 0);
