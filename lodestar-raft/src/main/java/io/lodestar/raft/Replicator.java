@@ -235,7 +235,10 @@ final class Replicator {
   private LogStart createLogStart() {
     Snapshot snapshot = state.snapshotPending ? null : state.context.createSnapshot();
     if (snapshot == null || snapshot.index() > state.commitIndex) {
-      return state.log.getStart();
+      LogStart stored = state.log.getStart();
+      byte[] payload = state.context.exportSnapshot(stored.snapshot().payload());
+      return new LogStart(
+          stored.term(), stored.configuration(), new Snapshot(stored.snapshot().index(), payload));
     }
     long index = snapshot.index();
     checkState(

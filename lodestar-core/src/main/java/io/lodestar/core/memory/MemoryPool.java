@@ -42,6 +42,8 @@ public enum MemoryPool {
   LOG_INDEXES(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
   /** The results that buckets keep for retries. */
   SESSIONS(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
+  /** The results of idempotency keys. A leader refuses new keys while its part is full. */
+  IDEMPOTENCY_KEYS(MemoryClass.REQUESTS, 0, 20, 4, Integer.MAX_VALUE),
   /** The first part of the row cache, which guarantees room for rows that are not flushed yet. */
   WRITE_BUFFERS(MemoryClass.WRITE_BUFFERS, 15, 15, 0, Integer.MAX_VALUE),
   FILTERS(MemoryClass.FILTERS, 0, 30, 0, Integer.MAX_VALUE),

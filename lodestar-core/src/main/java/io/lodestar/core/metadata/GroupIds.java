@@ -19,6 +19,18 @@ public final class GroupIds {
     return (int) groupId;
   }
 
+  /**
+   * Returns the id under which a WAL stores the idempotency keys of the bucket {@code groupId}, or
+   * the reverse.
+   */
+  public static long getCompanion(long groupId) {
+    return groupId ^ Long.MIN_VALUE;
+  }
+
+  public static boolean isCompanion(long groupId) {
+    return groupId < 0;
+  }
+
   /** Returns the shard that hosts {@code groupId} on a node with {@code shardCount} shards. */
   public static int getShard(long groupId, int shardCount) {
     return Math.floorMod(getTableId(groupId) + getBucket(groupId), shardCount);

@@ -27,10 +27,10 @@ import io.lodestar.core.bytes.ByteWriter;
  * may move to a new session only if each of its transmissions was refused with no effect. Any other
  * write of that session has an unknown outcome.
  *
- * <p>A write with an idempotency key has a session of its own, whose id is a hash of the key. Its
- * {@code fingerprint} comes from {@link WriteFingerprints}. A run whose fingerprint differs from
- * its session's gets {@link Refusal#INVALID}. A key that lost entries may have held gets {@link
- * Refusal#OUTCOME_UNKNOWN}.
+ * <p>A write with an idempotency key is a run of its own, with sequence 0 and a hash of the key as
+ * session id. Its {@code fingerprint} comes from {@link WriteFingerprints}. A run whose fingerprint
+ * differs from its session's gets {@link Refusal#INVALID}. A key that lost entries may have held
+ * gets {@link Refusal#OUTCOME_UNKNOWN}.
  *
  * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
  * echo {@code tag}, which the server does not interpret.

@@ -76,21 +76,4 @@ public record WriteRun(
   public boolean hasIdempotencyKey() {
     return fingerprint != WriteFingerprints.NONE;
   }
-
-  /** Returns a copy that confirms its own writes, so that a bucket never evaluates them. */
-  public WriteRun withWritesConfirmed() {
-    return new WriteRun(
-        tag,
-        groupId,
-        schemaId,
-        sessionId,
-        sessionStamp,
-        fingerprint,
-        Math.max(confirmedSequence, getEndSequence()),
-        firstSequence,
-        count,
-        frame,
-        operationsOffset,
-        operationsLength);
-  }
 }

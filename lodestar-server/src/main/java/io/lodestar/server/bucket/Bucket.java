@@ -34,7 +34,8 @@ public final class Bucket implements StateMachine, Changelog {
     public byte[] captureState() {
       // The log can be cut only at a sample, and only up to a flush.
       hotLog.getIndex().add(state.getPosition());
-      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset()).encode();
+      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset())
+          .encode(keyStore.getDurableNumber());
     }
 
     @Override
@@ -53,6 +54,7 @@ public final class Bucket implements StateMachine, Changelog {
   private final int bucket;
   private final Replica replica;
   private final BucketRows rows;
+  private final KeyStore keyStore;
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
   private TableInfo table;
@@ -80,11 +82,20 @@ public final class Bucket implements StateMachine, Changelog {
     this.bucket = bucket;
     this.replica = replica;
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
+    keyStore = new KeyStore(context, table.getGroupId(bucket));
     byte[] durableState = index.getDurableState();
+    if (durableState != null && !keyStore.hasBlocks(durableState)) {
+      LOG.error("The index of bucket {} names lost idempotency keys and will be rebuilt", this);
+      index.clear();
+      durableState = null;
+    }
     StoredState stored =
-        durableState == null ? StoredState.ofEmptyBucket() : StoredState.decode(durableState);
+        durableState == null
+            ? StoredState.ofEmptyBucket()
+            : StoredState.decode(durableState, keyStore::listBlocks);
     state = stored.logState();
     state.getSessions().restartTimeouts(context.loop().getNanoTime());
+    storeKeys();
     flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
     Snapshot logStart = replica.getLogStart();
@@ -197,7 +208,8 @@ public final class Bucket implements StateMachine, Changelog {
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
     boolean isPinned = rows.isReady() && tiered.index() > flushedIndex;
     boolean awaitsFlush = isPinned && !context.index().isFlushFailing();
-    hotLog.cut(awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered);
+    hotLog.cut(
+        awaitsFlush ? hotLog.findCutPosition(flushedIndex) : tiered, keyStore.getDurableNumber());
     return isPinned;
   }
 
@@ -246,6 +258,7 @@ public final class Bucket implements StateMachine, Changelog {
     onLeadershipLost();
     hotLog.close();
     rows.close();
+    keyStore.close();
     context.listener().onClose(this);
   }
 
@@ -273,6 +286,7 @@ public final class Bucket implements StateMachine, Changelog {
     Epoch oldEpoch = state.getEpoch();
     long nowNanos = context.loop().getNanoTime();
     boolean keepsLog = state.apply(index, payload, nowNanos);
+    storeKeys();
     if (!keepsLog || state.getEpoch().number() != oldEpoch.number()) {
       enterEpoch(keepsLog);
       return;
@@ -348,10 +362,17 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   @Override
+  public byte[] exportSnapshot(byte[] stored) {
+    return LogState.includeKeyBlocks(stored, keyStore::listBlocks);
+  }
+
+  @Override
   public void installSnapshot(long index, byte[] payload) {
     Epoch oldEpoch = state.getEpoch();
-    state = index == 0 ? new LogState() : LogState.read(new ByteReader(payload));
+    state =
+        index == 0 ? new LogState() : LogState.read(new ByteReader(payload), keyStore::listBlocks);
     state.getSessions().restartTimeouts(context.loop().getNanoTime());
+    storeKeys();
     resetHotLog();
     flushedIndex = Math.min(flushedIndex, index);
     adoptLoggedSchema();
@@ -494,6 +515,15 @@ public final class Bucket implements StateMachine, Changelog {
   @Override
   public String toString() {
     return table.name() + "/" + bucket;
+  }
+
+  private void storeKeys() {
+    if (state.getSessions().takeKeyChange()) {
+      keyStore.update(state.getSessions().getKeys());
+      if (leader != null) {
+        leader.scheduleKeyExpiry();
+      }
+    }
   }
 
   private boolean isServing() {

@@ -1,8 +1,10 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.wal.Wal;
 import java.util.function.IntSupplier;
 
 /**
@@ -15,6 +17,7 @@ import java.util.function.IntSupplier;
 public record BucketContext(
     EventLoop loop,
     ClusterClock clock,
+    Wal wal,
     ShardIndex index,
     ChangelogListener listener,
     IndexRecovery indexRecovery,
@@ -22,6 +25,7 @@ public record BucketContext(
     EvaluationMemory evaluationMemory,
     IntSupplier maxSessionCount,
     EvaluationWorkspace workspace,
+    MemoryAccount keyMemory,
     RequestMetrics writeMetrics,
     RequestMetrics lookupMetrics,
     long sessionTimeoutMicros) {}

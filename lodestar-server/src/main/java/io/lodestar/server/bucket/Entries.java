@@ -20,9 +20,13 @@ import java.util.zip.CRC32C;
  * 33 changes, then records, each a kind byte and:
  *      SESSION  long id, long stamp, varlong fingerprint, varlong confirmedSequence,
  *               varlong firstSequence
+ *      OPEN_SESSION  long id, varlong firstSequence, varlong firstSequence - confirmedSequence;
+ *               a SESSION that an earlier entry has opened
  *      RESULT   byte status, varint offset - baseOffset (APPLIED) or string (REJECTED);
  *               the result of the next sequence of the preceding SESSION
  *      EXPIRY   long id
+ *      KEY_RESULT  long stamp, {@link KeyResult}; an idempotency key whose write is not evaluated
+ *      KEY_EXPIRY  varlong index, long stamp. The keys last used up to that entry expire.
  *      SCHEMA   string of column definitions
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
  *               and the unreliable times of history (both from version 2); alone in its
@@ -34,7 +38,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class Entries {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int MIN_FORMAT_VERSION = 1;
   static final int HEADER_LENGTH = 33;
 
@@ -47,6 +51,9 @@ final class Entries {
   static final int COMMIT = 7;
   static final int LOST_SESSION_EXPIRY = 8;
   static final int UNRELIABLE_TIMES = 9;
+  static final int OPEN_SESSION = 10;
+  static final int KEY_RESULT = 11;
+  static final int KEY_EXPIRY = 12;
 
   private static final int VERSION_OFFSET = 8;
   private static final int TIMESTAMP_OFFSET = 9;

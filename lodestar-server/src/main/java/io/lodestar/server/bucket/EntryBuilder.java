@@ -79,6 +79,28 @@ final class EntryBuilder {
     sessionEnd = records.getLength();
   }
 
+  /** Like {@link #startSession}, in fewer bytes, for a session that is committed. */
+  void continueSession(WriteRun run, long firstSequence) {
+    sessionStart = records.getLength();
+    records.writeByte(Entries.OPEN_SESSION);
+    records.writeLong(run.sessionId());
+    records.writeVarLong(firstSequence);
+    records.writeVarLong(firstSequence - run.confirmedSequence());
+    sessionEnd = records.getLength();
+  }
+
+  void addKeyResult(KeyResult result, long stamp) {
+    records.writeByte(Entries.KEY_RESULT);
+    records.writeLong(stamp);
+    result.write(records);
+  }
+
+  void addKeyExpiry(long lastIndex, long maxStamp) {
+    records.writeByte(Entries.KEY_EXPIRY);
+    records.writeVarLong(lastIndex);
+    records.writeLong(maxStamp);
+  }
+
   void addResult(WriteStatus status, long offset, String error) {
     records.writeByte(Entries.RESULT);
     records.writeByte(status.getCode());

@@ -128,10 +128,10 @@ final class HotLog {
    * Discards the log up to {@code position}, and stores in its place what a replica needs to start
    * there.
    */
-  void cut(LogPosition position) {
+  void cut(LogPosition position, long durableKeyBlock) {
     if (position.index() > replica.getLogStartIndex()) {
       ByteWriter snapshot = new ByteWriter();
-      state.write(position, snapshot);
+      state.write(position, durableKeyBlock, snapshot);
       index.setStart(position);
       replica.compactLog(position.index(), snapshot.toByteArray());
     }

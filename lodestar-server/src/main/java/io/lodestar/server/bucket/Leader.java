@@ -59,6 +59,11 @@ final class Leader implements Proposer.RunListener {
   private long lastExpiryNanos;
   private EventLoop.@Nullable Timer lostSessionTimer;
 
+  /** Set from the scheduling of a key expiry until its entry is applied. */
+  private EventLoop.@Nullable Timer keyExpiryTimer;
+
+  private boolean closed;
+
   Leader(
       BucketContext context,
       Replica replica,
@@ -74,7 +79,8 @@ final class Leader implements Proposer.RunListener {
     entry = new EntryBuilder(state.getPosition(), workspace.changes, workspace.records);
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay, this);
-    sessions = new SessionOverlay(state.getSessions(), context.maxSessionCount());
+    sessions =
+        new SessionOverlay(state.getSessions(), context.maxSessionCount(), context.keyMemory());
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
     queue = new RunQueue(workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
@@ -88,6 +94,7 @@ final class Leader implements Proposer.RunListener {
               .schedule(
                   Math.max(0, getSessionTimeoutNanos() - elapsedNanos), this::expireLostSessions);
     }
+    scheduleKeyExpiry();
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
@@ -112,6 +119,18 @@ final class Leader implements Proposer.RunListener {
                 isApplied ? state.getPosition().timestampMicros() : Changelog.NOT_LEADER));
   }
 
+  /** Uses a timer, because the keys of an idle bucket would keep memory from other buckets. */
+  void scheduleKeyExpiry() {
+    KeyAges.Sample oldest = state.getSessions().getKeyAges().getOldest();
+    if (keyExpiryTimer == null && oldest != null && !closed) {
+      long ageNanos = context.loop().getNanoTime() - oldest.nanos();
+      keyExpiryTimer =
+          context
+              .loop()
+              .schedule(Math.max(0, getSessionTimeoutNanos() - ageNanos), this::expireKeys);
+    }
+  }
+
   Timestamper getTimestamper() {
     return timestamper;
   }
@@ -130,7 +149,7 @@ final class Leader implements Proposer.RunListener {
             && replica.getBacklogBytes() <= MAX_BACKLOG_BYTES
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedRuns);
-    sessions.logCommit(state.getPosition().index(), entry);
+    sessions.getKeys().logCommit(state.getPosition().index(), entry);
     proposer.seal(evaluatedRuns);
     reportUnappliedBytes();
     return hasMore;
@@ -185,6 +204,7 @@ final class Leader implements Proposer.RunListener {
   }
 
   void stop() {
+    closed = true;
     proposer.abandon();
     abandonQueue();
     context.evaluationMemory().cancelWait(this);
@@ -193,6 +213,10 @@ final class Leader implements Proposer.RunListener {
   }
 
   private void abandonQueue() {
+    closed = true;
+    if (keyExpiryTimer != null) {
+      keyExpiryTimer.cancel();
+    }
     if (lostSessionTimer != null) {
       lostSessionTimer.cancel();
     }
@@ -245,17 +269,13 @@ final class Leader implements Proposer.RunListener {
   }
 
   private boolean admitRun(PendingRun pending, long nowMicros) {
-    Refusal refusal = sessions.check(pending.run, nowMicros);
+    RunRefusal refusal = sessions.check(pending.run, nowMicros);
     if (refusal != null) {
       pending.responder.refuseRun(
-          pending.run,
-          refusal,
-          refusal == Refusal.SESSION_EXPIRED ? sessions.getNewStamp(nowMicros) : 0,
-          SessionOverlay.describe(refusal));
+          pending.run, refusal.refusal(), refusal.detail(), refusal.message());
       return false;
     }
-    pending.run = sessions.skipIfPossiblyLost(pending.run);
-    pending.session = sessions.admit(pending.run);
+    pending.session = sessions.admit(pending.run, entry);
     return true;
   }
 
@@ -264,7 +284,7 @@ final class Leader implements Proposer.RunListener {
     WriteRun run = pending.run;
     ByteReader input = workspace.operations;
     long readCount = loader.getStartedReadCount();
-    entry.startSession(run, session.nextSequence);
+    sessions.startResults(run, session, entry);
     pending.wrapWrites(input, pending.position);
     while (input.hasRemaining()) {
       int length = input.readVarInt();
@@ -296,9 +316,25 @@ final class Leader implements Proposer.RunListener {
       return;
     }
     lastExpiryNanos = nowNanos;
-    if (sessions.startExpiry(nowNanos - getSessionTimeoutNanos(), entry)) {
+    if (sessions.startExpiry(nowNanos - getSessionTimeoutNanos(), nowNanos, entry)) {
       proposer.awaitEntry(_ -> sessions.finishExpiry());
     }
+  }
+
+  private void expireKeys() {
+    if (sessions
+        .getKeys()
+        .logExpiry(context.loop().getNanoTime() - getSessionTimeoutNanos(), entry)) {
+      proposer.awaitEntry(_ -> finishKeyExpiry());
+      proposer.seal(List.of());
+    } else {
+      finishKeyExpiry();
+    }
+  }
+
+  private void finishKeyExpiry() {
+    keyExpiryTimer = null;
+    scheduleKeyExpiry();
   }
 
   private void expireLostSessions() {

@@ -8,21 +8,21 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything besides the rows that follows from the applied entries: position, columns and
  * sessions.
  */
 final class LogState {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int TYPICAL_RUN_COUNT = 24;
+  private static final int MAX_PREFETCH_COUNT = 32;
 
   private final SessionTable sessions;
   private LogPosition position;
@@ -38,7 +38,7 @@ final class LogState {
   private long sessionIndex;
 
   LogState() {
-    this(LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable());
+    this(LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable(new KeyTable()));
   }
 
   private LogState(
@@ -93,7 +93,7 @@ final class LogState {
       return applyEpoch(records, Entries.getFormatVersion(payload), nowNanos);
     }
     if (index > sessionIndex) {
-      sessions.prefetchAll(listSessionIds(Entries.getRecords(payload)));
+      prefetchSessions(Entries.getRecords(payload));
       applyRecords(records, Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
@@ -103,10 +103,13 @@ final class LogState {
   /**
    * Encodes the state for a replica whose log continues after {@code start}, which is at or before
    * the position.
+   *
+   * @param durableKeyBlock the number up to which key blocks are named instead of included
    */
-  void write(LogPosition start, ByteWriter output) {
+  void write(LogPosition start, long durableKeyBlock, ByteWriter output) {
     output.writeByte(FORMAT_VERSION);
     start.write(output);
+    sessions.getKeys().write(durableKeyBlock, output);
     output.writeString(formatColumns(columns));
     epoch.write(output);
     output.writeVarLong(sessionIndex);
@@ -115,15 +118,17 @@ final class LogState {
     unreliableTimes.write(output);
   }
 
-  static LogState read(ByteReader input) {
+  static LogState read(ByteReader input, KeyStore.BlockSource keyBlocks) {
     int version = readVersion(input);
+    LogPosition position = LogPosition.read(input);
+    KeyTable keys = version >= 4 ? KeyTable.read(input, keyBlocks) : new KeyTable();
     var state =
         new LogState(
-            LogPosition.read(input),
+            position,
             parseColumns(input.readString()),
             Epoch.read(input),
             input.readVarLong(),
-            SessionTable.read(input, version));
+            SessionTable.read(input, version, keys));
     state.fenced = version >= 3 && input.readBoolean();
     state.unreliableTimes = version >= 3 ? UnreliableTimes.read(input) : UnreliableTimes.NONE;
     return state;
@@ -133,6 +138,26 @@ final class LogState {
   static LogPosition readPosition(ByteReader input) {
     readVersion(input);
     return LogPosition.read(input);
+  }
+
+  static KeyManifest readManifest(ByteReader input) {
+    int version = readVersion(input);
+    LogPosition unused = LogPosition.read(input);
+    return version >= 4 ? KeyManifest.read(input) : KeyManifest.EMPTY;
+  }
+
+  /** Returns {@code encoded}, which may be empty, with the key blocks that it names included. */
+  static byte[] includeKeyBlocks(byte[] encoded, KeyStore.BlockSource keyBlocks) {
+    if (encoded.length == 0 || readManifest(new ByteReader(encoded)).numbers().isEmpty()) {
+      return encoded;
+    }
+    var input = new ByteReader(encoded);
+    LogPosition unused = readPosition(input);
+    var output = new ByteWriter();
+    output.writeBytes(encoded, 0, input.getPosition());
+    KeyTable.includeBlocks(input, keyBlocks, output);
+    output.writeBytes(encoded, input.getPosition(), input.getRemaining());
+    return output.toByteArray();
   }
 
   @CanIgnoreReturnValue
@@ -174,10 +199,10 @@ final class LogState {
       epoch = newEpoch;
       if (entryVersion == 1) {
         // The entries that follow it may open the session of an idempotency key again.
-        sessions.expireAll(position.timestampMicros(), _ -> true);
+        sessions.expireAll(epoch.number(), position, nowNanos);
       } else {
         if (record.readBoolean()) {
-          sessions.recordLoss(position, keepsLog, nowNanos);
+          sessions.recordLoss(epoch.number(), position, keepsLog, nowNanos);
         }
         unreliableTimes = unreliableTimes.addAll(UnreliableTimes.read(record));
       }
@@ -187,14 +212,13 @@ final class LogState {
   }
 
   /** Stops at the first record of a rare kind. */
-  private static LongList listSessionIds(ByteReader input) {
-    LongList ids = new LongArrayList(TYPICAL_RUN_COUNT);
-    while (input.hasRemaining()) {
+  private void prefetchSessions(ByteReader input) {
+    long[] ids = new long[MAX_PREFETCH_COUNT];
+    int count = 0;
+    while (input.hasRemaining() && count < ids.length) {
       int kind = input.readByte();
-      if (kind == Entries.SESSION) {
-        ids.add(input.readLong());
-        input.skip(Long.BYTES);
-        input.readVarLong();
+      if (kind == Entries.OPEN_SESSION) {
+        ids[count++] = input.readLong();
         input.readVarLong();
         input.readVarLong();
       } else if (kind != Entries.RESULT) {
@@ -208,7 +232,60 @@ final class LogState {
         }
       }
     }
-    return ids;
+    sessions.prefetch(ids, count);
+  }
+
+  private Session continueSession(
+      @Nullable Session session, long confirmedSequence, long firstSequence, long nowNanos) {
+    checkState(!fenced, "entry %s has a write after the fence", position.index());
+    checkState(session != null, "entry %s continues an unknown session", position.index());
+    session.touch(confirmedSequence, nowNanos);
+    checkState(
+        firstSequence == session.getNextSequence(),
+        "firstSequence=%s differs from nextSequence=%s",
+        firstSequence,
+        session.getNextSequence());
+    return session;
+  }
+
+  /**
+   * Applies a session record with a fingerprint, and its result. Only entries up to format version
+   * 2 lack the result: for a repetition, or with a confirmed sequence for an unknown outcome.
+   */
+  private void applyKey(
+      long id, long stamp, long fingerprint, ByteReader input, long baseOffset, long nowNanos) {
+    checkState(!fenced, "entry %s has a write after the fence", position.index());
+    boolean isConfirmed = input.readVarLong() > 0;
+    boolean isOriginal = input.readVarLong() == 0;
+    KeyResult result;
+    if (isOriginal) {
+      checkState(
+          input.readByte() == Entries.RESULT, "entry %s lacks a key's result", position.index());
+      WriteStatus status = WriteStatus.fromCode(input.readByte());
+      result =
+          new KeyResult(
+              id,
+              fingerprint,
+              status,
+              readOffset(status, input, baseOffset),
+              readError(status, input),
+              false);
+    } else {
+      result = isConfirmed ? null : sessions.getKeys().find(id);
+    }
+    sessions.putKey(
+        position.index(),
+        result == null ? KeyResult.ofUnknownOutcome(id, fingerprint) : result,
+        stamp,
+        nowNanos);
+  }
+
+  private static long readOffset(WriteStatus status, ByteReader input, long baseOffset) {
+    return status == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;
+  }
+
+  private static String readError(WriteStatus status, ByteReader input) {
+    return status == WriteStatus.REJECTED ? input.readString() : "";
   }
 
   private void applyRecords(ByteReader input, long baseOffset, long nowNanos) {
@@ -216,29 +293,35 @@ final class LogState {
     while (input.hasRemaining()) {
       int kind = input.readByte();
       switch (kind) {
-        case Entries.SESSION -> {
-          checkState(!fenced, "entry %s has a write after the fence", position.index());
-          session =
-              sessions.touch(
-                  input.readLong(),
-                  input.readLong(),
-                  input.readVarLong(),
-                  input.readVarLong(),
-                  position.index(),
-                  nowNanos);
+        case Entries.OPEN_SESSION -> {
+          session = sessions.find(input.readLong());
           long firstSequence = input.readVarLong();
-          checkState(
-              firstSequence == session.getNextSequence(),
-              "firstSequence=%s differs from nextSequence=%s",
-              firstSequence,
-              session.getNextSequence());
+          session =
+              continueSession(
+                  session, firstSequence - input.readVarLong(), firstSequence, nowNanos);
         }
         case Entries.RESULT -> {
           WriteStatus status = WriteStatus.fromCode(input.readByte());
-          long offset = status == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;
           requireNonNull(session)
-              .addResult(status, offset, status == WriteStatus.REJECTED ? input.readString() : "");
+              .addResult(status, readOffset(status, input, baseOffset), readError(status, input));
         }
+        case Entries.SESSION -> {
+          long id = input.readLong();
+          long stamp = input.readLong();
+          long fingerprint = input.readVarLong();
+          if (fingerprint == WriteFingerprints.NONE) {
+            session =
+                continueSession(
+                    sessions.open(id, stamp), input.readVarLong(), input.readVarLong(), nowNanos);
+          } else {
+            applyKey(id, stamp, fingerprint, input, baseOffset, nowNanos);
+          }
+        }
+        case Entries.KEY_RESULT -> {
+          long stamp = input.readLong();
+          sessions.putKey(position.index(), KeyResult.read(input), stamp, nowNanos);
+        }
+        case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
         case Entries.FENCE -> fenced = true;
         case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);
         case Entries.EXPIRY -> sessions.expire(input.readLong());

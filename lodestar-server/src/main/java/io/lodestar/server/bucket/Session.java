@@ -2,10 +2,8 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of one client's session: the results that the client has not confirmed. */
@@ -15,13 +13,9 @@ final class Session {
 
   private final long id;
   private final long stamp;
-  private final long fingerprint;
 
   /** By this process's monotonic clock, so that a wall clock that jumps expires nothing. */
   private long lastActiveNanos;
-
-  /** The entry that holds the result of the idempotency key; 0 if it precedes the current epoch. */
-  private long keyIndex;
 
   /** The results of {@code [confirmedSequence, nextSequence)} are retained. */
   private long confirmedSequence;
@@ -39,10 +33,9 @@ final class Session {
   /** The messages of the retained rejections. Most sessions never have one. */
   private @Nullable TreeMap<Long, String> errors;
 
-  Session(long id, long stamp, long fingerprint) {
+  Session(long id, long stamp) {
     this.id = id;
     this.stamp = stamp;
-    this.fingerprint = fingerprint;
   }
 
   long getId() {
@@ -51,30 +44,6 @@ final class Session {
 
   long getStamp() {
     return stamp;
-  }
-
-  long getFingerprint() {
-    return fingerprint;
-  }
-
-  boolean hasIdempotencyKey() {
-    return fingerprint != WriteFingerprints.NONE;
-  }
-
-  long getKeyIndex() {
-    return keyIndex;
-  }
-
-  void setKeyIndex(long index) {
-    keyIndex = index;
-  }
-
-  /** Returns whether a retained result names a change at or after {@code offset}. */
-  boolean hasChangeFrom(long offset) {
-    return LongStream.range(confirmedSequence, nextSequence)
-        .anyMatch(
-            sequence ->
-                getStatus(sequence) == WriteStatus.APPLIED && getOffset(sequence) >= offset);
   }
 
   long getLastActiveNanos() {
@@ -139,10 +108,6 @@ final class Session {
   void write(ByteWriter output) {
     output.writeLong(id);
     output.writeLong(stamp);
-    output.writeVarLong(fingerprint);
-    if (hasIdempotencyKey()) {
-      output.writeVarLong(keyIndex);
-    }
     output.writeVarLong(confirmedSequence);
     output.writeVarLong(nextSequence - confirmedSequence);
     for (long sequence = confirmedSequence; sequence < nextSequence; sequence++) {
@@ -152,12 +117,9 @@ final class Session {
     }
   }
 
-  static Session read(ByteReader input, int stateVersion) {
-    Session session = new Session(input.readLong(), input.readLong(), input.readVarLong());
-    if (session.hasIdempotencyKey()) {
-      // Version 2 has no index. Any commit record follows the entry, and so covers index 1 too.
-      session.keyIndex = stateVersion > 2 ? input.readVarLong() : 1;
-    }
+  /** Reads what follows the id and the stamp. */
+  static Session read(long id, long stamp, ByteReader input) {
+    Session session = new Session(id, stamp);
     session.touch(input.readVarLong(), 0);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       session.addResult(

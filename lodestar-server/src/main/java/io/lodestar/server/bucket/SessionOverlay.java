@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
@@ -21,83 +22,90 @@ final class SessionOverlay {
   static final int MAX_SESSION_COUNT = 100_000;
 
   private static final int MAX_EXPIRY_COUNT = 4096;
+  private static final String EXPIRY_MESSAGE = "the session has expired";
 
   /**
    * Stamps further ahead are refused, because one would raise the floor above every correct clock.
    */
   private static final long MAX_STAMP_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
 
-  /** A session with runs that are evaluated, or being evaluated, but not yet applied. */
+  /** A session that this leader has served. It stays until the session expires. */
   static final class ActiveSession {
+    /** The admitted runs that are not answered. */
     private int runCount;
-    private long fingerprint;
+
+    /** Null until the entry that opens the session is applied. */
+    private @Nullable Session committed;
+
     long nextSequence;
   }
 
   private final SessionTable table;
   private final IntSupplier maxSessionCount;
+  private final KeyOverlay keys;
   private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
-      new Long2ObjectOpenHashMap<>();
-  private final LongOpenHashSet expiringIds = new LongOpenHashSet();
+      new Long2ObjectOpenHashMap<>(4, 0.5f);
+  private final LongOpenHashSet expiringIds = new LongOpenHashSet(0);
+  private int openingCount;
   private boolean mayLackSessions;
-  private long loggedCommitIndex;
 
-  SessionOverlay(SessionTable table, IntSupplier maxSessionCount) {
-    this.maxSessionCount = maxSessionCount;
+  /** No session has been idle since before this time. Null until the first search. */
+  private @Nullable Long minActiveNanos;
+
+  SessionOverlay(SessionTable table, IntSupplier maxSessionCount, MemoryAccount keyMemory) {
     this.table = table;
+    this.maxSessionCount = maxSessionCount;
+    keys = new KeyOverlay(table, keyMemory);
     mayLackSessions = table.mayLackSessions();
   }
 
-  /** Returns why {@code run} cannot be evaluated now, or null if it can. */
-  @Nullable Refusal check(WriteRun run, long nowMicros) {
-    if (!expiringIds.isEmpty() && expiringIds.contains(run.sessionId())) {
-      return Refusal.NOT_READY;
-    }
-    ActiveSession active = activeSessions.get(run.sessionId());
-    Session committed = active == null ? table.find(run.sessionId()) : null;
+  KeyOverlay getKeys() {
+    return keys;
+  }
 
+  /** Loads a session into the CPU cache, and returns a value of it. */
+  long touchSession(long id) {
+    ActiveSession active = activeSessions.get(id);
+    return active == null ? 0 : active.nextSequence;
+  }
+
+  /** Returns why {@code run} cannot be evaluated now, or null if it can. */
+  @Nullable RunRefusal check(WriteRun run, long nowMicros) {
+    long id = run.sessionId();
+    if (run.hasIdempotencyKey()) {
+      RunRefusal refusal = keys.isKnown(id) ? null : checkStamp(run, nowMicros);
+      return refusal != null ? refusal : keys.check(run);
+    }
+    if (!expiringIds.isEmpty() && expiringIds.contains(id)) {
+      return new RunRefusal(Refusal.NOT_READY, EXPIRY_MESSAGE);
+    }
+    ActiveSession active = activeSessions.get(id);
+    Session committed = active == null ? table.find(id) : null;
     if (active == null && committed == null) {
-      // A lost session can have any stamp, since its client's clock may be ahead.
-      long maxLeadMicros = mayLackSessions && !run.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
-      if (run.sessionStamp() <= table.getStampFloor()
-          || run.sessionStamp() > getNewStamp(nowMicros) + maxLeadMicros) {
-        return Refusal.SESSION_EXPIRED;
+      RunRefusal refusal = checkStamp(run, nowMicros);
+      if (refusal != null) {
+        return refusal;
       }
-      if (table.getSessions().size() + activeSessions.size()
-          >= Math.min(MAX_SESSION_COUNT, maxSessionCount.getAsInt())) {
-        return Refusal.OVERLOADED;
+      int limit = Math.min(MAX_SESSION_COUNT, maxSessionCount.getAsInt());
+      if (table.getSessions().size() + openingCount >= limit) {
+        return new RunRefusal(
+            Refusal.OVERLOADED,
+            "the bucket has reached its limit of %d sessions, which is %d or its share of memory.budget"
+                .formatted(limit, MAX_SESSION_COUNT));
       }
-    } else if (run.fingerprint()
-        != (active != null ? active.fingerprint : requireNonNull(committed).getFingerprint())) {
-      return Refusal.INVALID;
     }
     long nextSequence =
         active != null ? active.nextSequence : committed != null ? committed.getNextSequence() : 0;
     if (run.firstSequence() > Math.max(nextSequence, run.confirmedSequence())) {
-      return Refusal.SEQUENCE_GAP;
+      return new RunRefusal(Refusal.SEQUENCE_GAP, "an earlier write of the session is missing");
     }
-    return run.getEndSequence() - run.confirmedSequence() > Limits.MAX_UNCONFIRMED_WRITE_COUNT
-        ? Refusal.OVERLOADED
+    long unconfirmedCount = run.getEndSequence() - run.confirmedSequence();
+    return unconfirmedCount > Limits.MAX_UNCONFIRMED_WRITE_COUNT
+        ? new RunRefusal(
+            Refusal.OVERLOADED,
+            "the session has %d unconfirmed writes; the limit is %d"
+                .formatted(unconfirmedCount, Limits.MAX_UNCONFIRMED_WRITE_COUNT))
         : null;
-  }
-
-  /** Returns the message for a refusal that concerns a session. */
-  static String describe(Refusal refusal) {
-    return switch (refusal) {
-      case SESSION_EXPIRED, NOT_READY -> "the session has expired";
-      case INVALID -> "the idempotency key was already used for a different write";
-      case OUTCOME_UNKNOWN ->
-          "the outcome of this idempotency key is unknown: a node that was declared lost may have"
-              + " held its result. This attempt had no effect, and repetitions get the same answer."
-              + " New keys work again when session.timeout has passed since the loss";
-      case SEQUENCE_GAP -> "an earlier write of the session is missing";
-      default ->
-          "the bucket has "
-              + MAX_SESSION_COUNT
-              + " sessions or its share of memory.budget, or the session has "
-              + Limits.MAX_UNCONFIRMED_WRITE_COUNT
-              + " unconfirmed writes";
-    };
   }
 
   /** Returns a stamp with which a new session can open. */
@@ -106,38 +114,31 @@ final class SessionOverlay {
     return mayLackSessions ? minStamp : Math.max(nowMicros, minStamp);
   }
 
-  /**
-   * Returns {@code run}, with its writes confirmed if a lost entry may have held its idempotency
-   * key. The key then opens without a result, so its outcome stays unknown while it is repeated.
-   */
-  WriteRun skipIfPossiblyLost(WriteRun run) {
-    return mayLackSessions && run.hasIdempotencyKey() && table.find(run.sessionId()) == null
-        ? run.withWritesConfirmed()
-        : run;
-  }
-
   /** Logs that the sessions of lost entries have timed out, so that unknown keys are new again. */
   void expireLostSessions(EntryBuilder entry) {
     mayLackSessions = false;
     entry.addLostSessionExpiry();
   }
 
-  /** Lets a survivor keep the results of the applied keys even if history replaces its log. */
-  void logCommit(long appliedIndex, EntryBuilder entry) {
-    if (entry.getLength() > 0 && table.hasKeyAfter(loggedCommitIndex)) {
-      loggedCommitIndex = appliedIndex;
-      entry.addCommit(appliedIndex);
+  /**
+   * Admits a run that passed {@link #check}, until {@link #answerRun}. An idempotency key gets a
+   * session that is not stored, whose next sequence is 1 if the write must not be evaluated.
+   */
+  ActiveSession admit(WriteRun run, EntryBuilder entry) {
+    if (run.hasIdempotencyKey()) {
+      var key = new ActiveSession();
+      key.nextSequence = keys.admit(run, mayLackSessions, entry) ? 0 : 1;
+      return key;
     }
-  }
-
-  /** Admits a run that passed {@link #check}, until {@link #release}. */
-  ActiveSession admit(WriteRun run) {
     ActiveSession active = activeSessions.get(run.sessionId());
     if (active == null) {
-      Session committed = table.find(run.sessionId());
       active = new ActiveSession();
-      active.fingerprint = run.fingerprint();
-      active.nextSequence = committed == null ? 0 : committed.getNextSequence();
+      active.committed = table.find(run.sessionId());
+      if (active.committed == null) {
+        openingCount++;
+      } else {
+        active.nextSequence = active.committed.getNextSequence();
+      }
       activeSessions.put(run.sessionId(), active);
     }
     active.runCount++;
@@ -145,18 +146,34 @@ final class SessionOverlay {
     return active;
   }
 
+  /** Logs the record that the next results of an admitted run follow. */
+  void startResults(WriteRun run, ActiveSession active, EntryBuilder entry) {
+    if (active.committed != null) {
+      entry.continueSession(run, active.nextSequence);
+    } else if (!run.hasIdempotencyKey() || active.nextSequence == 0) {
+      entry.startSession(run, active.nextSequence);
+    }
+  }
+
   /** Writes the committed results of an admitted run whose entries are applied, and releases it. */
   void answerRun(WriteRun run, ActiveSession active, Responder responder) {
-    Session committed = requireNonNull(table.find(run.sessionId()));
+    if (run.hasIdempotencyKey()) {
+      keys.answerRun(run, responder);
+      return;
+    }
+    checkState(active.runCount > 0, "session=%s has runCount=%s", run.sessionId(), active.runCount);
+    active.runCount--;
+    Session committed = active.committed;
+    if (committed == null) {
+      committed = requireNonNull(table.find(run.sessionId()));
+      active.committed = committed;
+      openingCount--;
+    }
     checkState(
         run.getEndSequence() <= committed.getNextSequence(),
         "a run ends at sequence=%s, but its committed results at %s",
         run.getEndSequence(),
         committed.getNextSequence());
-    if (run.hasIdempotencyKey() && run.firstSequence() < committed.getConfirmedSequence()) {
-      Refusal refusal = Refusal.OUTCOME_UNKNOWN;
-      Responses.writeWriteRefusal(responder.getFrame(), run, refusal, 0, describe(refusal));
-    }
     for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
         answered < run.getEndSequence();
         answered++) {
@@ -168,44 +185,49 @@ final class SessionOverlay {
           committed.getOffset(answered),
           committed.getError(answered));
     }
-    release(run, active);
-  }
-
-  /** Starts to load a session into the CPU cache, and returns a sum of it. */
-  long touchSession(long id) {
-    table.prefetch(id);
-    return 0;
-  }
-
-  void release(WriteRun run, ActiveSession active) {
-    checkState(active.runCount > 0, "session=%s has runCount=%s", run.sessionId(), active.runCount);
-    if (--active.runCount == 0) {
-      activeSessions.remove(run.sessionId());
-    }
   }
 
   /**
    * Logs the expiry of sessions that have been idle since before {@code cutoffNanos}. If it returns
    * true, {@link #finishExpiry} must follow once the entry is applied.
    */
-  boolean startExpiry(long cutoffNanos, EntryBuilder entry) {
-    if (!expiringIds.isEmpty()) {
+  boolean startExpiry(long cutoffNanos, long nowNanos, EntryBuilder entry) {
+    if (!expiringIds.isEmpty() || (minActiveNanos != null && minActiveNanos - cutoffNanos >= 0)) {
       return false;
     }
+    long oldestNanos = nowNanos;
     for (Session session : table.getSessions()) {
-      if (session.getLastActiveNanos() - cutoffNanos >= 0
-          || expiringIds.size() == MAX_EXPIRY_COUNT) {
-        break;
-      }
-      if (!activeSessions.containsKey(session.getId())) {
-        expiringIds.add(session.getId());
+      long activeNanos = session.getLastActiveNanos();
+      if (activeNanos - cutoffNanos < 0 && tryExpire(session.getId())) {
         entry.addExpiry(session.getId());
+      } else if (activeNanos - oldestNanos < 0) {
+        oldestNanos = activeNanos;
       }
     }
+    minActiveNanos = oldestNanos;
     return !expiringIds.isEmpty();
   }
 
   void finishExpiry() {
     expiringIds.clear();
+  }
+
+  private boolean tryExpire(long id) {
+    ActiveSession active = activeSessions.get(id);
+    if (expiringIds.size() == MAX_EXPIRY_COUNT || (active != null && active.runCount > 0)) {
+      return false;
+    }
+    activeSessions.remove(id);
+    return expiringIds.add(id);
+  }
+
+  private @Nullable RunRefusal checkStamp(WriteRun run, long nowMicros) {
+    // A lost session can have any stamp, since its client's clock may be ahead.
+    long maxLeadMicros = mayLackSessions && !run.hasIdempotencyKey() ? 0 : MAX_STAMP_LEAD_MICROS;
+    long newStamp = getNewStamp(nowMicros);
+    return run.sessionStamp() <= table.getStampFloor()
+            || run.sessionStamp() > newStamp + maxLeadMicros
+        ? new RunRefusal(Refusal.SESSION_EXPIRED, newStamp, EXPIRY_MESSAGE)
+        : null;
   }
 }

@@ -4,35 +4,31 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.lodestar.core.protocol.WriteFingerprints;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The committed sessions of a bucket, least recently active first. It changes only through the log.
- */
+/** The committed sessions and idempotency keys of a bucket. It changes only through the log. */
 final class SessionTable {
-  /** The order is exact to about a second, because relinking a session misses the CPU cache. */
-  private static final int ORDER_RESOLUTION_BITS = 30;
-
-  private static final int RECENT_SLOT_COUNT = 128;
-
   /** Up to 65 ms, which clocks soon pass. */
   private static final long FLOOR_JITTER_MASK = 0xFFFF;
 
-  /** A direct-mapped cache of {@link #sessions}. It needs no probing, so misses can overlap. */
-  private final @Nullable Session[] recentSessions = new Session[RECENT_SLOT_COUNT];
+  private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(4, 0.5f);
+  private final KeyTable keys;
+  private KeyAges keyAges = new KeyAges(Long.MIN_VALUE);
+  private boolean keysChanged = true;
 
-  private final Long2ObjectLinkedOpenHashMap<Session> sessions =
-      new Long2ObjectLinkedOpenHashMap<>(4);
-
-  /** The greatest stamp of any expired session. No session with this or a lower stamp can open. */
+  /**
+   * The greatest stamp of any expired session or key. Nothing with this or a lower stamp can open.
+   */
   private long stampFloor = Long.MIN_VALUE;
 
-  /** The last entry of this epoch that opened the session of an idempotency key. */
+  /** The last entry of this epoch that holds the original write of an idempotency key. */
   private long lastKeyIndex;
 
   /** The last entry of this epoch that the log itself shows to be committed. */
@@ -48,32 +44,41 @@ final class SessionTable {
   @SuppressWarnings("unused")
   private long prefetchSum;
 
+  SessionTable(KeyTable keys) {
+    this.keys = keys;
+  }
+
   @Nullable Session find(long id) {
-    Session session = recentSessions[getRecentSlot(id)];
-    if (session == null || session.getId() != id) {
-      session = sessions.get(id);
-      recentSessions[getRecentSlot(id)] = session;
-    }
-    return session;
+    return sessions.get(id);
   }
 
-  /** Starts to load a session into the CPU cache. */
-  void prefetch(long id) {
-    Session session = recentSessions[getRecentSlot(id)];
-    if (session != null) {
-      prefetchSum += session.readCacheLines();
+  /** Loads sessions into the CPU cache. Misses overlap only within a short loop like this one. */
+  void prefetch(long[] ids, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      Session session = sessions.get(ids[index]);
+      sum += session == null ? 0 : session.readCacheLines();
     }
-  }
-
-  /** Cache misses overlap only within a short loop like this one. */
-  void prefetchAll(LongList ids) {
-    for (int index = 0; index < ids.size(); index++) {
-      prefetch(ids.getLong(index));
-    }
+    prefetchSum += sum;
   }
 
   Collection<Session> getSessions() {
     return sessions.values();
+  }
+
+  KeyTable getKeys() {
+    return keys;
+  }
+
+  KeyAges getKeyAges() {
+    return keyAges;
+  }
+
+  /** Returns whether the keys have changed since the last call. */
+  boolean takeKeyChange() {
+    boolean changed = keysChanged;
+    keysChanged = false;
+    return changed;
   }
 
   long getStampFloor() {
@@ -99,104 +104,155 @@ final class SessionTable {
     committedIndex = index;
   }
 
-  /** Opens the session if needed, and applies {@link Session#touch}. */
-  Session touch(
-      long id, long stamp, long fingerprint, long confirmedSequence, long index, long nowNanos) {
-    Session session = find(id);
-    if (session == null) {
-      session = new Session(id, stamp, fingerprint);
-      sessions.put(id, session);
-      if (session.hasIdempotencyKey()) {
-        session.setKeyIndex(index);
-        lastKeyIndex = index;
-      }
-    } else if (session.getLastActiveNanos() >> ORDER_RESOLUTION_BITS
-        != nowNanos >> ORDER_RESOLUTION_BITS) {
-      sessions.getAndMoveToLast(id);
+  /** Returns the session {@code id}, and opens it if needed. */
+  Session open(long id, long stamp) {
+    return sessions.computeIfAbsent(id, _ -> new Session(id, stamp));
+  }
+
+  void putKey(long index, KeyResult result, long stamp, long nowNanos) {
+    keys.put(index, result);
+    keyAges.recordUse(index, stamp, nowNanos);
+    keysChanged = true;
+    if (!result.isCommitted()) {
+      lastKeyIndex = index;
     }
-    checkState(
-        fingerprint == session.getFingerprint(),
-        "fingerprint=%s continues a session of fingerprint=%s",
-        fingerprint,
-        session.getFingerprint());
-    session.touch(confirmedSequence, nowNanos);
-    return session;
   }
 
   /** Must follow {@link #read}, because times of activity are not stored. */
   void restartTimeouts(long nowNanos) {
     lossNanos = nowNanos;
     sessions.values().forEach(session -> session.touch(0, nowNanos));
+    keyAges.restart(keys, nowNanos);
   }
 
+  /** Entries up to format version 2 expire keys this way too. Those stay until a key expiry. */
   void expire(long id) {
-    recentSessions[getRecentSlot(id)] = null;
     Session session = sessions.remove(id);
-    checkState(session != null, "the log expires the unknown session %s", id);
-    stampFloor = Math.max(stampFloor, session.getStamp());
+    if (session != null) {
+      stampFloor = Math.max(stampFloor, session.getStamp());
+    } else {
+      checkState(keys.find(id) != null, "the log expires the unknown session %s", id);
+    }
+  }
+
+  /** Expires the keys that no entry after {@code lastIndex} has used. */
+  void expireKeys(long lastIndex, long maxStamp) {
+    keys.expire(lastIndex);
+    keyAges.removeExpired(lastIndex);
+    keysChanged = true;
+    stampFloor = Math.max(stampFloor, maxStamp);
   }
 
   void expireLostSessions() {
     mayLackSessions = false;
   }
 
-  /** Expires the sessions that match, and the unknown ones with stamps up to {@code stamp}. */
-  void expireAll(long stamp, Predicate<Session> filter) {
-    stampFloor = Math.max(stampFloor, stamp);
-    sessions.values().stream().filter(filter).toList().forEach(session -> expire(session.getId()));
+  /** Starts an epoch of entry format version 1, which keeps no session and no key. */
+  void expireAll(int epoch, LogPosition start, long nowNanos) {
+    expireSessions(Math.max(start.timestampMicros(), keyAges.getMaxStamp()));
+    restartKeys(epoch, start, _ -> null, nowNanos);
   }
 
   /**
    * Starts an epoch that may lack committed entries. Keeps every idempotency key, with its result
-   * if that still holds at {@code start}. The other sessions expire, because their later writes may
-   * be lost.
+   * if that still holds at {@code start}. The sessions expire, because their later writes may be
+   * lost.
    *
    * @param keepsLog false if history replaces the log, whose tail may then never have committed
    */
-  void recordLoss(LogPosition start, boolean keepsLog, long nowNanos) {
-    expireAll(start.timestampMicros(), session -> !session.hasIdempotencyKey());
+  void recordLoss(int epoch, LogPosition start, boolean keepsLog, long nowNanos) {
+    expireSessions(start.timestampMicros());
     // The stamp just above the floor must differ from those that lost leaders gave out.
     stampFloor += 1 + (start.checksum() & FLOOR_JITTER_MASK);
-    for (Session session : sessions.values()) {
-      if ((!keepsLog && session.getKeyIndex() > committedIndex)
-          || session.hasChangeFrom(start.endOffset())) {
-        session.touch(session.getNextSequence(), nowNanos);
-      }
-      session.setKeyIndex(0);
-    }
-    lastKeyIndex = 0;
-    committedIndex = 0;
+    restartKeys(
+        epoch,
+        start,
+        result ->
+            (keepsLog || result.isCommitted()) && !result.hasChangeFrom(start.endOffset())
+                ? result
+                : KeyResult.ofUnknownOutcome(result.id(), result.fingerprint()),
+        nowNanos);
     mayLackSessions = true;
-    // Lost entries may also have used the known keys.
-    restartTimeouts(nowNanos);
   }
 
+  /** Writes everything but the {@link KeyTable}. */
   void write(ByteWriter output) {
     output.writeLong(stampFloor);
     output.writeVarLong(committedIndex);
     output.writeBoolean(mayLackSessions);
+    output.writeLong(keyAges.getMaxStamp());
+    output.writeVarLong(lastKeyIndex);
     output.writeVarInt(sessions.size());
     for (Session session : sessions.values()) {
       session.write(output);
     }
   }
 
-  static SessionTable read(ByteReader input, int stateVersion) {
-    SessionTable table = new SessionTable();
+  static SessionTable read(ByteReader input, int stateVersion, KeyTable keys) {
+    var table = new SessionTable(keys);
     table.stampFloor = input.readLong();
     if (stateVersion > 2) {
       table.committedIndex = input.readVarLong();
       table.mayLackSessions = input.readBoolean();
     }
+    if (stateVersion < 4) {
+      table.readSessionsWithKeys(input, stateVersion);
+      return table;
+    }
+    table.keyAges = new KeyAges(input.readLong());
+    table.lastKeyIndex = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      Session session = Session.read(input, stateVersion);
-      table.lastKeyIndex = Math.max(table.lastKeyIndex, session.getKeyIndex());
+      Session session = Session.read(input.readLong(), input.readLong(), input);
       table.sessions.put(session.getId(), session);
     }
     return table;
   }
 
-  private static int getRecentSlot(long id) {
-    return (int) HashCommon.mix(id) & (RECENT_SLOT_COUNT - 1);
+  /** Up to state format version 3, a key was a session with a fingerprint. */
+  private void readSessionsWithKeys(ByteReader input, int stateVersion) {
+    record StoredKey(long index, long stamp, KeyResult result) {}
+    List<StoredKey> storedKeys = new ArrayList<>();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      long id = input.readLong();
+      long stamp = input.readLong();
+      long fingerprint = input.readVarLong();
+      if (fingerprint == WriteFingerprints.NONE) {
+        sessions.put(id, Session.read(id, stamp, input));
+        continue;
+      }
+      // Version 2 has no index. Any commit record follows the entry, and so covers index 1 too.
+      long index = stateVersion > 2 ? input.readVarLong() : 1;
+      Session session = Session.read(id, stamp, input);
+      KeyResult result =
+          session.getConfirmedSequence() > 0 || session.getNextSequence() == 0
+              ? KeyResult.ofUnknownOutcome(id, fingerprint)
+              : new KeyResult(
+                  id,
+                  fingerprint,
+                  session.getStatus(0),
+                  session.getOffset(0),
+                  session.getError(0),
+                  false);
+      storedKeys.add(new StoredKey(index, stamp, result));
+    }
+    storedKeys.sort(Comparator.comparingLong(StoredKey::index));
+    storedKeys.forEach(key -> putKey(key.index(), key.result(), key.stamp(), 0));
+  }
+
+  /** Expires all sessions, and the unknown ones with stamps up to {@code stamp}. */
+  private void expireSessions(long stamp) {
+    stampFloor = Math.max(stampFloor, stamp);
+    sessions.values().forEach(session -> stampFloor = Math.max(stampFloor, session.getStamp()));
+    sessions.clear();
+  }
+
+  private void restartKeys(
+      int epoch, LogPosition start, UnaryOperator<@Nullable KeyResult> mapper, long nowNanos) {
+    keys.startEpoch(epoch, start.index(), committedIndex, mapper);
+    keysChanged = true;
+    lastKeyIndex = 0;
+    committedIndex = 0;
+    // Lost entries may also have used the known keys.
+    restartTimeouts(nowNanos);
   }
 }

@@ -14,16 +14,17 @@ record StoredState(LogState logState, HotLogIndex hotLogIndex, long indexedOffse
     return new StoredState(logState, new HotLogIndex(logState.getPosition()), 0);
   }
 
-  byte[] encode() {
+  byte[] encode(long durableKeyBlock) {
     ByteWriter output = new ByteWriter(1024);
-    logState.write(logState.getPosition(), output);
+    logState.write(logState.getPosition(), durableKeyBlock, output);
     hotLogIndex.write(output);
     output.writeLong(indexedOffset);
     return output.toByteArray();
   }
 
-  static StoredState decode(byte[] encoded) {
+  static StoredState decode(byte[] encoded, KeyStore.BlockSource keyBlocks) {
     ByteReader input = new ByteReader(encoded);
-    return new StoredState(LogState.read(input), HotLogIndex.read(input), input.readLong());
+    return new StoredState(
+        LogState.read(input, keyBlocks), HotLogIndex.read(input), input.readLong());
   }
 }

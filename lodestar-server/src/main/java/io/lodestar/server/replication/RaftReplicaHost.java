@@ -17,7 +17,6 @@ import io.lodestar.raft.Message.RecoveryResponse;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.server.replication.ReplicaQueue.Kind;
-import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.Wal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -115,7 +114,12 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   @Override
   public List<Long> listStoredGroups() {
-    return wal.listGroups().stream().map(GroupLog::getGroupId).toList();
+    return storedGroups.listGroupIds();
+  }
+
+  @Override
+  public byte[] readStoredLogStart(long groupId) {
+    return storedGroups.readLogStart(groupId);
   }
 
   @Override
@@ -140,10 +144,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   @Override
   public void deleteGroup(long groupId) {
     closeReplica(groupId);
-    if (wal.getGroup(groupId) != null) {
-      wal.dropGroup(groupId);
-      wal.sync(() -> {});
-    }
+    storedGroups.delete(groupId);
   }
 
   @Override

@@ -120,6 +120,11 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public byte[] exportSnapshot(byte[] stored) {
+    return replica.getStateMachine().exportSnapshot(stored);
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return host.getLoop().getRandom();
   }

@@ -17,6 +17,9 @@ public interface ReplicaHost {
    */
   List<Long> listStoredGroups();
 
+  /** Returns the snapshot at the start of a group's stored log, which is empty if it has none. */
+  byte[] readStoredLogStart(long groupId);
+
   /**
    * Opens the stored replica of a group, or creates one. A new replica starts recovering, so this
    * is equally safe for a new group, a new member and a node that has lost its disk.

@@ -66,6 +66,11 @@ public interface StateMachine {
     return null;
   }
 
+  /** Returns the snapshot {@code stored} at the log start, with all that it leaves on this disk. */
+  default byte[] exportSnapshot(byte[] stored) {
+    return stored;
+  }
+
   /**
    * Replaces the whole state; {@link #apply} continues after {@code index}. The snapshot is already
    * durable in the WAL. Index 0 with an empty payload means the empty state.

@@ -2,6 +2,7 @@ package io.lodestar.server.replication;
 
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryGate;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
 import io.lodestar.raft.LogPosition;
@@ -28,7 +29,8 @@ final class StoredGroups {
       return;
     }
     for (GroupLog log : wal.listGroups()) {
-      if (StoredState.decodeTombstone(log.getHardState()) == null) {
+      if (!GroupIds.isCompanion(log.getGroupId())
+          && StoredState.decodeTombstone(log.getHardState()) == null) {
         HardState state = StoredState.decodeHardState(log.getHardState());
         log.setHardState(StoredState.encodeHardState(state.markRecovering(wal.hasLostData())));
       }
@@ -47,9 +49,36 @@ final class StoredGroups {
     return wal.createGroup(groupId);
   }
 
+  /** Lists the groups of which anything is stored, in ascending order. */
+  List<Long> listGroupIds() {
+    return wal.listGroups().stream()
+        .map(GroupLog::getGroupId)
+        .map(id -> GroupIds.isCompanion(id) ? GroupIds.getCompanion(id) : id)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the state at the log start, which is empty if there is none. */
+  byte[] readLogStart(long groupId) {
+    GroupLog log = wal.getGroup(groupId);
+    return log == null
+        ? new byte[0]
+        : StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot()).snapshot().payload();
+  }
+
+  void delete(long groupId) {
+    if (wal.getGroup(groupId) != null || wal.getGroup(GroupIds.getCompanion(groupId)) != null) {
+      wal.dropGroup(groupId);
+      wal.dropGroup(GroupIds.getCompanion(groupId));
+      wal.sync(() -> {});
+    }
+  }
+
   void replaceWithTombstone(long groupId) {
     GroupLog log = wal.getGroup(groupId);
     if (log == null) {
+      delete(groupId);
       return;
     }
     if (StoredState.decodeTombstone(log.getHardState()) == null) {
@@ -70,6 +99,7 @@ final class StoredGroups {
       log.reset(0, 0, new byte[0]);
       wal.sync(() -> {});
     }
+    wal.dropGroup(GroupIds.getCompanion(groupId));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -26,6 +27,7 @@ import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
+import io.lodestar.server.bucket.KeyStore;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.RaftPlacements;
@@ -44,6 +46,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The buckets of one event loop. It opens and removes them as the cluster metadata says, and is
@@ -51,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private final EventLoop loop;
   private final NodeInfo self;
@@ -101,6 +106,7 @@ public final class Shard {
         new BucketContext(
             loop,
             clock,
+            wal,
             index,
             listeners,
             indexRecovery,
@@ -108,6 +114,7 @@ public final class Shard {
             new EvaluationMemory(loop, memory, self.shardCount()),
             census::getMaxSessionCount,
             new EvaluationWorkspace(),
+            memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
@@ -283,6 +290,7 @@ public final class Shard {
       Placement placement = RaftPlacements.convert(table.buckets().get(number));
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
+        discardIfKeysAreLost(groupId);
         // Once the metadata is current, a stored group that is not open is a tombstone.
         boolean isEmpty = wal.getGroup(groupId) == null || isMetadataCurrent();
         bucket =
@@ -302,6 +310,15 @@ public final class Shard {
       if (table.isDropped()) {
         bucket.markDropped();
       }
+    }
+  }
+
+  /** As after damage to its log, the replica is then rebuilt from its peers. */
+  private void discardIfKeysAreLost(long groupId) {
+    if (!new KeyStore(context, groupId).hasBlocks(host.readStoredLogStart(groupId))) {
+      LOG.error(
+          "Bucket {} has lost idempotency keys and will be rebuilt", GroupIds.format(groupId));
+      host.deleteGroup(groupId);
     }
   }
 

@@ -263,7 +263,7 @@ class EvaluatorTest {
     while (!unappliedEntries.isEmpty()) {
       applyEntry();
     }
-    byte[] stored = new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).encode();
-    return StoredState.decode(stored).logState().getSessions().find(1);
+    byte[] stored = new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).encode(0);
+    return StoredState.decode(stored, _ -> List.of()).logState().getSessions().find(1);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FenceTest {
@@ -16,9 +17,9 @@ class FenceTest {
     entry.addFence();
     state.apply(1, entry.seal(1), 0);
     var encoded = new ByteWriter();
-    state.write(state.getPosition(), encoded);
+    state.write(state.getPosition(), 0, encoded);
 
-    LogState installed = LogState.read(new ByteReader(encoded.toByteArray()));
+    LogState installed = LogState.read(new ByteReader(encoded.toByteArray()), _ -> List.of());
     entry.addEpoch(
         new Epoch(1, 5), /* keepsLog= */ false, /* mayLackEntries= */ true, UnreliableTimes.NONE);
     installed.apply(2, entry.seal(2), 0);

@@ -58,7 +58,7 @@ class HotLogTest {
 
   @Test
   void compactionDuringSearchReturnsBelowHotLog() {
-    hotLog.cut(state.getPosition());
+    hotLog.cut(state.getPosition(), 0);
     walRead.complete(null);
 
     assertThat(searchResult).isCompletedWithValue(Changelog.BELOW_HOT_LOG);

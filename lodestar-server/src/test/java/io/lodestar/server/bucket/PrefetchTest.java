@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteRun;
@@ -19,6 +20,7 @@ import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.BucketIndex.ProbeResult;
 import io.lodestar.storage.index.BucketIndex.ReadCallback;
 import io.lodestar.storage.index.ShardIndex;
+import io.lodestar.storage.wal.Wal;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -61,6 +63,7 @@ class PrefetchTest {
         new BucketContext(
             loop,
             new ClusterClock(loop),
+            createStub(Wal.class),
             createStub(ShardIndex.class),
             createStub(ChangelogListener.class),
             createStub(IndexRecovery.class),
@@ -68,6 +71,7 @@ class PrefetchTest {
             new EvaluationMemory(loop, memory, 1),
             () -> Integer.MAX_VALUE,
             new EvaluationWorkspace(),
+            memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1),
             new RequestMetrics(loop),
             new RequestMetrics(loop),
             Long.MAX_VALUE);

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.memory.MemoryAccount;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What a new epoch keeps of the sessions. */
@@ -18,6 +22,8 @@ class SessionEpochTest {
   private static final long NOW_MICROS = 1_000_000_000;
   private static final long FINGERPRINT = 7;
 
+  private final MemoryAccount keyMemory =
+      new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1);
   private LogState state = new LogState();
 
   @Test
@@ -35,7 +41,7 @@ class SessionEpochTest {
     copyState(state.getPosition());
     apply(sealEpoch(40, false));
     assertThat(listKeysWithResult()).containsExactly(1L);
-    assertThat(state.getSessions().getSessions()).hasSize(2);
+    assertThat(findKey(2)).isEqualTo(KeyResult.ofUnknownOutcome(2, FINGERPRINT));
   }
 
   @Test
@@ -54,9 +60,12 @@ class SessionEpochTest {
   void lostSessionOfClientWhoseClockIsAheadCannotOpen() {
     apply(sealEpoch(40, false));
     copyState(state.getPosition());
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
     long laterMicros = 3 * NOW_MICROS;
-    assertThat(sessions.check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), laterMicros))
+    assertThat(
+            sessions
+                .check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), laterMicros)
+                .refusal())
         .isEqualTo(Refusal.SESSION_EXPIRED);
     long newStamp = sessions.getNewStamp(laterMicros);
     assertThat(sessions.check(newRun(2, newStamp, WriteFingerprints.NONE), laterMicros)).isNull();
@@ -70,21 +79,51 @@ class SessionEpochTest {
     version1[Long.BYTES] = 1;
     apply(version1);
     commitKey(1);
-    assertThat(state.getSessions().getSessions())
-        .singleElement()
-        .satisfies(session -> assertThat(session.getOffset(0)).isEqualTo(1));
+    assertThat(findKey(1).offset()).isEqualTo(1);
   }
 
   @Test
-  void fullTableRefusesNewKeysAndEvictsNone() {
-    for (int key = 1; key <= SessionOverlay.MAX_SESSION_COUNT; key++) {
-      commitKey(key);
+  void repetitionInUncommittedTailKeepsCommittedResult() {
+    commitKey(1);
+    commitKey(2);
+    var entry = new EntryBuilder(state.getPosition());
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    assertThat(sessions.admit(newRun(2, NOW_MICROS, FINGERPRINT), entry).nextSequence).isEqualTo(1);
+    apply(entry.seal(NOW_MICROS));
+    commitKey(3);
+    apply(sealEpoch(40, false));
+    assertThat(listKeysWithResult()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void fullKeyTableRefusesOnlyNewKeysAndEvictsNone() {
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    int keyCount = 0;
+    while (sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS) == null) {
+      commitKey(++keyCount);
     }
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
-    assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS))
+    assertThat(keyCount).isGreaterThan(1_100_000);
+    assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS).refusal())
         .isEqualTo(Refusal.OVERLOADED);
     assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), NOW_MICROS)).isNull();
-    assertThat(listKeysWithResult()).hasSize(SessionOverlay.MAX_SESSION_COUNT);
+    assertThat(sessions.check(newRun(-1, NOW_MICROS, WriteFingerprints.NONE), NOW_MICROS)).isNull();
+    assertThat(LongStream.rangeClosed(1, keyCount).filter(key -> findKey(key).offset() != key - 1))
+        .isEmpty();
+  }
+
+  @Test
+  void fullMemoryBudgetRefusesOnlyNewKeys() {
+    commitKey(1);
+    keyMemory.acquire(keyMemory.getLimitBytes());
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    assertThat(sessions.check(newRun(2, NOW_MICROS, FINGERPRINT), NOW_MICROS).message())
+        .contains("idempotency keys", String.valueOf(keyMemory.getLimitBytes()));
+    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(2, NOW_MICROS, WriteFingerprints.NONE), NOW_MICROS)).isNull();
+  }
+
+  private KeyResult findKey(long id) {
+    return state.getSessions().getKeys().find(id);
   }
 
   private static WriteRun newRun(long sessionId, long stamp, long fingerprint) {
@@ -92,19 +131,19 @@ class SessionEpochTest {
   }
 
   private List<Long> listKeysWithResult() {
-    return state.getSessions().getSessions().stream()
-        .filter(session -> session.getConfirmedSequence() == 0)
-        .map(Session::getId)
+    return LongStream.rangeClosed(1, 3)
+        .filter(id -> findKey(id) != null && findKey(id).status() != null)
+        .boxed()
         .toList();
   }
 
   private void commitKey(long sessionId) {
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
+    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(newRun(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
     entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), "");
     entry.addChangeCount(1);
-    sessions.logCommit(state.getPosition().index(), entry);
+    sessions.getKeys().logCommit(state.getPosition().index(), entry);
     apply(entry.seal(NOW_MICROS));
   }
 
@@ -120,7 +159,7 @@ class SessionEpochTest {
 
   private void copyState(LogPosition logStart) {
     var output = new ByteWriter();
-    state.write(logStart, output);
-    state = LogState.read(new ByteReader(output.toByteArray()));
+    state.write(logStart, 0, output);
+    state = LogState.read(new ByteReader(output.toByteArray()), _ -> List.of());
   }
 }

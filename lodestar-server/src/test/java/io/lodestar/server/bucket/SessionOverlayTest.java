@@ -2,7 +2,11 @@ package io.lodestar.server.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
@@ -15,49 +19,53 @@ class SessionOverlayTest {
   private final LogState state = new LogState();
   private final EntryBuilder entry = new EntryBuilder(state.getPosition());
   private final SessionOverlay sessions =
-      new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE);
+      new SessionOverlay(
+          state.getSessions(),
+          () -> Integer.MAX_VALUE,
+          new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1));
 
   @Test
   void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {
     commitWrite(newRun(1, 500, 0, 0));
-    assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(1, 500, 0, 1), NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(1, 500, 1, 2), NOW_MICROS)).isEqualTo(Refusal.SEQUENCE_GAP);
-    assertThat(sessions.check(newRun(1, 500, 2, 2), NOW_MICROS)).isNull();
+    assertThat(checkRun(newRun(1, 500, 0, 0), NOW_MICROS)).isNull();
+    assertThat(checkRun(newRun(1, 500, 0, 1), NOW_MICROS)).isNull();
+    assertThat(checkRun(newRun(1, 500, 1, 2), NOW_MICROS)).isEqualTo(Refusal.SEQUENCE_GAP);
+    assertThat(checkRun(newRun(1, 500, 2, 2), NOW_MICROS)).isNull();
   }
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
     var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 1, new byte[0], 0, 0);
     var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 1, new byte[0], 0, 0);
-    SessionOverlay.ActiveSession active = sessions.admit(first);
-    assertThat(sessions.check(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    SessionOverlay.ActiveSession active = sessions.admit(first, entry);
+    assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);
-    sessions.release(first, active);
-    assertThat(sessions.check(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
-    assertThat(sessions.check(first, NOW_MICROS)).isNull();
+    sessions.answerRun(
+        first, active, Reflection.newProxy(Responder.class, (_, _, _) -> new ByteWriter()));
+    assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
+    assertThat(checkRun(first, NOW_MICROS)).isNull();
   }
 
   @Test
   void expiredSessionNeverReopensEvenIfTheClockGoesBack() {
     WriteRun run = newRun(1, 500, 0, 0);
     commitWrite(run);
-    assertThat(sessions.startExpiry(NOW_NANOS, entry)).isFalse();
-    assertThat(sessions.startExpiry(NOW_NANOS + 1, entry)).isTrue();
-    assertThat(sessions.check(run, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
+    assertThat(sessions.startExpiry(NOW_NANOS, NOW_NANOS, entry)).isFalse();
+    assertThat(sessions.startExpiry(NOW_NANOS + 1, NOW_NANOS + 1, entry)).isTrue();
+    assertThat(checkRun(run, NOW_MICROS)).isEqualTo(Refusal.NOT_READY);
     commitEntry();
     sessions.finishExpiry();
 
-    assertThat(sessions.check(run, NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(sessions.check(run, 0)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(sessions.check(newRun(2, sessions.getNewStamp(0), 0, 0), 0)).isNull();
+    assertThat(checkRun(run, NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkRun(run, 0)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkRun(newRun(2, sessions.getNewStamp(0), 0, 0), 0)).isNull();
   }
 
   @Test
   void sessionWithUnappliedWritesDoesNotExpire() {
     commitWrite(newRun(1, 500, 0, 0));
-    assertThat(sessions.admit(newRun(1, 500, 1, 1)).nextSequence).isEqualTo(1);
-    assertThat(sessions.startExpiry(Long.MAX_VALUE, entry)).isFalse();
+    assertThat(sessions.admit(newRun(1, 500, 1, 1), entry).nextSequence).isEqualTo(1);
+    assertThat(sessions.startExpiry(Long.MAX_VALUE, Long.MAX_VALUE, entry)).isFalse();
   }
 
   @Test
@@ -66,8 +74,8 @@ class SessionOverlayTest {
     entry.addEpoch(new Epoch(1, 40), false, true, UnreliableTimes.NONE);
     commitEntry();
     assertThat(state.getPosition().endOffset()).isEqualTo(40);
-    assertThat(sessions.check(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
-    assertThat(sessions.check(newRun(2, 600, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkRun(newRun(1, 500, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
+    assertThat(checkRun(newRun(2, 600, 0, 0), NOW_MICROS)).isEqualTo(Refusal.SESSION_EXPIRED);
   }
 
   @Test
@@ -76,6 +84,11 @@ class SessionOverlayTest {
     assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(1))).isTrue();
     commitEntry();
     assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(NOW_MICROS))).isFalse();
+  }
+
+  private Refusal checkRun(WriteRun run, long nowMicros) {
+    RunRefusal refusal = sessions.check(run, nowMicros);
+    return refusal == null ? null : refusal.refusal();
   }
 
   private static WriteRun newRun(

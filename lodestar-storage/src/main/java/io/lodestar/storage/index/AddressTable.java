@@ -5,8 +5,8 @@ package io.lodestar.storage.index;
  * select one of many segments that grow independently, so that no single resize stalls the event
  * loop.
  */
-final class AddressTable {
-  static final int NOT_FOUND = -1;
+public final class AddressTable {
+  public static final int NOT_FOUND = -1;
 
   /** The cache capacity per segment. Rehashing that many typical rows takes about 0.1 ms. */
   private static final long SEGMENT_CAPACITY_BYTES = 2 << 20;
@@ -23,7 +23,7 @@ final class AddressTable {
   private final int segmentShift;
   private long slotCount;
 
-  AddressTable(long cacheCapacityBytes) {
+  public AddressTable(long cacheCapacityBytes) {
     int segmentCount =
         (int)
             Long.highestOneBit(
@@ -34,7 +34,7 @@ final class AddressTable {
     slotCount = (long) segmentCount * INITIAL_SLOT_COUNT;
   }
 
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return slotCount * Long.BYTES;
   }
 
@@ -46,11 +46,11 @@ final class AddressTable {
   }
 
   /** Returns the first slot with {@code hash}, or {@link #NOT_FOUND}. */
-  int findFirstSlot(int hash) {
+  public int findFirstSlot(int hash) {
     return findSlot(hash, hash);
   }
 
-  int findNextSlot(int hash, int previousSlot) {
+  public int findNextSlot(int hash, int previousSlot) {
     return findSlot(hash, previousSlot + 1);
   }
 
@@ -63,15 +63,15 @@ final class AddressTable {
     return slot;
   }
 
-  int getAddress(int hash, int slot) {
+  public int getAddress(int hash, int slot) {
     return (int) getSegment(hash)[slot];
   }
 
-  void setAddress(int hash, int slot, int address) {
+  public void setAddress(int hash, int slot, int address) {
     getSegment(hash)[slot] = packEntry(hash, address);
   }
 
-  void addEntry(int hash, int address) {
+  public void addEntry(int hash, int address) {
     int segmentIndex = hash >>> segmentShift;
     long[] segment = segments[segmentIndex];
     if (++entryCounts[segmentIndex] > segment.length - segment.length / 4) {
@@ -89,7 +89,7 @@ final class AddressTable {
   }
 
   /** Empties a slot, and moves later entries back so that no probe sequence is interrupted. */
-  void removeSlot(int hash, int slot) {
+  public void removeSlot(int hash, int slot) {
     long[] segment = getSegment(hash);
     int mask = segment.length - 1;
     int gap = slot;
