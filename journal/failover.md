@@ -57,6 +57,21 @@ With both, the node handed over after 2 s and stayed a follower; p99 was then at
 Reverting either fails `leaderWithSlowerDiskThanFollowersHandsOverUntilItRecovers`. Offering 1.5 million
 writes/s for a minute to nodes that served 410,000 caused no election.
 
+That comparison saw only syncs above 0.2 s, so a disk that was merely 10 or 100 times slower kept its buckets. Heartbeats now carry each shard's mean sync time, weighted by duration
+because a rate limiter makes most syncs fast and a few very slow. A shard hands over after a second above both 6 ms and four times the slower of two peers.
+
+| Option | Result |
+|---|---|
+| Time the followers' acknowledgments | Not built. Entries are sent before the leader's own sync starts, so equal disks would often seem faster. |
+| Time the sync on the shard's loop | Not built. A busy loop would pass for a slow disk. |
+| Compare with the faster peer | Not built. With one fast disk of three, a commit still waits for a slow follower. |
+
+On three processes at 4,000 writes/s, a preloaded library made one node's fsyncs take turns and sleep. One trial each, on a busy machine:
+
+| Time per fsync | 2 ms | 6 ms | 20 ms | 100 ms | 500 ms | 1 s |
+|---|---|---|---|---|---|---|
+| Both shards had started to hand over after | Never; write p99 was 11 ms | 1.0 s | 1.0 s | 1.3 s | 1.2 s | 1.6 s |
+
 ## A real failed fsync
 
 The node's data directory was on ext4 on a loop device. `chattr +i` on the backing file makes the

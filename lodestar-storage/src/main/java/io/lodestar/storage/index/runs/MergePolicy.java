@@ -80,16 +80,16 @@ final class MergePolicy {
   /**
    * Returns how urgently a bucket needs merges. It reaches 1 with too many runs, or when the newer
    * runs are twice as long as what starts a merge into the base.
+   *
+   * @param spaceBacklog counts only for a cached bucket; a half-full disk is normal for the others
    */
-  static double computeBacklog(
-      RunPartition partition, List<Run> newestFirst, boolean isSpaceScarce) {
+  static double computeBacklog(RunPartition partition, List<Run> newestFirst, double spaceBacklog) {
     if (newestFirst.isEmpty()) {
       return 0;
     }
     if (!partition.coverage.isPartial()) {
-      // A half-full disk is normal only for buckets that are not cached.
-      return isSpaceScarce ? 1 : (double) newestFirst.size() / MAX_CACHED_RUN_COUNT - 1;
-    }
+      return Math.max(spaceBacklog, (double) newestFirst.size() / MAX_CACHED_RUN_COUNT - 1);
+}
     long baseLength = newestFirst.getLast().getDescriptor().getTotalLength();
     double maxNewerLength = Math.max(MIN_TIER_LENGTH, getGrowth(baseLength) * baseLength);
     return Math.max(
