@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Runs the controller's maintenance tasks on this node, one at a time, on one thread. */
@@ -25,19 +26,27 @@ final class TaskWorker {
       RpcMethod.of(
           "history.runTask", MaintenanceTask.class, MaintenanceTask.Result.class, Permission.NODE);
 
+  /** A worker that has had no pause of the first length for the second is not keeping up. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long MAX_BUSY_NANOS = TimeUnit.MINUTES.toNanos(15);
+
   private final EventLoop loop;
   private final HistoryReader reader;
   private final Executor executor;
   private final LongAdder compactedFileCount = new LongAdder();
   private final LongAdder baseCount = new LongAdder();
   private boolean busy;
+  private long lastEndNanos;
+  private volatile long busySinceNanos;
 
   TaskWorker(NodeContext node, HistoryReader reader) {
     this.reader = reader;
     loop = node.controlLoop();
+    lastEndNanos = loop.getNanoTime() - MIN_PAUSE_NANOS;
     executor =
         node.diskScheduler()
-            .newBackgroundExecutor("history-maintenance", 1, IoClass.COMPACTION, () -> 0);
+            .newBackgroundExecutor("history-maintenance", 1, IoClass.HISTORY, this::getBacklog);
   }
 
   CompletableFuture<MaintenanceTask.Result> runTask(MaintenanceTask task) {
@@ -45,9 +54,20 @@ final class TaskWorker {
       throw new RpcException(RpcError.UNAVAILABLE, "the node is running another maintenance task");
     }
     busy = true;
+    if (loop.getNanoTime() - lastEndNanos >= MIN_PAUSE_NANOS) {
+      busySinceNanos = loop.getNanoTime();
+    }
     long seed = loop.getRandom().nextLong();
     return BlockingCalls.run(executor, loop, () -> runBlocking(task, seed))
-        .whenComplete((_, _) -> busy = false);
+        .whenComplete(
+            (_, _) -> {
+              busy = false;
+              lastEndNanos = loop.getNanoTime();
+            });
+  }
+
+  private double getBacklog() {
+    return (double) (loop.getNanoTime() - busySinceNanos) / MAX_BUSY_NANOS;
   }
 
   MaintenanceTotals getTotals() {

@@ -14,6 +14,7 @@ import io.lodestar.server.stream.StreamService;
 import io.lodestar.server.tiering.ShardTiering;
 import io.lodestar.server.tiering.TieringService;
 import io.lodestar.storage.disk.Disk;
+import io.lodestar.storage.disk.IoClass;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -49,8 +50,15 @@ final class Services {
     tiering = new TieringService(node, history);
     tiering.start();
     rebuildExecutor =
-        node.environment().newBackgroundExecutor("rebuild", 2 * node.self().shardCount());
-    auditExecutor = node.environment().newBackgroundExecutor("audit", node.self().shardCount());
+        node.diskScheduler()
+            .newBackgroundExecutor(
+                "rebuild",
+                2 * node.self().shardCount(),
+                IoClass.TRANSFER,
+                () -> IoClass.TRANSFER_BACKLOG);
+    auditExecutor =
+        node.diskScheduler()
+            .newBackgroundExecutor("audit", node.self().shardCount(), IoClass.HISTORY, () -> 0);
   }
 
   HistoryService getHistory() {

@@ -11,16 +11,19 @@ public enum IoClass {
   WRITE_READ(50, /* isForeground= */ true),
   /** WAL reads for replicas, readers and tiering that are behind. */
   WAL_READ(25, /* isForeground= */ true),
-  /** Reads of a whole bucket's index: for a peer, an audit or the row cache. */
+  /** Reads of a whole bucket: for a peer, a rebuild, an audit or the row cache. */
   TRANSFER(25, /* isForeground= */ false),
   TIERING(25, /* isForeground= */ false),
   /** The zero-filling and recycling of WAL segments. */
   WAL_FILES(25, /* isForeground= */ false),
   FLUSH(15, /* isForeground= */ false),
-  /** The maintenance of history in a blob directory. */
-  COMPACTION(15, /* isForeground= */ false),
+  /** Compaction, bases and audits of history in a blob directory. */
+  HISTORY(15, /* isForeground= */ false),
   MERGE(8, /* isForeground= */ false),
   DELETION(8, /* isForeground= */ false);
+
+  /** A replica waits for each transfer, so none has the lowest CPU weight. */
+  public static final double TRANSFER_BACKLOG = 0.5;
 
   final int shares;
   final boolean isForeground;

@@ -24,9 +24,6 @@ final class CachedShardIndex implements ShardIndex {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A replica waits for each transfer, so none has the lowest CPU weight. */
-  private static final double TRANSFER_BACKLOG = 0.5;
-
   /** The fraction of the next write buffer that may fill before a flush has made any progress. */
   private static final double UNTHROTTLED_FILL = 0.5;
 
@@ -95,7 +92,8 @@ final class CachedShardIndex implements ShardIndex {
     this.writeReads = writeReads;
     this.scanExecutor = scanExecutor;
     transferExecutor =
-        scheduler.newBackgroundQueue("index-transfer", IoClass.TRANSFER, () -> TRANSFER_BACKLOG);
+        scheduler.newBackgroundQueue(
+            "index-transfer", IoClass.TRANSFER, () -> IoClass.TRANSFER_BACKLOG);
     flushExecutor = scheduler.newBackgroundQueue("index-flush", IoClass.FLUSH, () -> flushBacklog);
     this.memory = memory;
     scanGate = memory.openReadGate();

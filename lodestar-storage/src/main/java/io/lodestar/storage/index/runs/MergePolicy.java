@@ -89,7 +89,7 @@ final class MergePolicy {
     }
     if (!partition.coverage.isPartial()) {
       return Math.max(spaceBacklog, (double) newestFirst.size() / MAX_CACHED_RUN_COUNT - 1);
-}
+    }
     long baseLength = newestFirst.getLast().getDescriptor().getTotalLength();
     double maxNewerLength = Math.max(MIN_TIER_LENGTH, getGrowth(baseLength) * baseLength);
     return Math.max(

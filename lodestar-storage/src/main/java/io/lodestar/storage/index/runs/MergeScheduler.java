@@ -49,8 +49,8 @@ final class MergeScheduler {
   /** Whether the free space is below twice the size of the runs. Confined to the executor. */
   private boolean isSpaceScarce;
 
-/** Rises from 0 at that point to 1 where the free space equals their size. */
-private double spaceBacklog;
+  /** Rises from 0 at that point to 1 where the free space equals their size. */
+  private double spaceBacklog;
 
   MergeScheduler(
       DiskScheduler scheduler,
@@ -104,8 +104,8 @@ private double spaceBacklog;
       // Half of the free space stays for the WAL and for flushes.
       long availableBytes = directory.getFreeBytes() / 2;
       long totalLength = directory.getTotalLength();
-isSpaceScarce = availableBytes < totalLength;
-spaceBacklog = 2 * (1 - (double) availableBytes / (double) (totalLength + 1));
+      isSpaceScarce = availableBytes < totalLength;
+      spaceBacklog = 2 * (1 - (double) availableBytes / (double) (totalLength + 1));
       for (int sizeClass = 0; sizeClass < hasJob.length; sizeClass++) {
         if (!hasJob[sizeClass]) {
           planJob(sizeClass, candidates, availableBytes);
@@ -117,7 +117,8 @@ spaceBacklog = 2 * (1 - (double) availableBytes / (double) (totalLength + 1));
     backlog =
         candidates.stream()
             .mapToDouble(
-                each -> MergePolicy.computeBacklog(each.getKey(), each.getValue(), spaceBacklog)) .max()
+                each -> MergePolicy.computeBacklog(each.getKey(), each.getValue(), spaceBacklog))
+            .max()
             .orElse(0);
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,12 +92,10 @@ final class RunDirectory {
     return file;
   }
 
-  /** Lets reads use the page cache of a complete file that was written past it. */
+  /** Lets lookups use the page cache of a complete file that was written past it. */
   synchronized void reopenFile(RunFile file) throws IOException {
     checkOpen();
-    DiskFile writtenFile = file.getDiskFile();
-    file.setDiskFile(disk.openFile(getPath(file.getId())));
-    writtenFile.close();
+    file.addCachedFile(disk.openFile(getPath(file.getId())));
   }
 
   /** Deletes a file in the background, because a lookup may have held its last reference. */
@@ -106,12 +105,16 @@ final class RunDirectory {
 
   synchronized void close() {
     isClosed = true;
-    openFiles.values().forEach(RunDirectory::closeFile);
+    for (RunFile file : openFiles.values()) {
+      closeFile(file, file.getUncachedFile());
+      closeFile(file, file.getDiskFile());
+    }
   }
 
   private synchronized void unlinkFile(RunFile file) {
     if (!isClosed) {
       openFiles.remove(file.getId());
+      closeFile(file, file.getUncachedFile());
       try {
         deleter.deleteFile(getPath(file.getId()), file.getDiskFile());
       } catch (IOException e) {
@@ -120,9 +123,11 @@ final class RunDirectory {
     }
   }
 
-  private static void closeFile(RunFile file) {
+  private static void closeFile(RunFile file, @Nullable DiskFile diskFile) {
     try {
-      file.getDiskFile().close();
+      if (diskFile != null) {
+        diskFile.close();
+      }
     } catch (IOException e) {
       LOG.warn("Cannot close {}", file, e);
     }

@@ -2,12 +2,14 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.storage.disk.DiskFile;
+import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A file with one large run or many small ones. It is deleted when its last reference goes. */
 final class RunFile {
@@ -22,6 +24,10 @@ final class RunFile {
   private final AtomicLong liveLength = new AtomicLong();
 
   private volatile DiskFile file;
+
+  /** If the file was written past the page cache, its bulk reads bypass that too. */
+  private volatile @Nullable DiskFile uncachedFile;
+
   private volatile long length;
 
   /** The caller holds the first reference. */
@@ -48,8 +54,14 @@ final class RunFile {
     return file;
   }
 
-  void setDiskFile(DiskFile newFile) {
-    file = newFile;
+  @Nullable DiskFile getUncachedFile() {
+    return uncachedFile;
+  }
+
+  /** Makes short reads use {@code cachedFile} instead of the file that was written. */
+  void addCachedFile(DiskFile cachedFile) {
+    uncachedFile = file;
+    file = cachedFile;
   }
 
   void addRun(RunDescriptor run) {
@@ -75,8 +87,9 @@ final class RunFile {
   }
 
   void read(long position, byte[] target, int count) throws CorruptIndexException {
+    DiskFile bulkFile = count >= DiskScheduler.REQUEST_LENGTH / 2 ? uncachedFile : null;
     try {
-      file.read(position, target, 0, count);
+      (bulkFile != null ? bulkFile : file).read(position, target, 0, count);
     } catch (IOException e) {
       throw new CorruptIndexException(
           "cannot read " + count + " bytes at position " + position + " of " + this, e);
