@@ -6,12 +6,12 @@ import java.util.regex.Pattern;
 
 /**
  * The words of a query, which bound the tables that it can observe. Defining only those saves a
- * round trip and four statements for each other table of the cluster.
+ * round trip and five statements for each other table of the cluster.
  */
 final class QueryWords {
   private static final Pattern WORD = Pattern.compile("\\w+");
   private static final List<String> RELATION_SUFFIXES =
-      List.of("", "_as_of", "_changelog", "_changelog_since");
+      List.of("", "_as_of", "_changelog", "_changelog_since", VersionsMacro.SUFFIX);
 
   /** DuckDB's statements, views and functions that list tables or compute a table's name. */
   private static final Pattern CATALOG_WORD =

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,12 +30,17 @@ import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The DuckDB table function {@code f(table VARCHAR, time BIGINT)}, which reads the projected
- * columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs and bytes, so
- * they are text until {@link #getSelectList} casts them.
+ * The DuckDB table function {@code f(table VARCHAR, time BIGINT, endTime BIGINT)}, which reads the
+ * projected columns of a {@link Relation} on DuckDB's threads. The driver cannot pass UUIDs and
+ * bytes, so they are text until {@link #getSelectList} casts them.
  */
 final class RelationFunction
     implements DuckDBTableFunction<Relation, RelationFunction.Execution, RelationFunction.Worker> {
+  /** Returns the relation for the function's arguments. */
+  interface Factory {
+    Relation createRelation(String table, @Nullable Instant time, @Nullable Instant endTime);
+  }
+
   record Execution(int[] fields, Queue<Supplier<Relation.Cursor>> partitions) {}
 
   /** The partition that one of DuckDB's threads is reading. */
@@ -64,13 +68,11 @@ final class RelationFunction
     }
   }
 
-  private final BiFunction<String, @Nullable Instant, Relation> relations;
+  private final Factory relations;
   private final Consumer<RuntimeException> failureListener;
 
   /** DuckDB reduces an exception to text, so {@code failureListener} receives the original. */
-  RelationFunction(
-      BiFunction<String, @Nullable Instant, Relation> relations,
-      Consumer<RuntimeException> failureListener) {
+  RelationFunction(Factory relations, Consumer<RuntimeException> failureListener) {
     this.relations = relations;
     this.failureListener = failureListener;
   }
@@ -91,13 +93,13 @@ final class RelationFunction
 
   @Override
   public Relation bind(DuckDBTableFunctionBindInfo info) throws SQLException {
-    DuckDBValue time = info.getParameter(1);
     Relation relation =
         reportFailure(
             () ->
-                relations.apply(
+                relations.createRelation(
                     info.getParameter(0).getString(),
-                    time.isNull() ? null : Timestamps.toInstant(time.getLong())));
+                    convertTime(info.getParameter(1)),
+                    convertTime(info.getParameter(2))));
     for (FileField field : relation.getFields()) {
       try (DuckDBLogicalType type = convertType(field.type())) {
         info.addResultColumn(field.name(), type);
@@ -126,6 +128,10 @@ final class RelationFunction
   @Override
   public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
     return reportFailure(() -> fillChunk(info.getInitData(), info.getLocalInitData(), output));
+  }
+
+  private static @Nullable Instant convertTime(DuckDBValue micros) {
+    return micros.isNull() ? null : Timestamps.toInstant(micros.getLong());
   }
 
   private static long fillChunk(Execution execution, Worker worker, DuckDBDataChunkWriter output) {

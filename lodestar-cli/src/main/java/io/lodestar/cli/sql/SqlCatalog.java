@@ -1,5 +1,7 @@
 package io.lodestar.cli.sql;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
@@ -9,13 +11,13 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBFunctions;
@@ -23,9 +25,9 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines {@code NAME}, {@code NAME_changelog}, {@code NAME_as_of(time)} and {@code
- * NAME_changelog_since(time)} for the tables of a cluster. A table's schema and end offsets are
- * fixed at first use, so all references to it agree.
+ * Defines {@code NAME}, {@code NAME_changelog}, {@code NAME_as_of(time)}, {@code
+ * NAME_changelog_since(time)} and {@link VersionsMacro} for the tables of a cluster. A table's
+ * schema and end offsets are fixed at first use, so all references to it agree.
  */
 final class SqlCatalog {
   private static final String CHANGELOG_SUFFIX = "_changelog";
@@ -43,7 +45,7 @@ final class SqlCatalog {
   SqlCatalog(Lodestar client, EmbeddedDatabase database) throws SQLException {
     this.client = client;
     this.database = database;
-    registerFunction(ROWS_FUNCTION, this::getRows);
+    registerFunction(ROWS_FUNCTION, (name, time, _) -> getRows(name, time));
     registerFunction(CHANGES_FUNCTION, this::getChanges);
   }
 
@@ -58,11 +60,17 @@ final class SqlCatalog {
         continue;
       }
       defineRelation(name, name + "_as_of", ROWS_FUNCTION, name, getRows(name, null));
+      Relation changes = getChanges(name, null, null);
+      database.execute(
+          VersionsMacro.createSql(
+              name,
+              openTable(name).schema(),
+              formatQuery(
+                  CHANGES_FUNCTION, name, changes, formatMicros("_start"), formatMicros("_end"))));
       String changelog = name + CHANGELOG_SUFFIX;
       // A table that is itself named NAME_changelog takes precedence.
       if (!foldedNames.contains(foldCase(changelog))) {
-        defineRelation(
-            changelog, changelog + "_since", CHANGES_FUNCTION, name, getChanges(name, null));
+        defineRelation(changelog, changelog + "_since", CHANGES_FUNCTION, name, changes);
       }
     }
   }
@@ -88,33 +96,39 @@ final class SqlCatalog {
     return firstFailure.get();
   }
 
-  /** Table and column names are plain identifiers, so they need no escaping. */
   private void defineRelation(
       String view, String macro, String function, String table, Relation relation)
       throws SQLException {
-    String select =
-        "SELECT "
-            + RelationFunction.getSelectList(relation.getFields())
-            + " FROM "
-            + function
-            + "('"
-            + table
-            + "', ";
-    database.execute("CREATE VIEW \"" + view + "\" AS " + select + "NULL)");
+    database.execute(
+        "CREATE VIEW \""
+            + view
+            + "\" AS "
+            + formatQuery(function, table, relation, "NULL", "NULL"));
     database.execute(
         "CREATE MACRO \""
             + macro
             + "\"(_time) AS TABLE "
-            + select
-            + "coalesce(epoch_us(_time::TIMESTAMPTZ), error('the time is NULL')))");
+            + formatQuery(function, table, relation, formatMicros("_time"), "NULL"));
   }
 
-  private void registerFunction(
-      String name, BiFunction<String, @Nullable Instant, Relation> relations) throws SQLException {
+  /** Table and column names are plain identifiers, so they need no escaping. */
+  private static String formatQuery(
+      String function, String table, Relation relation, String time, String endTime) {
+    return "SELECT %s FROM %s('%s', %s, %s)"
+        .formatted(
+            RelationFunction.getSelectList(relation.getFields()), function, table, time, endTime);
+  }
+
+  private static String formatMicros(String parameter) {
+    return "coalesce(epoch_us(" + parameter + "::TIMESTAMPTZ), error('the time is NULL'))";
+  }
+
+  private void registerFunction(String name, RelationFunction.Factory relations)
+      throws SQLException {
     try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
       builder
           .withName(name)
-          .withParameters(String.class, Long.class)
+          .withParameters(String.class, Long.class, Long.class)
           .withProjectionPushdown()
           .withFunction(
               new RelationFunction(relations, failure -> firstFailure.compareAndSet(null, failure)))
@@ -134,13 +148,22 @@ final class SqlCatalog {
         () -> time == null ? scan.asOfEndOffsets(open.endOffsets().get()) : scan.asOfTime(time));
   }
 
-  private Relation getChanges(String name, @Nullable Instant time) {
+  /** With {@code endTime}, the changes are those after {@code time} and up to it. */
+  private Relation getChanges(String name, @Nullable Instant time, @Nullable Instant endTime) {
     OpenTable open = openTable(name);
+    StreamStart start = time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time);
+    Supplier<Map<Integer, Long>> endOffsets = open.endOffsets();
+    if (time != null && endTime != null) {
+      checkArgument(!time.isAfter(endTime), "the start %s is after the end %s", time, endTime);
+      start = new StreamStart.AtTime(time.plus(1, ChronoUnit.MICROS));
+      endOffsets =
+          () -> open.table().newScan().selectColumns().asOfTime(endTime).plan().getEndOffsets();
+    }
     return new ChangelogRelation(
         open.table(),
         open.schema(),
-        time == null ? StreamStart.EARLIEST : new StreamStart.AtTime(time),
-        open.endOffsets(),
+        start,
+        endOffsets,
         keyFilters
             .getValues(new KeyFilters.Source(CHANGES_FUNCTION, name, time != null))
             .toFilter(open.schema()));
