@@ -11,6 +11,7 @@ import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.ChangelogReader;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table's newest published history directly from the blob store. Thread-safe, blocking. */
@@ -35,6 +36,16 @@ public final class HistoryReader {
   /** Returns the index of the newest head that has a commit marker. */
   public RangeIndex openIndex(TableInfo table) {
     return new RangeIndex(store.getTable(table.uuid()), markers.findHead(table));
+  }
+
+  /**
+   * Like {@link #openIndex}, but may return a head of a few seconds ago that {@code isSufficient}.
+   */
+  public RangeIndex openRecentIndex(TableInfo table, Predicate<Head> isSufficient) {
+    Head head = markers.findRecentHead(table.uuid());
+    return head != null && isSufficient.test(head)
+        ? new RangeIndex(store.getTable(table.uuid()), head)
+        : openIndex(table);
   }
 
   /** Returns the index of commit {@code sequence}, or null if its marker does not exist. */

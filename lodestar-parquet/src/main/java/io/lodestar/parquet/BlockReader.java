@@ -65,9 +65,14 @@ public final class BlockReader implements Closeable {
    * @param columns the indexes of the columns to read, or null for all that a file has
    */
   public BlockReader(FileOpener opener, @Nullable BitSet columns, List<FileSlice> slices) {
+    this(opener, columns, slices, FetchBudget.forStream(1));
+  }
+
+  public BlockReader(
+      FileOpener opener, @Nullable BitSet columns, List<FileSlice> slices, FetchBudget budget) {
     SliceOrder.checkContiguous(slices);
     projection = new Projection(columns);
-    scanner = new PageScanner(new FooterCache(opener), slices, this::selectFields);
+    scanner = new PageScanner(new FooterCache(opener), budget, slices, this::selectFields);
   }
 
   /** Replaces the content of {@code block} with the next changes, or returns false at the end. */

@@ -56,39 +56,6 @@ public final class ChangelogReader implements ChangeSource {
     scanner = new PageScanner(footers, slices, this::selectFields);
   }
 
-  /**
-   * Returns the first offset in {@code slice} with a timestamp of at least {@code timestampMicros},
-   * else its end.
-   */
-  public static long findOffset(FileOpener opener, FileSlice slice, long timestampMicros)
-      throws IOException {
-    PageScanner.Selector selector =
-        new PageScanner.Selector() {
-          @Override
-          public BitSet selectFields(FileLayout layout) {
-            BitSet fields = new BitSet();
-            fields.set(FileLayout.TIMESTAMP_INDEX);
-            return fields;
-          }
-
-          @Override
-          public boolean isGroupSelected(FileFooter.Group group) {
-            return group.chunks().get(FileLayout.TIMESTAMP_INDEX).maxValue() >= timestampMicros;
-          }
-        };
-    try (PageScanner scanner = new PageScanner(new FooterCache(opener), List.of(slice), selector)) {
-      while (scanner.next()) {
-        ColumnVector timestamps = scanner.readField(FileLayout.TIMESTAMP_INDEX);
-        for (int row = scanner.getStartRow(); row < scanner.getEndRow(); row++) {
-          if (timestamps.getLong(row) >= timestampMicros) {
-            return scanner.readField(FileLayout.OFFSET_INDEX).getLong(row);
-          }
-        }
-      }
-    }
-    return slice.endOffset();
-  }
-
   @Override
   public @Nullable ChangeBatch readBatch() throws IOException {
     if (batches.isEmpty()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens files and keeps their most recently used footers, up to a limit in bytes. Thread-safe. */
 final class FooterCache {
-  private static final int DEFAULT_MAX_BYTES = 16 << 20;
+  static final int DEFAULT_MAX_BYTES = 16 << 20;
   private static final int BYTES_PER_CHUNK = 64;
 
   private static final int MIN_EXPECTED_LENGTH = 32 << 10;

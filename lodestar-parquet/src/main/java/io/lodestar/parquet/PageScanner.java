@@ -32,7 +32,7 @@ final class PageScanner implements Closeable {
     }
 
     /** Called once the consumer has advanced past {@code slice}. */
-    default void onSliceEnd(FileSlice slice) {}
+    default void onSliceEnd(FileSlice slice) throws IOException {}
   }
 
   private final List<FileSlice> slices;
@@ -123,6 +123,10 @@ final class PageScanner implements Closeable {
     endRow += rowCount;
     nextRow += rowCount;
     return true;
+  }
+
+  FileFooter getFooter() {
+    return requireNonNull(footer);
   }
 
   FileSlice getSlice() {

@@ -143,7 +143,7 @@ class ChangelogFileTest {
           time <= changes.get(index).timestampMicros() + 1;
           time++) {
         long limit = time;
-        assertThat(ChangelogReader.findOffset(table.getOpener(), slice, time))
+        assertThat(TimeSearch.findOffset(table.getOpener(), slice, time))
             .isEqualTo(changes.stream().filter(change -> change.timestampMicros() < limit).count());
       }
     }

@@ -46,11 +46,19 @@ public final class ColdChangeReader {
     // Neighboring buckets are neighbors in the files, so they go to the same worker.
     List<OffsetRange> sorted =
         ranges.stream().sorted(Comparator.comparingInt(OffsetRange::bucket)).toList();
-    for (List<OffsetRange> part :
+    List<List<OffsetRange>> parts =
         Lists.partition(
-            sorted, Math.max(1, (sorted.size() + MAX_WORKER_COUNT - 1) / MAX_WORKER_COUNT))) {
+            sorted, Math.max(1, (sorted.size() + MAX_WORKER_COUNT - 1) / MAX_WORKER_COUNT));
+    for (List<OffsetRange> part : parts) {
       workers.add(
-          new ColdReadWorker(table, columns, part, pool, planVerifier, this::completePendingRead));
+          new ColdReadWorker(
+              table,
+              columns,
+              part,
+              pool,
+              MAX_WORKER_COUNT / parts.size(),
+              planVerifier,
+              this::completePendingRead));
     }
   }
 

@@ -11,6 +11,7 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.stream.DecodedBlock;
 import io.lodestar.parquet.BlockReader;
+import io.lodestar.parquet.FetchBudget;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.PlanSlices;
 import io.lodestar.parquet.SliceOrder;
@@ -39,6 +40,7 @@ final class ColdReadWorker {
   private final ClientContext client;
   private final @Nullable BitSet columns;
   private final BlockPool pool;
+  private final int budgetShareCount;
   private final Consumer<HistoryPlan> planVerifier;
   private final Runnable onChange;
   private final RetryBackoff backoff;
@@ -60,9 +62,11 @@ final class ColdReadWorker {
       @Nullable BitSet columns,
       List<OffsetRange> ranges,
       BlockPool pool,
+      int budgetShareCount,
       Consumer<HistoryPlan> planVerifier,
       Runnable onChange) {
     this.pool = pool;
+    this.budgetShareCount = budgetShareCount;
     this.table = table;
     this.columns = columns;
     this.planVerifier = planVerifier;
@@ -171,7 +175,12 @@ final class ColdReadWorker {
     int rangeCount = remaining.size();
     removeFinishedRanges();
     if (!slices.isEmpty()) {
-      reader = new BlockReader(client.getFileOpener(), columns, SliceOrder.groupByFile(slices));
+      reader =
+          new BlockReader(
+              client.getFileOpener(),
+              columns,
+              SliceOrder.groupByFile(slices),
+              FetchBudget.forStream(budgetShareCount));
     } else if (remaining.size() == rangeCount) {
       HistoryPlan.BucketPlan bucket = plan.buckets().get(0);
       retryLater(

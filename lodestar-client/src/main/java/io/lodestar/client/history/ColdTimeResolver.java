@@ -1,14 +1,15 @@
 package io.lodestar.client.history;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import io.lodestar.client.routing.ClientContext;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.row.Timestamps;
-import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.PlanSlices;
+import io.lodestar.parquet.SliceOrder;
+import io.lodestar.parquet.TimeSearch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,11 @@ import java.util.concurrent.CompletionException;
 
 /** Finds offsets by time in cold history. */
 public final class ColdTimeResolver {
+  /** The client has at least this many blocking threads. */
+  private static final int MAX_TASK_COUNT = 4;
+
+  private static final int MIN_TASK_SLICE_COUNT = 32;
+
   private final TableContext table;
   private final ClientContext client;
   private final long timestampMicros;
@@ -83,7 +89,8 @@ public final class ColdTimeResolver {
   }
 
   private CompletableFuture<Map<Integer, Long>> searchFiles(HistoryPlan plan) {
-    Map<Integer, CompletableFuture<Long>> searches = new TreeMap<>();
+    Map<Integer, Long> found = new TreeMap<>();
+    List<FileSlice> slices = new ArrayList<>();
     for (HistoryPlan.BucketPlan bucket : plan.buckets()) {
       if (bucket.expired()) {
         throw HistoryErrors.newExpiredException(
@@ -93,21 +100,28 @@ public final class ColdTimeResolver {
         return CompletableFuture.failedFuture(
             new IOException("the plan of bucket " + bucket.bucket() + " lags behind its hot log"));
       }
-      List<FileSlice> slices = PlanSlices.getChanges(plan, bucket);
-      searches.put(
-          bucket.bucket(),
-          slices.isEmpty()
-              ? CompletableFuture.completedFuture(bucket.startOffset())
-              : CompletableFuture.supplyAsync(
-                  () -> searchFile(slices.get(0)), client.getBlockingExecutor()));
+      found.put(bucket.bucket(), bucket.startOffset());
+      slices.addAll(PlanSlices.getChanges(plan, bucket));
     }
-    return CompletableFuture.allOf(searches.values().toArray(new CompletableFuture<?>[0]))
-        .thenApply(unused -> Maps.transformValues(searches, CompletableFuture::join));
+    int taskSliceCount = Math.max(MIN_TASK_SLICE_COUNT, 1 + slices.size() / MAX_TASK_COUNT);
+    List<CompletableFuture<Map<Integer, Long>>> searches =
+        Lists.partition(SliceOrder.groupByFile(slices), taskSliceCount).stream()
+            .map(
+                part ->
+                    CompletableFuture.supplyAsync(
+                        () -> searchSlices(part), client.getBlockingExecutor()))
+            .toList();
+    return CompletableFuture.allOf(searches.toArray(new CompletableFuture<?>[0]))
+        .thenApply(
+            unused -> {
+              searches.forEach(search -> found.putAll(search.join()));
+              return found;
+            });
   }
 
-  private long searchFile(FileSlice slice) {
+  private Map<Integer, Long> searchSlices(List<FileSlice> slices) {
     try {
-      return ChangelogReader.findOffset(client.getFileOpener(), slice, timestampMicros);
+      return TimeSearch.findOffsets(client.getFileOpener(), slices, timestampMicros);
     } catch (IOException e) {
       throw new CompletionException(e);
     }

@@ -1,9 +1,12 @@
 package io.lodestar.history.blob;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.parquet.RangeSource;
 import io.lodestar.storage.disk.FileDeleter;
 import java.io.EOFException;
@@ -14,9 +17,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
@@ -42,20 +49,31 @@ public final class BlobStore implements AutoCloseable {
     default void close() {}
   }
 
+  static final int MAX_CONCURRENT_CALL_COUNT = 48;
+
   private final DelegateFileIO io;
   private final String root;
   private final Signer signer;
   private final @Nullable Executor readExecutor;
+  private final @Nullable Executor metadataExecutor;
   private final @Nullable StoreIdentity identity;
 
   /** Takes ownership of {@code io}, whose input streams must be {@link RangeReadable}. */
   public BlobStore(DelegateFileIO io, String root, Signer signer) {
-    this(io, root, signer, null);
+    this(io, root, signer, null, null);
   }
 
-  /** With a {@code readExecutor}, readers of history keep several requests in flight. */
-  BlobStore(DelegateFileIO io, String root, Signer signer, @Nullable Executor readExecutor) {
-    this(io, root, signer, readExecutor, null);
+  /**
+   * With a {@code readExecutor}, readers of history keep several requests in flight. Planning does
+   * so with a {@code metadataExecutor}, where it waits behind no data.
+   */
+  BlobStore(
+      DelegateFileIO io,
+      String root,
+      Signer signer,
+      @Nullable Executor readExecutor,
+      @Nullable Executor metadataExecutor) {
+    this(io, root, signer, readExecutor, metadataExecutor, null);
   }
 
   private BlobStore(
@@ -63,7 +81,9 @@ public final class BlobStore implements AutoCloseable {
       String root,
       Signer signer,
       @Nullable Executor readExecutor,
+      @Nullable Executor metadataExecutor,
       @Nullable StoreIdentity identity) {
+    this.metadataExecutor = metadataExecutor;
     this.identity = identity;
     this.readExecutor = readExecutor;
     this.io = io;
@@ -112,7 +132,8 @@ public final class BlobStore implements AutoCloseable {
    * that succeeds needs no check, because names are unique and objects immutable.
    */
   public BlobStore requireIdentity(UUID clusterId) {
-    return new BlobStore(io, root, signer, readExecutor, new StoreIdentity(this, clusterId));
+    return new BlobStore(
+        io, root, signer, readExecutor, metadataExecutor, new StoreIdentity(this, clusterId));
   }
 
   /** Throws if this view requires an identity, and the store is unreachable or lacks it. */
@@ -207,6 +228,47 @@ public final class BlobStore implements AutoCloseable {
       checkIdentity();
     }
     return exists;
+  }
+
+  /**
+   * Like {@link #exists} for each of {@code names}, in the time of one request if calls overlap.
+   */
+  public List<Boolean> checkExistence(List<String> names) {
+    if (metadataExecutor == null) {
+      return names.stream().map(this::exists).toList();
+    }
+    checkIdentityBeforeRequest();
+    List<Supplier<Boolean>> calls = new ArrayList<>();
+    names.forEach(name -> calls.add(() -> io.newInputFile(getLocation(name)).exists()));
+    // A remote store cannot be replaced between two requests, so their order does not matter.
+    calls.add(
+        () -> {
+          checkIdentity();
+          return true;
+        });
+    return callAll(calls).subList(0, names.size());
+  }
+
+  /** Returns how many of {@link #callAll}'s calls overlap: 1 if requests have little latency. */
+  public int getMaxConcurrentCalls() {
+    return metadataExecutor == null ? 1 : MAX_CONCURRENT_CALL_COUNT;
+  }
+
+  /** Returns the results of {@code calls}, which read this store and do not call this method. */
+  @CanIgnoreReturnValue
+  public <T> List<T> callAll(List<? extends Supplier<T>> calls) {
+    Executor executor = metadataExecutor;
+    if (executor == null || calls.size() == 1) {
+      return calls.stream().<T>map(Supplier::get).toList();
+    }
+    List<CompletableFuture<T>> results =
+        calls.stream().map(call -> CompletableFuture.supplyAsync(call, executor)).toList();
+    try {
+      return results.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
   }
 
   /** Returns the names below {@code directory}, at any depth. Recent objects may be missing. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.PositionOutputStream;
 
@@ -37,6 +38,11 @@ public final class MemoryFileIO extends SimpleFileIO {
   /** Returns a store over these objects. Closing it keeps them. */
   public BlobStore openStore() {
     return new BlobStore(this, ROOT, BlobStore.Signer.NONE);
+  }
+
+  /** Returns a store that overlaps its requests on {@code executor}, as a remote one does. */
+  public BlobStore openRemoteStore(Executor executor) {
+    return new BlobStore(this, ROOT, BlobStore.Signer.NONE, executor, executor);
   }
 
   public void setFaultInjector(FaultInjector newInjector) {

@@ -35,7 +35,7 @@ final class S3BlobStores {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final int MAX_CONNECTION_COUNT = 100;
+  private static final int MAX_CONNECTION_COUNT = 150;
 
   /** Leaves most connections to uploads, metadata and hedged requests. */
   private static final int READ_THREAD_COUNT = 16;
@@ -115,7 +115,8 @@ final class S3BlobStores {
         io,
         location,
         new PresigningSigner(presigners, client.getEndpoints()),
-        RangeSource.newReadExecutor(READ_THREAD_COUNT));
+        RangeSource.newReadExecutor(READ_THREAD_COUNT),
+        RangeSource.newReadExecutor(BlobStore.MAX_CONCURRENT_CALL_COUNT));
   }
 
   private static Region resolveRegion(S3Options options) {

@@ -21,7 +21,7 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.plan.RangeIndex;
-import io.lodestar.parquet.ChangelogReader;
+import io.lodestar.parquet.TimeSearch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -141,7 +141,7 @@ public record FindRestorePointTask(
       return range.startOffset();
     }
     var offsets = new OffsetRange(bucket, range.startOffset(), range.endOffset());
-    return ChangelogReader.findOffset(
+    return TimeSearch.findOffset(
         index.createOpener(), index.findSlices(offsets).getFirst(), maxTimestamp + 1);
   }
 

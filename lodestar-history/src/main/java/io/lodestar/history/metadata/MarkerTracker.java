@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.lodestar.core.metadata.TableInfo;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class MarkerTracker {
   private static final int MAX_TABLE_COUNT = 4096;
 
-  private record Observation(@Nullable Marker marker, long listedAtNanos) {}
+  /** Only sizes the first round of probes. */
+  private static final long EXPECTED_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MAX_RECENT_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Observation(@Nullable Marker marker, long listedAtNanos, long probedAtNanos) {}
 
   private final HistoryStore store;
   private final LongSupplier nanoClock;
@@ -47,7 +53,10 @@ public final class MarkerTracker {
       sequence = table.findLatestSequence();
     } else {
       listedAtNanos = previous.listedAtNanos();
-      sequence = table.probeLatestSequence(knownSequence);
+      sequence =
+          table.probeLatestSequence(
+              knownSequence,
+              Math.ceilDiv(now - previous.probedAtNanos(), EXPECTED_COMMIT_INTERVAL_NANOS));
     }
     if (sequence > knownSequence) {
       Marker newer = table.readMarker(sequence);
@@ -56,8 +65,23 @@ public final class MarkerTracker {
       }
       marker = newer;
     }
-    observations.put(tableUuid, new Observation(marker, listedAtNanos));
+    observations.put(tableUuid, new Observation(marker, listedAtNanos, now));
     return marker;
+  }
+
+  /**
+   * Returns the head that was the newest a few seconds ago, whose files therefore still exist, or
+   * null. The steps of one query so probe only once.
+   */
+  public @Nullable Head findRecentHead(UUID tableUuid) {
+    Observation previous = observations.getIfPresent(tableUuid);
+    if (previous == null
+        || previous.marker() == null
+        || nanoClock.getAsLong() - previous.probedAtNanos()
+            >= Math.min(MAX_RECENT_AGE_NANOS, listingIntervalNanos / 2)) {
+      return null;
+    }
+    return store.getTable(tableUuid).readHead(previous.marker().head());
   }
 
   /** Returns the newest head that has a marker, or an empty one. */

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,13 @@ public final class TableStore {
           blobs.readRange(getBlobName(segment.index()), 0, prefix, 0, prefix.length);
           return decodeIndex(segment, () -> SegmentIndex.decodeFrontier(prefix, prefix.length));
         },
-        frontier -> 2 * Long.BYTES * frontier.offsets().length);
+        TableStore::estimateBytes);
+  }
+
+  /** Returns the end frontier of {@code segment} if that needs no request, else null. */
+  public @Nullable Frontier findCachedFrontier(Segment segment) {
+    CachedObject cached = cache.getIfPresent(getCacheKey(segment.index(), Frontier.class));
+    return cached == null ? null : (Frontier) cached.value();
   }
 
   /** Returns the suffix of {@code segments} that has the changes from {@code offsets} on. */
@@ -171,7 +178,16 @@ public final class TableStore {
     return getCached(
         segment.index(),
         SegmentIndex.class,
-        () -> loadIndex(segment),
+        () -> {
+          byte[] bytes = blobs.read(getBlobName(segment.index()));
+          // A search that passes through this segment then needs no request.
+          Frontier frontier =
+              decodeIndex(
+                  segment, () -> SegmentIndex.decodeFrontier(bytes, segment.frontierLength()));
+          String key = getCacheKey(segment.index(), Frontier.class);
+          cache.put(key, new CachedObject(frontier, 2 * key.length() + estimateBytes(frontier)));
+          return decodeIndex(segment, bytes);
+        },
         SegmentIndex::estimateMemoryBytes);
   }
 
@@ -202,22 +218,39 @@ public final class TableStore {
       }
     }
     // The listing may lack recent markers.
-    return probeLatestSequence(listedSequence);
+    return probeLatestSequence(listedSequence, 1);
   }
 
-  /** Returns the last sequence of the consecutive markers that follow {@code knownSequence}. */
-  public long probeLatestSequence(long knownSequence) {
-    long sequence = knownSequence;
-    for (long step = 1; ; ) {
-      if (hasMarker(sequence + step)) {
-        sequence += step;
-        step *= 2;
-      } else if (step > 1) {
-        step = 1;
-      } else {
-        return sequence;
-      }
+  /**
+   * Returns the last sequence of the consecutive markers that follow {@code knownSequence}. If
+   * requests overlap, it takes one round of them for up to {@code expectedCount} new markers, or
+   * two.
+   */
+  public long probeLatestSequence(long knownSequence, long expectedCount) {
+    // One call is the check of the store's identity.
+    int maxProbeCount = Math.max(1, blobs.getMaxConcurrentCalls() - 1);
+    long span = maxProbeCount == 1 ? 1 : expectedCount + 1;
+    long present = knownSequence;
+    long missing = Long.MAX_VALUE;
+    while (missing > present + 1) {
+      long start = present;
+      boolean isBounded = missing != Long.MAX_VALUE;
+      long width = isBounded ? missing - start : span;
+      long probeCount = Math.min(maxProbeCount, isBounded ? width - 1 : width);
+      List<Long> probes =
+          LongStream.rangeClosed(1, probeCount)
+              .mapToObj(index -> start + index * width / (isBounded ? probeCount + 1 : probeCount))
+              .toList();
+      int lastPresent =
+          blobs
+              .checkExistence(
+                  Lists.transform(probes, probe -> getBlobName(ObjectNames.getMarkerName(probe))))
+              .lastIndexOf(true);
+      present = lastPresent < 0 ? present : probes.get(lastPresent);
+      missing = lastPresent + 1 < probes.size() ? probes.get(lastPresent + 1) : missing;
+      span = isBounded ? span : Math.max(2 * span, maxProbeCount);
     }
+    return present;
   }
 
   /** Returns the head of the newest marker, or null. Unlike a tracker, it notices a purge. */
@@ -270,8 +303,15 @@ public final class TableStore {
     blobs.delete(Lists.transform(names, this::getBlobName));
   }
 
+  private static int estimateBytes(Frontier frontier) {
+    return 2 * Long.BYTES * frontier.offsets().length;
+  }
+
   private SegmentIndex loadIndex(Segment segment) {
-    byte[] bytes = blobs.read(getBlobName(segment.index()));
+    return decodeIndex(segment, blobs.read(getBlobName(segment.index())));
+  }
+
+  private SegmentIndex decodeIndex(Segment segment, byte[] bytes) {
     return decodeIndex(segment, () -> SegmentIndex.decode(bytes, segment.frontierLength()));
   }
 
@@ -292,8 +332,12 @@ public final class TableStore {
     return Iterables.transform(blobNames, name -> name.substring(directory.length() + 1));
   }
 
+  private String getCacheKey(String name, Class<?> type) {
+    return getBlobName(name) + "#" + type.getSimpleName();
+  }
+
   private <T> T getCached(String name, Class<T> type, Supplier<T> loader, ToIntFunction<T> sizer) {
-    String key = getBlobName(name) + "#" + type.getSimpleName();
+    String key = getCacheKey(name, type);
     try {
       CachedObject cached =
           cache.get(

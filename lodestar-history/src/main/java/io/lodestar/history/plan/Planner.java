@@ -50,6 +50,11 @@ public final class Planner {
   }
 
   public HistoryPlan planChanges(List<OffsetRange> ranges, int maxSliceCount) {
+    index.prefetchEntries(
+        ranges.stream()
+            .filter(range -> range.startOffset() >= getEarliestOffset(range.bucket()))
+            .toList(),
+        maxSliceCount);
     return planBuckets(
         ranges,
         range ->
@@ -68,13 +73,34 @@ public final class Planner {
     if (!unreadableBases.isEmpty()) {
       index.getStore().reportUnreadableBases(new TreeMap<>(unreadableBases));
     }
+    if (index.isRemote()) {
+      prefetchScan(ranges, maxSliceCount, unreadableBases);
+    }
     return planBuckets(
         ranges,
         range -> planRows(range.bucket(), range.endOffset(), maxSliceCount, unreadableBases));
   }
 
   public HistoryPlan planTime(List<Integer> buckets, long timestamp) {
+    index.prefetchBases(buckets.stream().filter(bucket -> getEarliestOffset(bucket) > 0).toList());
+    index.prefetchEntriesByTime(buckets, timestamp);
     return planBuckets(buckets, bucket -> planBucketTime(bucket, timestamp));
+  }
+
+  private void prefetchScan(
+      List<OffsetRange> ranges, int maxSliceCount, Map<Integer, Long> unreadableBases) {
+    List<OffsetRange> retained =
+        ranges.stream()
+            .filter(range -> range.endOffset() >= getEarliestOffset(range.bucket()))
+            .toList();
+    index.prefetchBases(retained.stream().map(OffsetRange::bucket).toList());
+    List<OffsetRange> changes = new ArrayList<>();
+    for (OffsetRange range : retained) {
+      Base base = index.findReadableBase(range.bucket(), range.endOffset(), unreadableBases);
+      changes.add(
+          new OffsetRange(range.bucket(), base == null ? 0 : base.endOffset(), range.endOffset()));
+    }
+    index.prefetchEntries(changes, maxSliceCount);
   }
 
   private <T> HistoryPlan planBuckets(List<T> requests, Function<T, BucketPlan> planner) {

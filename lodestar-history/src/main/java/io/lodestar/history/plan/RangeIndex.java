@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.metadata.FileRange;
-import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.SegmentIndex;
@@ -23,7 +23,7 @@ import io.lodestar.parquet.SliceOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class RangeIndex {
   private final TableStore store;
   private final Head head;
+  private final SegmentSearch search;
 
   public RangeIndex(TableStore store, Head head) {
     this.store = store;
     this.head = head;
+    search = new SegmentSearch(store, head.segments());
   }
 
   public TableStore getStore() {
@@ -59,7 +61,7 @@ public final class RangeIndex {
     while (offset < endOffset && entries.size() < maxCount) {
       long segmentOffset = offset;
       for (SegmentIndex.Entry entry :
-          readEntries(bucket, frontier -> frontier.offsets()[bucket], offset + 1)) {
+          readEntries(bucket, SegmentSearch.Target.ofChange(bucket, offset))) {
         FileRange found = entry.range();
         if (found.startOffset() <= offset
             && found.endOffset() > offset
@@ -85,9 +87,7 @@ public final class RangeIndex {
    * change may have expired.
    */
   public SegmentIndex.@Nullable Entry findEntryByTime(int bucket, long timestamp) {
-    // A frontier holds timestamp 0 until the bucket's first change.
-    long threshold = Math.max(timestamp, 1);
-    return readEntries(bucket, frontier -> frontier.timestamps()[bucket], threshold).stream()
+    return readEntries(bucket, SegmentSearch.Target.ofTime(bucket, timestamp)).stream()
         .filter(entry -> entry.range().maxTimestamp() >= timestamp)
         .findFirst()
         .orElse(null);
@@ -218,22 +218,56 @@ public final class RangeIndex {
     return new BucketHistory(bucket, baseSlices, baseEndOffset, changes, endOffset);
   }
 
-  /** Returns the bucket's entries in the first segment whose {@code key} reaches {@code value}. */
-  private List<SegmentIndex.Entry> readEntries(
-      int bucket, ToLongFunction<Frontier> key, long value) {
-    List<Segment> segments = head.segments();
-    int low = 0;
-    int high = segments.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (key.applyAsLong(store.readFrontier(segments.get(middle))) >= value) {
-        high = middle;
-      } else {
-        low = middle + 1;
+  /**
+   * Overlaps the requests that {@link #findEntries} will make for {@code ranges}, if the store is
+   * remote. The two methods that follow do the same for other searches.
+   */
+  void prefetchEntries(List<OffsetRange> ranges, int maxCount) {
+    if (isRemote()) {
+      List<SegmentSearch.Span> spans = new ArrayList<>();
+      for (OffsetRange range : ranges) {
+        long endOffset = Math.min(range.endOffset(), head.tiered().offsets()[range.bucket()]);
+        if (range.startOffset() < endOffset) {
+          spans.add(
+              new SegmentSearch.Span(
+                  SegmentSearch.Target.ofChange(range.bucket(), range.startOffset()),
+                  SegmentSearch.Target.ofChange(range.bucket(), endOffset - 1)));
+        }
       }
+      search.prefetchIndexes(spans, (long) maxCount * head.table().bucketCount());
     }
-    return low == segments.size()
-        ? List.of()
-        : store.readIndex(segments.get(low)).getEntries(bucket);
+  }
+
+  void prefetchEntriesByTime(List<Integer> buckets, long timestamp) {
+    if (isRemote()) {
+      search.prefetchIndexes(
+          buckets.stream()
+              .map(bucket -> SegmentSearch.Target.ofTime(bucket, timestamp))
+              .map(target -> new SegmentSearch.Span(target, target))
+              .toList(),
+          Long.MAX_VALUE);
+    }
+  }
+
+  void prefetchBases(List<Integer> buckets) {
+    if (isRemote()) {
+      BlobStore blobs = store.getBlobStore();
+      blobs.callAll(
+          buckets.stream()
+              .map(BasePage::getPageNumber)
+              .distinct()
+              .limit(blobs.getMaxConcurrentCalls())
+              .<Supplier<BasePage>>map(page -> () -> store.readBasePage(head, page))
+              .toList());
+    }
+  }
+
+  boolean isRemote() {
+    return store.getBlobStore().getMaxConcurrentCalls() > 1;
+  }
+
+  private List<SegmentIndex.Entry> readEntries(int bucket, SegmentSearch.Target target) {
+    Segment segment = search.findSegment(target);
+    return segment == null ? List.of() : store.readIndex(segment).getEntries(bucket);
   }
 }

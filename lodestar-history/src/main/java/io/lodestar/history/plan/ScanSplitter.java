@@ -2,6 +2,7 @@ package io.lodestar.history.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import io.lodestar.core.history.VersionRange;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.BasePage;
@@ -78,6 +79,12 @@ public final class ScanSplitter {
             .toList();
     boolean readsPages =
         olderBuckets.stream().map(BasePage::getPageNumber).distinct().count() <= MAX_PAGE_COUNT;
+    if (readsPages) {
+      index.prefetchBases(
+          buckets.size() <= MAX_PAGE_COUNT
+              ? Lists.transform(buckets, VersionRange::bucket)
+              : olderBuckets);
+    }
     return buckets.stream()
         .mapToLong(range -> Math.max(1, estimateBucketWork(range, readsPages)))
         .toArray();

@@ -30,6 +30,19 @@ class MarkerTrackerTest {
   }
 
   @Test
+  void overlappingProbesFindTheLastMarkerWhateverTheyExpect() {
+    TableStore remote = new HistoryStore(io.openRemoteStore(Runnable::run), 0).getTable(TABLE);
+    long sequence = 0;
+    for (int count : new int[] {0, 1, 2, 46, 47, 48, 95, 1000}) {
+      writeMarkers(sequence + 1, sequence + count);
+      for (int expectedCount : new int[] {0, 1, 46, 47, 200, 5000}) {
+        assertThat(remote.probeLatestSequence(sequence, expectedCount)).isEqualTo(sequence + count);
+      }
+      sequence += count;
+    }
+  }
+
+  @Test
   void listsAgainBeforeItsSuccessorCanBeCollected() {
     writeMarkers(1, 1);
     assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(1);

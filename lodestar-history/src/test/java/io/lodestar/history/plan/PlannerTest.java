@@ -9,8 +9,8 @@ import io.lodestar.core.history.HistoryPlan.Slice;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
-import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.TimeSearch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -111,7 +111,7 @@ class PlannerTest {
             bucket.bucket(),
             bucket.startOffset(),
             bucket.endOffset());
-    return ChangelogReader.findOffset(index.createOpener(), slice, time);
+    return TimeSearch.findOffset(index.createOpener(), slice, time);
   }
 
   private static BucketPlan planScan(long endOffset) {

@@ -7,6 +7,7 @@ import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.HistoryOffsets;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.rpc.RpcContext;
@@ -14,17 +15,22 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.security.Permission;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.plan.Planner;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.history.plan.ScanSplitter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Serves {@link HistoryRpcs} from the blob store. */
 final class PlanHandler {
   private static final Duration MIN_URL_LIFETIME = Duration.ofSeconds(1);
+
+  private static final Predicate<Head> NEWEST_HEAD = _ -> false;
 
   private final HistoryService service;
 
@@ -39,6 +45,7 @@ final class PlanHandler {
             readHistory(
                 table,
                 context,
+                NEWEST_HEAD,
                 index ->
                     new HistoryOffsets(
                         index.getHead().earliestOffsets(),
@@ -50,6 +57,7 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
+                NEWEST_HEAD,
                 planner -> planner.planChanges(request.ranges(), request.maxSliceCount())));
     server.register(
         HistoryRpcs.PLAN_SCAN,
@@ -57,6 +65,7 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
+                head -> request.unreadableBases().isEmpty() && isTiered(head, request.ranges()),
                 planner ->
                     planner.planScan(
                         request.ranges(), request.maxSliceCount(), request.unreadableBases())));
@@ -66,6 +75,7 @@ final class PlanHandler {
             readHistory(
                 request.table(),
                 context,
+                _ -> true,
                 index ->
                     new HistoryRpcs.SplitResponse(
                         new ScanSplitter(index)
@@ -76,15 +86,28 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
+                NEWEST_HEAD,
                 planner -> planner.planTime(request.buckets(), request.timestampMicros())));
   }
 
   private CompletableFuture<HistoryPlan> createPlan(
-      TableReference table, RpcContext context, Function<Planner, HistoryPlan> planning) {
+      TableReference table,
+      RpcContext context,
+      Predicate<Head> acceptsRecentHead,
+      Function<Planner, HistoryPlan> planning) {
     return readHistory(
         table,
         context,
+        acceptsRecentHead,
         index -> planning.apply(Planner.createSigning(index, computeUrlLifetime(context))));
+  }
+
+  private static boolean isTiered(Head head, List<OffsetRange> ranges) {
+    long[] offsets = head.tiered().offsets();
+    return ranges.stream()
+        .allMatch(
+            range ->
+                range.bucket() < offsets.length && range.endOffset() <= offsets[range.bucket()]);
   }
 
   /** A presigned URL must not outlive the credentials that obtained it. */
@@ -95,10 +118,14 @@ final class PlanHandler {
   }
 
   private <R> CompletableFuture<R> readHistory(
-      TableReference reference, RpcContext context, Function<RangeIndex, R> reading) {
+      TableReference reference,
+      RpcContext context,
+      Predicate<Head> acceptsRecentHead,
+      Function<RangeIndex, R> reading) {
     TableInfo table = resolveTable(reference);
     context.checkPermission(Permission.READ, table.name());
-    return service.readBlobStore(() -> reading.apply(service.getReader().openIndex(table)));
+    return service.readBlobStore(
+        () -> reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead)));
   }
 
   private TableInfo resolveTable(TableReference reference) {
