@@ -1,35 +1,35 @@
 package io.lodestar.cli.history;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
-import io.lodestar.cli.CliRun;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lodestar.client.Lodestar;
-import java.nio.file.Path;
-import io.lodestar.testkit.process.ProcessCluster;
-import java.util.SplittableRandom;
-import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.lodestar.client.Write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import io.lodestar.client.Row;
-import io.lodestar.core.schema.Schema;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs queries on a real node and S3 service, with 50 and 300 ms added to each request. Run it with
@@ -57,7 +57,11 @@ class BlobLatencyBenchmark {
               "SELECT sum(amount) AS n FROM stock_as_of('" + time + "') WHERE id = 7",
               "SELECT sum(amount) AS n FROM stock_as_of('" + time + "') WHERE amount > 100",
               "SELECT sum(amount) AS n FROM stock")) {
-        Callable<String> run = () -> CliRun.run("", "sql", query, "--server=" + cluster.getServers()).expectExitCode(0).out();
+        Callable<String> run =
+            () ->
+                CliRun.run("", "sql", query, "--server=" + cluster.getServers())
+                    .expectExitCode(0)
+                    .out();
         latencyMillis = 0;
         String expected = run.call();
         System.out.print(query + ": " + expected);
@@ -66,14 +70,19 @@ class BlobLatencyBenchmark {
           double slowSeconds = measureSeconds(run, 300, expected);
           System.out.printf(
               "  %.2f s and %.2f s: %.1f latencies; %d requests, %d kB%n",
-              fastSeconds, slowSeconds, (slowSeconds - fastSeconds) / 0.25, requestCount.get(), byteCount.get() / 1000);
+              fastSeconds,
+              slowSeconds,
+              (slowSeconds - fastSeconds) / 0.25,
+              requestCount.get(),
+              byteCount.get() / 1000);
         }
       }
       latencyMillis = 0;
     }
   }
 
-  private double measureSeconds(Callable<String> query, int newLatencyMillis, String expected) throws Exception {
+  private double measureSeconds(Callable<String> query, int newLatencyMillis, String expected)
+      throws Exception {
     latencyMillis = newLatencyMillis;
     requestCount.set(0);
     byteCount.set(0);
@@ -86,13 +95,21 @@ class BlobLatencyBenchmark {
   private static Instant writeHistory(Lodestar client) throws InterruptedException {
     Table table =
         client.createTable(
-            TableSpec.of("stock", Schema.parse("id INT, amount BIGINT, note STRING", "id")).withBucketCount(32).withReplicaCount(1));
+            TableSpec.of("stock", Schema.parse("id INT, amount BIGINT, note STRING", "id"))
+                .withBucketCount(32)
+                .withReplicaCount(1));
     var random = new SplittableRandom(1);
     Instant time = Instant.now();
     for (int round = 0; round < WRITE_ROUND_COUNT; round++) {
       time = round == WRITE_ROUND_COUNT * 4 / 5 ? Instant.now() : time;
       IntStream.range(0, KEY_COUNT)
-          .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id).withValue("amount", random.nextLong(1000)).withValue("note", Long.toHexString(random.nextLong())))))
+          .mapToObj(
+              id ->
+                  table.writeAsync(
+                      Write.upsert(
+                          Row.of("id", id)
+                              .withValue("amount", random.nextLong(1000))
+                              .withValue("note", Long.toHexString(random.nextLong())))))
           .toList()
           .forEach(CompletableFuture::join);
     }
@@ -109,7 +126,8 @@ class BlobLatencyBenchmark {
                 Socket client = listener.accept();
                 var server = new Socket(InetAddress.getLoopbackAddress(), s3Port);
                 var isIdle = new AtomicBoolean(true);
-                Thread.startVirtualThread(new FutureTask<>(() -> relayBytes(client, server, _ -> delayRequest(isIdle))));
+                Thread.startVirtualThread(
+                    new FutureTask<>(() -> relayBytes(client, server, _ -> delayRequest(isIdle))));
                 Thread.startVirtualThread(
                     new FutureTask<>(
                         () ->
@@ -138,8 +156,10 @@ class BlobLatencyBenchmark {
     }
   }
 
-  private static Void relayBytes(Socket source, Socket target, IntConsumer beforeWrite) throws IOException {
-    try (source; target) {
+  private static Void relayBytes(Socket source, Socket target, IntConsumer beforeWrite)
+      throws IOException {
+    try (source;
+        target) {
       target.setTcpNoDelay(true);
       byte[] buffer = new byte[64 << 10];
       for (int count; (count = source.getInputStream().read(buffer)) > 0; ) {
