@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
 import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,9 +23,7 @@ class RestoreIT {
 
   @Test
   void restoredTableServesBeforeItOwnsOldHistory() throws IOException {
-    try (ProcessCluster cluster =
-            ProcessCluster.start(
-                directory, ProcessCluster.createTestSpec(3).withSettings(ModelTable.FAST_HISTORY));
+    try (ProcessCluster cluster = startCluster();
         ModelTable model = ModelTable.create(cluster, "stock", Map.of())) {
       BlobInspector inspector = BlobInspector.of(cluster, model);
       for (int round = 0; round < 2; round++) {
@@ -43,10 +44,7 @@ class RestoreIT {
         copy.verifyScan(endOffsets);
         copy.writeRandomRows(500);
         runCommand(cluster, "table drop stock --yes --purge").expectExitCode(0);
-        for (int nodeId = 1; nodeId <= 3; nodeId++) {
-          cluster.killNode(nodeId);
-        }
-        cluster.startAll();
+        restartAbruptly(cluster);
         Polling.waitUntil(
             "the restore reports the missing file",
             ModelTable.TIMEOUT,
@@ -71,6 +69,41 @@ class RestoreIT {
             .allMatch(table -> table.state() == RestorableTable.State.LIVE);
       }
     }
+  }
+
+  @Test
+  void restoreContinuesInItsDirectoryAfterEveryNodeIsKilled() {
+    try (ProcessCluster cluster = startCluster();
+        ModelTable model = ModelTable.create(cluster, "stock", Map.of())) {
+      model.writeRandomRows(1000);
+      String sourceUuid = model.getTable().getInfo().uuid().toString();
+      File tableDirectory = cluster.getDirectory().resolve("blob/tables").toFile();
+      CompletableFuture<TableInfo> restore =
+          model.getClient().getAdmin().restoreTableAsync("copy", "stock", null, 0);
+      Polling.waitUntil(
+          "the restore has a directory",
+          ModelTable.TIMEOUT,
+          () -> tableDirectory.exists() && tableDirectory.list().length == 2);
+      restartAbruptly(cluster);
+
+      String copyUuid = restore.join().uuid().toString();
+      assertThat(tableDirectory.list()).containsExactlyInAnyOrder(sourceUuid, copyUuid);
+      try (ModelTable copy = model.openCopy(cluster, "copy", model.getEndOffsets())) {
+        copy.verifyViews();
+      }
+    }
+  }
+
+  private ProcessCluster startCluster() {
+    return ProcessCluster.start(
+        directory, ProcessCluster.createTestSpec(3).withSettings(ModelTable.FAST_HISTORY));
+  }
+
+  private static void restartAbruptly(ProcessCluster cluster) {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.killNode(nodeId);
+    }
+    cluster.startAll();
   }
 
   private static CliRun runCommand(ProcessCluster cluster, String commandLine) {

@@ -12,6 +12,10 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.CompactionPolicy;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.plan.Planner;
@@ -110,6 +114,30 @@ class HistoryScaleTest {
     assertThat(describeSegments(summary)).isEqualTo(describeSegments(committed));
     assertThat(summary.commitSegments(new MemoryFileIO().openStore()).getHead().tiered().offsets())
         .isEqualTo(committed.getHead().tiered().offsets());
+  }
+
+  /** Earlier releases compacted once, into files of full size but with small ranges. */
+  @Test
+  void smallRangesOfFinalSegmentsAreJoined() {
+    var traffic = new Traffic(6000, NODE_COUNT, 3L << 40);
+    var table = new CommittedTable(traffic, io.openStore());
+    for (int round = 1; round <= 8; round++) {
+      List<ChangelogFile> files =
+          traffic.createDailyFiles(round * 6L - 6, round * 6L, table.newNames());
+      table.commitUpdate(new HistoryUpdate.AppendFiles(files));
+      table.finishCompaction(new Compaction(0, List.of(table.getHead().segments().getLast()), 0));
+    }
+    assertThat(table.getHead().segments()).singleElement().matches(s -> s.rangeCount() >= 40_000);
+
+    CompactionPolicy.selectCompactions(
+            table.getHead(), SimulatedTable.OPTIONS, Traffic.START_MICROS)
+        .forEach(table::finishCompaction);
+
+    assertThat(table.getHead().segments()).singleElement().matches(s -> s.rangeCount() < 6100);
+    assertThat(
+            CompactionPolicy.selectCompactions(
+                table.getHead(), SimulatedTable.OPTIONS, Traffic.START_MICROS))
+        .isEmpty();
   }
 
   private static List<String> describeSegments(SimulatedTable table) {

@@ -1,6 +1,5 @@
 package io.lodestar.history.scale;
 
-import com.google.common.collect.Lists;
 import io.lodestar.history.Retention;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.commit.HistoryUpdate;
@@ -12,10 +11,12 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -132,12 +133,17 @@ final class SummarizedTable extends SimulatedTable {
   CommittedTable commitSegments(BlobStore blobs) {
     var table = new CommittedTable(traffic, blobs);
     table.tick = tick;
-    for (List<Segment> batch : Lists.partition(listSegments(), 4)) {
-      List<List<ChangelogFile>> files = batch.parallelStream().map(this::createFiles).toList();
-      for (int index = 0; index < batch.size(); index++) {
-        table.commitUpdate(new HistoryUpdate.AppendSegment(batch.get(index), files.get(index)));
+    // The files of the next few segments are generated while one is committed.
+    var prepared = new ArrayDeque<CompletableFuture<HistoryUpdate>>();
+    for (Segment segment : listSegments()) {
+      prepared.add(
+          CompletableFuture.supplyAsync(
+              () -> new HistoryUpdate.AppendSegment(segment, createFiles(segment))));
+      if (prepared.size() > 3) {
+        table.commitUpdate(prepared.remove().join());
       }
     }
+    prepared.forEach(update -> table.commitUpdate(update.join()));
     return table;
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -20,6 +21,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -188,14 +190,7 @@ class BackgroundRestoreScenarioTest {
   void restoreWaitsThroughBlobOutage() {
     CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
     simulation.runUntil(
-        "the restore has a commit",
-        SimulatedCluster.TIMEOUT,
-        () ->
-            cluster.getBlobs().getObjects().keySet().stream()
-                .anyMatch(
-                    location ->
-                        location.endsWith(".head")
-                            && !location.contains(source.getInfo().uuid().toString())));
+        "the restore has a commit", SimulatedCluster.TIMEOUT, () -> hasRestoreObject(".head"));
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(await(admin.listIncompleteRestoresAsync()))
@@ -219,6 +214,82 @@ class BackgroundRestoreScenarioTest {
         () -> Iterables.isEmpty(cluster.getBlobs().openStore().list("tables")));
   }
 
+  @Test
+  void forcedRecoveryDeletesNothingOfTheTableThatItForgets() {
+    SimulatedNode survivor = findControllerFollower();
+    CompletableFuture<TableInfo> restore =
+        startAdmin(getControllerLeader()).restoreTableAsync("copy", "source", null, 2);
+    simulation.runUntil(
+        "the restore has two markers",
+        SimulatedCluster.TIMEOUT,
+        () -> hasRestoreObject(ObjectNames.getMarkerName(2)));
+    cluster.partitionFromNodes(survivor);
+    TableInfo forgotten = await(restore);
+    simulation.runFor(Duration.ofSeconds(20));
+    loseOtherControllers(survivor);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(await(startAdmin(survivor).listRestorableTablesAsync()))
+        .extracting(RestorableTable::name, RestorableTable::state)
+        .contains(tuple("copy", RestorableTable.State.EXTERNAL));
+    assertThat(await(startAdmin(survivor).listIncompleteRestoresAsync())).isEmpty();
+    verifyCopy(forgotten);
+  }
+
+  @Test
+  void pinThatForcedRecoveryLosesIsTakenAgain() {
+    cluster.addNode();
+    cluster.awaitHealthy();
+    SimulatedNode survivor = findControllerFollower();
+    cluster.partitionFromNodes(survivor);
+    stallBackgroundCopies();
+    TableInfo copy =
+        await(startAdmin(getControllerLeader()).restoreTableAsync("copy", "source", null, 3));
+    loseOtherControllers(survivor);
+    simulation.runFor(Duration.ofSeconds(10));
+    await(startAdmin(survivor).dropAndPurgeTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
+    assertThat(newChecker(copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  private SimulatedNode getControllerLeader() {
+    return cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+  }
+
+  private SimulatedNode findControllerFollower() {
+    return cluster.getNode(getControllerLeader().getId() % 3 + 1);
+  }
+
+  private Admin startAdmin(SimulatedNode firstNode) {
+    return cluster.startClient(SimulatedCluster.TIMEOUT, firstNode).client().getAdmin();
+  }
+
+  private void loseOtherControllers(SimulatedNode survivor) {
+    List<SimulatedNode> lost =
+        cluster.getNodes().stream().limit(3).filter(node -> !node.equals(survivor)).toList();
+    lost.forEach(SimulatedNode::destroy);
+    simulation.getNetwork().resetConnections(survivor.getHostName(), 1);
+    simulation.getNetwork().heal();
+    for (SimulatedNode node : lost) {
+      await(
+          cluster
+              .startClient(SimulatedCluster.TIMEOUT, survivor)
+              .client()
+              .getContext()
+              .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), true)));
+    }
+  }
+
+  private boolean hasRestoreObject(String suffix) {
+    return cluster.getBlobs().getObjects().keySet().stream()
+        .anyMatch(
+            location ->
+                location.endsWith(suffix)
+                    && !location.contains(source.getInfo().uuid().toString()));
+  }
+
   private void restartNodes(Set<SimulatedNode> nodes, SimulatedClient caller) {
     caller.process().kill();
     nodes.forEach(node -> node.cutPower(true));
@@ -235,7 +306,7 @@ class BackgroundRestoreScenarioTest {
   }
 
   /** Background copies have the stamp of a commit, and those before the creation have 0. */
-  private TableInfo restoreWithStalledCopy(String name, String sourceName) {
+  private void stallBackgroundCopies() {
     String sourceUuid = source.getInfo().uuid().toString();
     cluster
         .getBlobs()
@@ -245,6 +316,10 @@ class BackgroundRestoreScenarioTest {
                     && location.endsWith(".parquet")
                     && !location.contains(sourceUuid)
                     && !location.contains("/000000000000-"));
+  }
+
+  private TableInfo restoreWithStalledCopy(String name, String sourceName) {
+    stallBackgroundCopies();
     TableInfo copy = await(admin.restoreTableAsync(name, sourceName, null, 0));
     assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
     return copy;
