@@ -57,9 +57,7 @@ final class ResponseHandler implements Responses.Handler {
     return writeLatency.getNanos();
   }
 
-  boolean isAwaitingWrites() {
-    return awaitedWriteCount > 0;
-  }
+  int getAwaitedWriteCount() { return awaitedWriteCount; }
 
   boolean isAwaitingLookups() {
     return !lookups.isEmpty();

@@ -29,7 +29,8 @@ final class NettyEventLoop implements EventLoop {
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
-  private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
+  private final Queue<Runnable> finalTasks = new ArrayDeque<>();
+private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
   private final Queue<Runnable> responseFlushes = new ArrayDeque<>();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final RandomGenerator random;
@@ -52,7 +53,9 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable task) {
+public void executeBeforeFlush(Runnable task) { finalTasks.add(task); }
+
+@Override public Timer schedule(long delayNanos, Runnable task) {
     try {
       ScheduledFuture<?> future =
           ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
@@ -142,7 +145,7 @@ final class NettyEventLoop implements EventLoop {
     protected boolean hasTasks() {
       return super.hasTasks()
           || !tasks.isEmpty()
-          || !urgentFlushes.isEmpty()
+          || !finalTasks.isEmpty() || !urgentFlushes.isEmpty()
           || !responseFlushes.isEmpty();
     }
 
@@ -156,8 +159,8 @@ final class NettyEventLoop implements EventLoop {
         // thread.
         NettyEventLoop.this.runTask(tasks.remove());
       }
-      runFlushes(urgentFlushes);
-      runFlushes(responseFlushes);
+      for (int remaining = finalTasks.size(); remaining > 0; remaining--) { NettyEventLoop.this.runTask(finalTasks.remove()); }
+runFlushes(urgentFlushes); runFlushes(responseFlushes);
     }
   }
 }

@@ -67,7 +67,7 @@ final class ResponseBuffer {
   void requestFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
-      loop.execute(flushTask);
+      loop.executeBeforeFlush(flushTask);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.server.shard;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.WriteRun;
@@ -19,11 +20,22 @@ import java.util.function.LongSupplier;
  * See journal/admission.md.
  */
 final class WriteScheduler {
-  /** Enough for several rounds of replication in progress at a shard's highest rate. */
-  static final long WINDOW_BYTES = 3 << 20;
+  /** Enough for a shard's highest rate on a slow disk or network. */
+static final long WIDE_WINDOW_BYTES = 6 << 20;
 
-  /** A slow bucket takes no more of the window than this. */
-  private static final long MAX_BUCKET_SHARE_BYTES = WINDOW_BYTES / 4;
+/** Applies once a light connection has found more than this ahead of it: about 20 ms of a saturated shard's work. */
+static final long NARROW_WINDOW_BYTES = 1 << 20;
+
+/** A connection is light if it sends no more than this while none of its writes is unanswered. */
+private static final int MAX_LIGHT_FRAME_BYTES = 16 << 10;
+
+private static final long NARROW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+/** A slow bucket takes no more of the window than this. */
+private static final long MAX_BUCKET_SHARE_BYTES = NARROW_WINDOW_BYTES / 4;
+
+/** The frames of one turn share a response frame, and the client then sends larger frames. */
+private static final int TURN_BYTES = 96 << 10;
 
   /** The window does not bound entries, since a small write can change a large row. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
@@ -38,21 +50,28 @@ final class WriteScheduler {
     private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
     private final Consumer<List<WriteRun>> evaluator;
 
-    private Source(Consumer<List<WriteRun>> evaluator) {
+    private long unansweredBytes;
+
+private Source(Consumer<List<WriteRun>> evaluator) {
       this.evaluator = evaluator;
     }
 
     /** Each of {@code runs} must reach {@link #finishRun} after its evaluation has begun. */
     void addFrame(List<WriteRun> runs, int cost) {
-      frames.addLast(new Frame(runs, cost));
+      if (unansweredBytes == 0 && cost <= MAX_LIGHT_FRAME_BYTES && windowUsedBytes >= NARROW_WINDOW_BYTES) {
+windowBytes = NARROW_WINDOW_BYTES;
+hasLightFrame = true;
+}
+unansweredBytes += cost;
+frames.addLast(new Frame(runs, cost));
       if (frames.size() == 1) {
         sources.add(this, cost);
       }
-      task.request();
-    }
-  }
+      task.request(); }
 
-  /** The runs of one bucket that are between evaluation and result. */
+void finishRun(WriteRun run) { unansweredBytes -= run.getCost(); releaseWindow(run); } }
+
+/** The runs of one bucket that are between evaluation and result. */
   private static final class BucketLoad {
     long byteCount;
     boolean progressed = true;
@@ -72,7 +91,15 @@ final class WriteScheduler {
   /** The sum of the buckets' shares. */
   private long windowUsedBytes;
 
-  private boolean stallCheckScheduled;
+  private long windowBytes = WIDE_WINDOW_BYTES;
+private boolean hasLightFrame;
+private long lastLightFrameNanos;
+
+/** The source whose turn continues with its next frame. It is not in {@link #sources}. */
+private @Nullable Source currentSource;
+
+private int turnBytes;
+private boolean stallCheckScheduled;
 
   /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
   WriteScheduler(EventLoop loop, LongSupplier backlogBytes) {
@@ -85,8 +112,7 @@ final class WriteScheduler {
     return new Source(evaluator);
   }
 
-  void finishRun(WriteRun run) {
-    BucketLoad load = requireNonNull(loads.get(run.groupId()));
+  private void releaseWindow(WriteRun run) { BucketLoad load = requireNonNull(loads.get(run.groupId()));
     windowUsedBytes -= load.getShareBytes();
     load.byteCount -= run.getCost();
     load.progressed = true;
@@ -98,8 +124,7 @@ final class WriteScheduler {
   }
 
   private boolean canEvaluate() {
-    return !sources.isEmpty()
-        && windowUsedBytes < WINDOW_BYTES
+    return (currentSource != null || !sources.isEmpty()) && windowUsedBytes < windowBytes
         && backlogBytes.getAsLong() <= MAX_BACKLOG_BYTES;
   }
 
@@ -108,12 +133,17 @@ final class WriteScheduler {
     if (!canEvaluate()) {
       return false;
     }
-    Source source = sources.remove();
-    Frame frame = source.frames.removeFirst();
-    if (!source.frames.isEmpty()) {
-      sources.add(source, source.frames.getFirst().cost());
-    }
-    for (WriteRun run : frame.runs()) {
+    Source source = currentSource != null ? currentSource : sources.remove();
+Frame frame = source.frames.removeFirst();
+if (currentSource != null) { sources.charge(source, frame.cost()); }
+turnBytes += frame.cost();
+Frame next = source.frames.peekFirst();
+currentSource = next != null && turnBytes + next.cost() <= TURN_BYTES ? source : null;
+if (currentSource == null) {
+turnBytes = 0;
+if (next != null) { sources.add(source, next.cost()); }
+}
+for (WriteRun run : frame.runs()) {
       BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
       windowUsedBytes -= load.getShareBytes();
       load.progressed |= load.byteCount == 0;
@@ -133,7 +163,9 @@ final class WriteScheduler {
 
   private void checkStalls() {
     stallCheckScheduled = false;
-    loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
+if (hasLightFrame) { hasLightFrame = false; lastLightFrameNanos = loop.getNanoTime(); }
+else if (loop.getNanoTime() - lastLightFrameNanos > NARROW_DURATION_NANOS) { windowBytes = WIDE_WINDOW_BYTES; }
+loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
     for (BucketLoad load : loads.values()) {
       if (!load.progressed) {
         windowUsedBytes -= load.getShareBytes();
