@@ -89,7 +89,7 @@ final class ClientEndpoint implements Responder {
 
   @Override
   public ByteWriter getResultFrame() {
-    return responses.getResultFrame();
+    return responses.getResultFrame(writes.getQueueingNanos());
   }
 
   @Override

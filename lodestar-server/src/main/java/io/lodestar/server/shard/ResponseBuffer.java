@@ -25,7 +25,9 @@ final class ResponseBuffer {
 
   private static final long MAX_RESULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A shorter wait would save too few packets to pay for its timer. */
+  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+/** A shorter wait would save too few packets to pay for its timer. */
   private static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
@@ -39,6 +41,7 @@ final class ResponseBuffer {
   private final Runnable resultFlushTask = this::flushResults;
   private int retainedBytes;
   private long lastSendNanos;
+private long holdEndNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
   private boolean readingPaused;
@@ -71,9 +74,9 @@ final class ResponseBuffer {
     }
   }
 
-  ByteWriter getResultFrame() {
-    if (!resultFlushScheduled) {
-      resultFlushScheduled = true;
+  /** Writes that have waited {@code queueingNanos} for their turn may wait an eighth of that for more results. */
+ByteWriter getResultFrame(long queueingNanos) { if (!resultFlushScheduled) { resultFlushScheduled = true;
+holdEndNanos = loop.getNanoTime() + Math.min(queueingNanos / 8, MAX_HOLD_NANOS);
       loop.execute(() -> host.runAfterApplying(resultFlushTask));
     }
     return openFrame();
@@ -115,7 +118,8 @@ final class ResponseBuffer {
 
   private void flushResults() {
     long intervalNanos = Math.min(2 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
-    long delayNanos = lastSendNanos + intervalNanos - loop.getNanoTime();
+    long nowNanos = loop.getNanoTime();
+long delayNanos = Math.max(lastSendNanos + intervalNanos - nowNanos, holdEndNanos - nowNanos);
     if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {
       loop.schedule(delayNanos, resultFlushTask);
     } else {

@@ -43,7 +43,7 @@ private static final int TURN_BYTES = 96 << 10;
   /** A bucket without a result for one to two intervals is stalled, and leaves the window. */
   private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Frame(List<WriteRun> runs, int cost) {}
+  private record Frame(List<WriteRun> runs, int cost, long arrivalNanos) {}
 
   /** The frames of one connection, in the order of their arrival. */
   final class Source extends FairQueue.Flow {
@@ -51,6 +51,7 @@ private static final int TURN_BYTES = 96 << 10;
     private final Consumer<List<WriteRun>> evaluator;
 
     private long unansweredBytes;
+private long queueingNanos;
 
 private Source(Consumer<List<WriteRun>> evaluator) {
       this.evaluator = evaluator;
@@ -63,11 +64,14 @@ windowBytes = NARROW_WINDOW_BYTES;
 hasLightFrame = true;
 }
 unansweredBytes += cost;
-frames.addLast(new Frame(runs, cost));
+frames.addLast(new Frame(runs, cost, loop.getNanoTime()));
       if (frames.size() == 1) {
         sources.add(this, cost);
       }
       task.request(); }
+
+/** Returns how long the last evaluated frame waited for its turn. */
+long getQueueingNanos() { return queueingNanos; }
 
 void finishRun(WriteRun run) { unansweredBytes -= run.getCost(); releaseWindow(run); } }
 
@@ -135,6 +139,7 @@ private boolean stallCheckScheduled;
     }
     Source source = currentSource != null ? currentSource : sources.remove();
 Frame frame = source.frames.removeFirst();
+source.queueingNanos = loop.getNanoTime() - frame.arrivalNanos();
 if (currentSource != null) { sources.charge(source, frame.cost()); }
 turnBytes += frame.cost();
 Frame next = source.frames.peekFirst();

@@ -53,10 +53,19 @@ class ResponseBufferTest {
     assertThat(frames).containsExactly(new SentFrame(0, 1), new SentFrame(3, 3));
   }
 
-  /** Adds one result of one byte per millisecond. */
+  @Test
+void holdsResultsOfWritesThatWaitedForTheirTurn() {
+ResponseBuffer buffer = createBuffer(Duration.ofNanos(200_000));
+buffer.getResultFrame(Duration.ofMillis(80).toNanos()).writeByte(0);
+addResults(buffer, 12);
+
+assertThat(frames).startsWith(new SentFrame(10, 11), new SentFrame(10, 1));
+}
+
+/** Adds one result of one byte per millisecond. */
   private void addResults(ResponseBuffer buffer, int count) {
     for (int i = 0; i < count; i++) {
-      buffer.getResultFrame().writeByte(0);
+      buffer.getResultFrame(0).writeByte(0);
       loop.runFor(Duration.ofMillis(1));
     }
   }
