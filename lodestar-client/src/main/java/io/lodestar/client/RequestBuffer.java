@@ -1,8 +1,11 @@
 package io.lodestar.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.client.dispatch.Dispatcher;
 import io.lodestar.client.dispatch.KeyLookup;
 import io.lodestar.client.dispatch.Request;
+import io.lodestar.client.dispatch.WriteBatch;
 import io.lodestar.client.dispatch.WriteRequest;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
@@ -30,6 +33,10 @@ public final class RequestBuffer {
   private final ByteWriter scratch = new ByteWriter();
   private List<Request> requests = new ArrayList<>();
   private int byteCount;
+  private @Nullable WriteBatch batch;
+
+  /** The length of the valid operations in {@link #batch}. */
+  private int batchLength;
 
   RequestBuffer(TableContext table, Dispatcher dispatcher) {
     this.table = table;
@@ -38,9 +45,8 @@ public final class RequestBuffer {
 
   public void addUpsert(
       RowBuilder row, List<? extends Condition> conditions, WriteCallback callback) {
-    scratch.clear();
-    OperationWriter.writeUpsert(scratch, row, conditions);
-    addWrite(scratch, callback);
+    OperationWriter.writeUpsert(startOperation(), row, conditions);
+    finishOperation(callback);
   }
 
   /**
@@ -51,16 +57,14 @@ public final class RequestBuffer {
       @Nullable RowBuilder increments,
       List<? extends Condition> conditions,
       WriteCallback callback) {
-    scratch.clear();
-    OperationWriter.writeUpdate(scratch, row, increments, conditions);
-    addWrite(scratch, callback);
+    OperationWriter.writeUpdate(startOperation(), row, increments, conditions);
+    finishOperation(callback);
   }
 
   public void addDelete(
       RowBuilder key, List<? extends Condition> conditions, WriteCallback callback) {
-    scratch.clear();
-    OperationWriter.writeDelete(scratch, key, conditions);
-    addWrite(scratch, callback);
+    OperationWriter.writeDelete(startOperation(), key, conditions);
+    finishOperation(callback);
   }
 
   /** Adds one operation or atomic batch that {@link OperationWriter} encoded. */
@@ -69,9 +73,9 @@ public final class RequestBuffer {
   }
 
   public void addWrite(byte[] operation, int offset, int length, WriteCallback callback) {
-    add(
-        new WriteRequest(
-            table, Arrays.copyOfRange(operation, offset, offset + length), null, callback));
+    OperationWriter.checkOperationLength(length);
+    startOperation().writeBytes(operation, offset, length);
+    finishOperation(callback);
   }
 
   /** Adds a write to which the rules of {@link Table#writeAsync(Write, String)} apply. */
@@ -99,8 +103,25 @@ public final class RequestBuffer {
       List<Request> submitted = requests;
       requests = new ArrayList<>(submitted.size());
       byteCount = 0;
+      batch = null;
+      batchLength = 0;
       dispatcher.submit(submitted);
     }
+  }
+
+  /** Returns the buffer to encode into, without the remains of an operation that was invalid. */
+  private ByteWriter startOperation() {
+    if (batch == null) {
+      batch = dispatcher.acquireBatch();
+    }
+    batch.getWriter().truncate(batchLength);
+    return batch.getWriter();
+  }
+
+  private void finishOperation(WriteCallback callback) {
+    var write = new WriteRequest(table, requireNonNull(batch), batchLength, callback);
+    batchLength = batch.getWriter().getLength();
+    add(write);
   }
 
   private void add(Request request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.client.FakeCluster.NodeState;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.schema.Column;
@@ -216,6 +217,33 @@ class RetryTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.appliedIds).hasSizeBetween(40_000, 59_999);
     assertThat(await(write(60_000)).isApplied()).isTrue();
+  }
+
+  @Test
+  void pooledBatchesKeepTheirWritesThroughRetriesAndReuse() {
+    RequestBuffer buffer = table.newRequestBuffer();
+    var row = new RowBuilder(FakeCluster.SCHEMA);
+    var random = new Random(1);
+    cluster.writeRefusals = () -> random.nextInt(5) == 0 ? Refusal.NOT_READY : null;
+    List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+    for (int batch = 0; batch < 300; batch++) {
+      for (int remaining = random.nextInt(20); remaining > 0; remaining--) {
+        var callback = new FutureCallbacks.ForWrite(new CompletableFuture<>());
+        assertThatThrownBy(() -> buffer.addUpsert(row.clear(), List.of(), callback))
+            .hasMessageContaining("'id'");
+        buffer.addUpsert(row.clear().setLong(0, results.size()), List.of(), callback);
+        results.add(callback.future());
+      }
+      buffer.submit();
+      // Writes that outlive two ticks leave their batches.
+      cluster.setNodeState(1, batch % 50 == 25 ? NodeState.PAUSED : NodeState.UP);
+      cluster.runFor(Duration.ofNanos(batch % 50 == 25 ? 300_000_000 : random.nextInt(500_000)));
+    }
+
+    results.forEach(this::await);
+    // The dispatcher checks for unreleased requests once it is idle.
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.appliedIds).isEqualTo(LongStream.range(0, results.size()).boxed().toList());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.lodestar.client.dispatch;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -14,7 +16,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,10 @@ public final class Dispatcher {
   /** The resolution of deadlines and of the detection of silent shards. */
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int MAX_POOLED_BATCH_COUNT = 16;
+
   private final ClientContext client;
+  private final Queue<WriteBatch> batchPool = new ArrayBlockingQueue<>(MAX_POOLED_BATCH_COUNT);
   private final EventLoop loop;
   private final ClientConfig config;
   private final Semaphore freeBytes;
@@ -41,6 +48,7 @@ public final class Dispatcher {
 
   private long nextWriteQueueId;
   private int releasedBytes;
+  private int unreleasedRequestCount;
   private boolean ticking;
   private boolean stopped;
   private volatile boolean closed;
@@ -51,6 +59,12 @@ public final class Dispatcher {
     config = client.getConfig();
     freeBytes = new Semaphore(config.bufferBytes());
     frames = new RequestFrames(config.maxRowsPerRequest());
+  }
+
+  /** Returns an empty batch. One that is never submitted need not be returned. */
+  public WriteBatch acquireBatch() {
+    WriteBatch batch = batchPool.poll();
+    return batch != null ? batch : new WriteBatch(batchPool);
   }
 
   /** Submits requests of one table. If they cannot be accepted, they fail on the calling thread. */
@@ -73,7 +87,7 @@ public final class Dispatcher {
       loop.execute(() -> enqueue(requests, deadlineNanos));
       return;
     }
-    requests.forEach(request -> request.fail(failure));
+    reject(requests, failure);
   }
 
   /** Refuses further requests, waits for the others if this thread may, and fails what remains. */
@@ -118,6 +132,8 @@ public final class Dispatcher {
   /** Frees a request's share of the buffer, with the next {@link #publishReleasedBytes}. */
   void release(Request request) {
     releasedBytes += request.getCost();
+    unreleasedRequestCount--;
+    request.releaseBuffer();
   }
 
   void publishReleasedBytes() {
@@ -140,6 +156,13 @@ public final class Dispatcher {
     }
   }
 
+  private static void reject(List<Request> requests, LodestarException failure) {
+    for (Request request : requests) {
+      request.releaseBuffer();
+      request.fail(failure);
+    }
+  }
+
   private boolean acquireBytes(int byteCount, long timeoutNanos) {
     try {
       return freeBytes.tryAcquire(byteCount)
@@ -153,9 +176,10 @@ public final class Dispatcher {
 
   private void enqueue(List<Request> requests, long deadlineNanos) {
     if (stopped) {
-      requests.forEach(request -> request.fail(ClientContext.newClosedException()));
+      reject(requests, ClientContext.newClosedException());
       return;
     }
+    unreleasedRequestCount += requests.size();
     TableQueues queues =
         tables.computeIfAbsent(requests.get(0).table, table -> new TableQueues(this, table));
     for (int i = 0; i < requests.size(); i++) {
@@ -198,6 +222,12 @@ public final class Dispatcher {
     ticking = !activeQueues.isEmpty();
     if (ticking) {
       loop.schedule(TICK_NANOS, this::tick);
+    } else {
+      batchPool.clear();
+      checkState(
+          unreleasedRequestCount == 0,
+          "the queues are empty, but unreleasedRequestCount=%s",
+          unreleasedRequestCount);
     }
   }
 

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A read from one bucket's index. It has no effect, so any failure can be retried. */
 abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
+  /** The encoded key. */
+  final byte[] payload;
+
   /** The queue that sent this lookup. */
   @Nullable LookupQueue queue;
 
@@ -15,7 +18,8 @@ abstract sealed class Lookup extends Request permits KeyLookup, PageLookup {
   boolean completed;
 
   Lookup(TableContext table, byte[] key) {
-    super(table, table.getInfo().getBucket(key, 0, key.length), key);
+    super(table, table.getInfo().getBucket(key, 0, key.length), key.length);
+    payload = key;
   }
 
   final LookupQueue getQueue() {

@@ -15,21 +15,24 @@ public abstract sealed class Request permits WriteRequest, Lookup {
   final TableContext table;
   final int bucket;
 
-  /** The encoded operation or key. */
-  final byte[] payload;
+  /** The length of the encoded operation or key. */
+  final int length;
 
   long deadlineNanos;
 
-  Request(TableContext table, int bucket, byte[] payload) {
+  Request(TableContext table, int bucket, int length) {
     this.table = table;
     this.bucket = bucket;
-    this.payload = payload;
+    this.length = length;
   }
 
   /** Returns the bytes that this request takes of the client's buffer. */
   public final int getCost() {
-    return payload.length + OVERHEAD_BYTES;
+    return length + OVERHEAD_BYTES;
   }
+
+  /** Called once, when the client no longer needs the request. */
+  void releaseBuffer() {}
 
   final boolean isExpired(long nowNanos) {
     return nowNanos - deadlineNanos >= 0;

@@ -57,7 +57,9 @@ final class ResponseHandler implements Responses.Handler {
     return writeLatency.getNanos();
   }
 
-  int getAwaitedWriteCount() { return awaitedWriteCount; }
+  int getAwaitedWriteCount() {
+    return awaitedWriteCount;
+  }
 
   boolean isAwaitingLookups() {
     return !lookups.isEmpty();

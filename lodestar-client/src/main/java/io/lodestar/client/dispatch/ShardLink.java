@@ -41,11 +41,11 @@ final class ShardLink implements ConnectionListener {
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  
-/** A client with fewer unanswered writes would wait for little gain. */
-private static final int MIN_ADAPTIVE_WRITE_COUNT = 4;
 
-private static final byte[] PING = {FrameType.PING};
+  /** A client with fewer unanswered writes would wait for little gain. */
+  private static final int MIN_ADAPTIVE_WRITE_COUNT = 4;
+
+  private static final byte[] PING = {FrameType.PING};
 
   private final Dispatcher dispatcher;
   private final EventLoop loop;
@@ -197,7 +197,9 @@ private static final byte[] PING = {FrameType.PING};
 
   /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
   private long getCoalescingNanos() {
-    return coalescingNanos == 0 || responses.getAwaitedWriteCount() < MIN_ADAPTIVE_WRITE_COUNT ? coalescingNanos : Math.max(
+    return coalescingNanos == 0 || responses.getAwaitedWriteCount() < MIN_ADAPTIVE_WRITE_COUNT
+        ? coalescingNanos
+        : Math.max(
             coalescingNanos,
             Math.min(responses.getWriteLatencyNanos() / 2, MAX_ADAPTIVE_COALESCING_NANOS));
   }

@@ -46,6 +46,11 @@ final class WriteQueue extends BucketQueue {
   private long sendSequence;
   private long tailSequence;
 
+  /** The values of {@link #tailSequence} at the last tick and at the one before. */
+  private long lastTickSequence;
+
+  private long detachedSequence;
+
   /** Counts rewinds, so that the refusals of earlier transmissions cause no further one. */
   private int epoch;
 
@@ -143,7 +148,7 @@ final class WriteQueue extends BucketQueue {
         firstSequence,
         count);
     for (long sequence = firstSequence; sequence < sendSequence; sequence++) {
-      frame.writeSizedBytes(getWrite(sequence).payload);
+      getWrite(sequence).encode(frame);
     }
     frames.recordWrites(count);
   }
@@ -209,6 +214,14 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   void tick(long nowNanos) {
+    long endSequence = Math.min(lastTickSequence, tailSequence);
+    for (long sequence = Math.max(headSequence, detachedSequence);
+        sequence < endSequence;
+        sequence++) {
+      getWrite(sequence).detachFromBatch();
+    }
+    detachedSequence = endSequence;
+    lastTickSequence = tailSequence;
     if (getWrite(headSequence).isExpired(nowNanos)) {
       LodestarException timeout = newTimeoutException();
       while (!isEmpty() && getWrite(headSequence).isExpired(nowNanos)) {

@@ -30,7 +30,7 @@ final class NettyEventLoop implements EventLoop {
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
   private final Queue<Runnable> finalTasks = new ArrayDeque<>();
-private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
+  private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
   private final Queue<Runnable> responseFlushes = new ArrayDeque<>();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final RandomGenerator random;
@@ -53,9 +53,12 @@ private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
   }
 
   @Override
-public void executeBeforeFlush(Runnable task) { finalTasks.add(task); }
+  public void executeBeforeFlush(Runnable task) {
+    finalTasks.add(task);
+  }
 
-@Override public Timer schedule(long delayNanos, Runnable task) {
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
     try {
       ScheduledFuture<?> future =
           ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
@@ -145,7 +148,8 @@ public void executeBeforeFlush(Runnable task) { finalTasks.add(task); }
     protected boolean hasTasks() {
       return super.hasTasks()
           || !tasks.isEmpty()
-          || !finalTasks.isEmpty() || !urgentFlushes.isEmpty()
+          || !finalTasks.isEmpty()
+          || !urgentFlushes.isEmpty()
           || !responseFlushes.isEmpty();
     }
 
@@ -159,8 +163,11 @@ public void executeBeforeFlush(Runnable task) { finalTasks.add(task); }
         // thread.
         NettyEventLoop.this.runTask(tasks.remove());
       }
-      for (int remaining = finalTasks.size(); remaining > 0; remaining--) { NettyEventLoop.this.runTask(finalTasks.remove()); }
-runFlushes(urgentFlushes); runFlushes(responseFlushes);
+      for (int remaining = finalTasks.size(); remaining > 0; remaining--) {
+        NettyEventLoop.this.runTask(finalTasks.remove());
+      }
+      runFlushes(urgentFlushes);
+      runFlushes(responseFlushes);
     }
   }
 }

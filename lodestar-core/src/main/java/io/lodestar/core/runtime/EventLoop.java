@@ -19,9 +19,11 @@ public interface EventLoop extends Executor {
    * Like {@link #execute}, but if it can, the loop runs {@code task} before it next reads or writes
    * its sockets. Called on the loop, for a short task that completes a frame.
    */
-  default void executeBeforeFlush(Runnable task) { execute(task); }
+  default void executeBeforeFlush(Runnable task) {
+    execute(task);
+  }
 
-/** Runs {@code task} once on this loop after {@code delayNanos}. */
+  /** Runs {@code task} once on this loop after {@code delayNanos}. */
   Timer schedule(long delayNanos, Runnable task);
 
   /** Returns a monotonic time for timeouts. */

@@ -18,7 +18,7 @@ final class ClientEndpoint implements Responder {
   private final Caller caller;
   private final CreditPool writePool;
   private final CreditPool lookupPool;
-  
+
   private final ResponseBuffer responses;
   private final CreditPool.Account writeCredit;
   private final CreditPool.Account lookupCredit;
@@ -35,7 +35,7 @@ final class ClientEndpoint implements Responder {
       BiConsumer<ClientEndpoint, List<WriteRun>> evaluator) {
     this.writePool = writePool;
     this.lookupPool = lookupPool;
-    
+
     caller = connection.getCaller();
     responses =
         new ResponseBuffer(loop, host, connection, responseMemory, this::writeAnnouncements);

@@ -45,14 +45,14 @@ final class FairQueue<F extends FairQueue.Flow> {
   }
 
   /** Charges {@code flow}, which {@link #remove} has just returned, for more than its item. */
-void charge(F flow, int byteCount) {
-Flow state = flow;
-state.finishTime += byteCount;
-maxFinishTime = Math.max(maxFinishTime, state.finishTime);
-virtualTime += Math.ceilDiv(byteCount, flows.size() + 1);
-}
+  void charge(F flow, int byteCount) {
+    Flow state = flow;
+    state.finishTime += byteCount;
+    maxFinishTime = Math.max(maxFinishTime, state.finishTime);
+    virtualTime += Math.ceilDiv(byteCount, flows.size() + 1);
+  }
 
-@Nullable F peek() {
+  @Nullable F peek() {
     return flows.peek();
   }
 

@@ -27,7 +27,7 @@ final class ResponseBuffer {
 
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-/** A shorter wait would save too few packets to pay for its timer. */
+  /** A shorter wait would save too few packets to pay for its timer. */
   private static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
@@ -41,7 +41,7 @@ final class ResponseBuffer {
   private final Runnable resultFlushTask = this::flushResults;
   private int retainedBytes;
   private long lastSendNanos;
-private long holdEndNanos;
+  private long holdEndNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
   private boolean readingPaused;
@@ -74,9 +74,14 @@ private long holdEndNanos;
     }
   }
 
-  /** Writes that have waited {@code queueingNanos} for their turn may wait an eighth of that for more results. */
-ByteWriter getResultFrame(long queueingNanos) { if (!resultFlushScheduled) { resultFlushScheduled = true;
-holdEndNanos = loop.getNanoTime() + Math.min(queueingNanos / 8, MAX_HOLD_NANOS);
+  /**
+   * Writes that have waited {@code queueingNanos} for their turn may wait an eighth of that for
+   * more results.
+   */
+  ByteWriter getResultFrame(long queueingNanos) {
+    if (!resultFlushScheduled) {
+      resultFlushScheduled = true;
+      holdEndNanos = loop.getNanoTime() + Math.min(queueingNanos / 8, MAX_HOLD_NANOS);
       loop.execute(() -> host.runAfterApplying(resultFlushTask));
     }
     return openFrame();
@@ -119,7 +124,7 @@ holdEndNanos = loop.getNanoTime() + Math.min(queueingNanos / 8, MAX_HOLD_NANOS);
   private void flushResults() {
     long intervalNanos = Math.min(2 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
     long nowNanos = loop.getNanoTime();
-long delayNanos = Math.max(lastSendNanos + intervalNanos - nowNanos, holdEndNanos - nowNanos);
+    long delayNanos = Math.max(lastSendNanos + intervalNanos - nowNanos, holdEndNanos - nowNanos);
     if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {
       loop.schedule(delayNanos, resultFlushTask);
     } else {

@@ -1,6 +1,5 @@
 package io.lodestar.server.shard;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.WriteRun;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the write frames that a shard has received are evaluated: in slices, so that lookups
@@ -21,21 +21,24 @@ import java.util.function.LongSupplier;
  */
 final class WriteScheduler {
   /** Enough for a shard's highest rate on a slow disk or network. */
-static final long WIDE_WINDOW_BYTES = 6 << 20;
+  static final long WIDE_WINDOW_BYTES = 6 << 20;
 
-/** Applies once a light connection has found more than this ahead of it: about 20 ms of a saturated shard's work. */
-static final long NARROW_WINDOW_BYTES = 1 << 20;
+  /**
+   * Applies once a light connection has found more than this ahead of it: about 20 ms of a
+   * saturated shard's work.
+   */
+  static final long NARROW_WINDOW_BYTES = 1 << 20;
 
-/** A connection is light if it sends no more than this while none of its writes is unanswered. */
-private static final int MAX_LIGHT_FRAME_BYTES = 16 << 10;
+  /** A connection is light if it sends no more than this while none of its writes is unanswered. */
+  private static final int MAX_LIGHT_FRAME_BYTES = 16 << 10;
 
-private static final long NARROW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long NARROW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-/** A slow bucket takes no more of the window than this. */
-private static final long MAX_BUCKET_SHARE_BYTES = NARROW_WINDOW_BYTES / 4;
+  /** A slow bucket takes no more of the window than this. */
+  private static final long MAX_BUCKET_SHARE_BYTES = NARROW_WINDOW_BYTES / 4;
 
-/** The frames of one turn share a response frame, and the client then sends larger frames. */
-private static final int TURN_BYTES = 96 << 10;
+  /** The frames of one turn share a response frame, and the client then sends larger frames. */
+  private static final int TURN_BYTES = 96 << 10;
 
   /** The window does not bound entries, since a small write can change a large row. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
@@ -51,31 +54,40 @@ private static final int TURN_BYTES = 96 << 10;
     private final Consumer<List<WriteRun>> evaluator;
 
     private long unansweredBytes;
-private long queueingNanos;
+    private long queueingNanos;
 
-private Source(Consumer<List<WriteRun>> evaluator) {
+    private Source(Consumer<List<WriteRun>> evaluator) {
       this.evaluator = evaluator;
     }
 
     /** Each of {@code runs} must reach {@link #finishRun} after its evaluation has begun. */
     void addFrame(List<WriteRun> runs, int cost) {
-      if (unansweredBytes == 0 && cost <= MAX_LIGHT_FRAME_BYTES && windowUsedBytes >= NARROW_WINDOW_BYTES) {
-windowBytes = NARROW_WINDOW_BYTES;
-hasLightFrame = true;
-}
-unansweredBytes += cost;
-frames.addLast(new Frame(runs, cost, loop.getNanoTime()));
+      if (unansweredBytes == 0
+          && cost <= MAX_LIGHT_FRAME_BYTES
+          && windowUsedBytes >= NARROW_WINDOW_BYTES) {
+        windowBytes = NARROW_WINDOW_BYTES;
+        hasLightFrame = true;
+      }
+      unansweredBytes += cost;
+      frames.addLast(new Frame(runs, cost, loop.getNanoTime()));
       if (frames.size() == 1) {
         sources.add(this, cost);
       }
-      task.request(); }
+      task.request();
+    }
 
-/** Returns how long the last evaluated frame waited for its turn. */
-long getQueueingNanos() { return queueingNanos; }
+    /** Returns how long the last evaluated frame waited for its turn. */
+    long getQueueingNanos() {
+      return queueingNanos;
+    }
 
-void finishRun(WriteRun run) { unansweredBytes -= run.getCost(); releaseWindow(run); } }
+    void finishRun(WriteRun run) {
+      unansweredBytes -= run.getCost();
+      releaseWindow(run);
+    }
+  }
 
-/** The runs of one bucket that are between evaluation and result. */
+  /** The runs of one bucket that are between evaluation and result. */
   private static final class BucketLoad {
     long byteCount;
     boolean progressed = true;
@@ -96,14 +108,14 @@ void finishRun(WriteRun run) { unansweredBytes -= run.getCost(); releaseWindow(r
   private long windowUsedBytes;
 
   private long windowBytes = WIDE_WINDOW_BYTES;
-private boolean hasLightFrame;
-private long lastLightFrameNanos;
+  private boolean hasLightFrame;
+  private long lastLightFrameNanos;
 
-/** The source whose turn continues with its next frame. It is not in {@link #sources}. */
-private @Nullable Source currentSource;
+  /** The source whose turn continues with its next frame. It is not in {@link #sources}. */
+  private @Nullable Source currentSource;
 
-private int turnBytes;
-private boolean stallCheckScheduled;
+  private int turnBytes;
+  private boolean stallCheckScheduled;
 
   /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
   WriteScheduler(EventLoop loop, LongSupplier backlogBytes) {
@@ -116,7 +128,8 @@ private boolean stallCheckScheduled;
     return new Source(evaluator);
   }
 
-  private void releaseWindow(WriteRun run) { BucketLoad load = requireNonNull(loads.get(run.groupId()));
+  private void releaseWindow(WriteRun run) {
+    BucketLoad load = requireNonNull(loads.get(run.groupId()));
     windowUsedBytes -= load.getShareBytes();
     load.byteCount -= run.getCost();
     load.progressed = true;
@@ -128,7 +141,8 @@ private boolean stallCheckScheduled;
   }
 
   private boolean canEvaluate() {
-    return (currentSource != null || !sources.isEmpty()) && windowUsedBytes < windowBytes
+    return (currentSource != null || !sources.isEmpty())
+        && windowUsedBytes < windowBytes
         && backlogBytes.getAsLong() <= MAX_BACKLOG_BYTES;
   }
 
@@ -138,17 +152,21 @@ private boolean stallCheckScheduled;
       return false;
     }
     Source source = currentSource != null ? currentSource : sources.remove();
-Frame frame = source.frames.removeFirst();
-source.queueingNanos = loop.getNanoTime() - frame.arrivalNanos();
-if (currentSource != null) { sources.charge(source, frame.cost()); }
-turnBytes += frame.cost();
-Frame next = source.frames.peekFirst();
-currentSource = next != null && turnBytes + next.cost() <= TURN_BYTES ? source : null;
-if (currentSource == null) {
-turnBytes = 0;
-if (next != null) { sources.add(source, next.cost()); }
-}
-for (WriteRun run : frame.runs()) {
+    Frame frame = source.frames.removeFirst();
+    source.queueingNanos = loop.getNanoTime() - frame.arrivalNanos();
+    if (currentSource != null) {
+      sources.charge(source, frame.cost());
+    }
+    turnBytes += frame.cost();
+    Frame next = source.frames.peekFirst();
+    currentSource = next != null && turnBytes + next.cost() <= TURN_BYTES ? source : null;
+    if (currentSource == null) {
+      turnBytes = 0;
+      if (next != null) {
+        sources.add(source, next.cost());
+      }
+    }
+    for (WriteRun run : frame.runs()) {
       BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
       windowUsedBytes -= load.getShareBytes();
       load.progressed |= load.byteCount == 0;
@@ -168,9 +186,13 @@ for (WriteRun run : frame.runs()) {
 
   private void checkStalls() {
     stallCheckScheduled = false;
-if (hasLightFrame) { hasLightFrame = false; lastLightFrameNanos = loop.getNanoTime(); }
-else if (loop.getNanoTime() - lastLightFrameNanos > NARROW_DURATION_NANOS) { windowBytes = WIDE_WINDOW_BYTES; }
-loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
+    if (hasLightFrame) {
+      hasLightFrame = false;
+      lastLightFrameNanos = loop.getNanoTime();
+    } else if (loop.getNanoTime() - lastLightFrameNanos > NARROW_DURATION_NANOS) {
+      windowBytes = WIDE_WINDOW_BYTES;
+    }
+    loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
     for (BucketLoad load : loads.values()) {
       if (!load.progressed) {
         windowUsedBytes -= load.getShareBytes();

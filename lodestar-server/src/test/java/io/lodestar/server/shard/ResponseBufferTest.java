@@ -54,15 +54,15 @@ class ResponseBufferTest {
   }
 
   @Test
-void holdsResultsOfWritesThatWaitedForTheirTurn() {
-ResponseBuffer buffer = createBuffer(Duration.ofNanos(200_000));
-buffer.getResultFrame(Duration.ofMillis(80).toNanos()).writeByte(0);
-addResults(buffer, 12);
+  void holdsResultsOfWritesThatWaitedForTheirTurn() {
+    ResponseBuffer buffer = createBuffer(Duration.ofNanos(200_000));
+    buffer.getResultFrame(Duration.ofMillis(80).toNanos()).writeByte(0);
+    addResults(buffer, 12);
 
-assertThat(frames).startsWith(new SentFrame(10, 11), new SentFrame(10, 1));
-}
+    assertThat(frames).startsWith(new SentFrame(10, 11), new SentFrame(10, 1));
+  }
 
-/** Adds one result of one byte per millisecond. */
+  /** Adds one result of one byte per millisecond. */
   private void addResults(ResponseBuffer buffer, int count) {
     for (int i = 0; i < count; i++) {
       buffer.getResultFrame(0).writeByte(0);

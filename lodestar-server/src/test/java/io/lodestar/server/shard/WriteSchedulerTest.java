@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class WriteSchedulerTest {
   private static final int FRAME_COST = 64 << 10;
-  private static final int WINDOW_FRAME_COUNT = (int) (WriteScheduler.WIDE_WINDOW_BYTES / FRAME_COST);
+  private static final int WINDOW_FRAME_COUNT =
+      (int) (WriteScheduler.WIDE_WINDOW_BYTES / FRAME_COST);
 
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final WriteScheduler scheduler = new WriteScheduler(loop, () -> 0);
@@ -32,29 +33,38 @@ class WriteSchedulerTest {
 
   @Test
   void lightConnectionOvertakesTheQueueAndNarrowsTheWindow() {
-List<WriteScheduler.Source> sources = new ArrayList<>();
-for (int groupId = 0; groupId < 600; groupId++) { sources.add(openSource()); addFrame(sources.getLast(), groupId, FRAME_COST); }
-loop.runFor(Duration.ofMillis(1));
-WriteRun light = addFrame(openSource(), 1000, 500);
-loop.runFor(Duration.ofMillis(1));
-assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
+    List<WriteScheduler.Source> sources = new ArrayList<>();
+    for (int groupId = 0; groupId < 600; groupId++) {
+      sources.add(openSource());
+      addFrame(sources.getLast(), groupId, FRAME_COST);
+    }
+    loop.runFor(Duration.ofMillis(1));
+    WriteRun light = addFrame(openSource(), 1000, 500);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
 
-for (int index = 0; index < WINDOW_FRAME_COUNT; index++) { sources.get(index).finishRun(evaluated.get(index)); }
-evaluated.clear();
-loop.runFor(Duration.ofMillis(1));
-assertThat(evaluated).startsWith(light).hasSize(1 + (int) (WriteScheduler.NARROW_WINDOW_BYTES / FRAME_COST));
-}
+    for (int index = 0; index < WINDOW_FRAME_COUNT; index++) {
+      sources.get(index).finishRun(evaluated.get(index));
+    }
+    evaluated.clear();
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated)
+        .startsWith(light)
+        .hasSize(1 + (int) (WriteScheduler.NARROW_WINDOW_BYTES / FRAME_COST));
+  }
 
-@Test
-void connectionsTakeTurnsOfSeveralFrames() {
-for (int groupId = 1; groupId <= 2; groupId++) {
-WriteScheduler.Source source = openSource();
-for (int frame = 0; frame < 4; frame++) { addFrame(source, groupId, 40 << 10); }
-}
+  @Test
+  void connectionsTakeTurnsOfSeveralFrames() {
+    for (int groupId = 1; groupId <= 2; groupId++) {
+      WriteScheduler.Source source = openSource();
+      for (int frame = 0; frame < 4; frame++) {
+        addFrame(source, groupId, 40 << 10);
+      }
+    }
 
-loop.runFor(Duration.ofMillis(1));
-assertThat(evaluated).map(WriteRun::groupId).containsExactly(1L, 1L, 2L, 2L, 1L, 1L, 2L, 2L);
-}
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).map(WriteRun::groupId).containsExactly(1L, 1L, 2L, 2L, 1L, 1L, 2L, 2L);
+  }
 
   @Test
   void oneStalledBucketDelaysNoOther() {
