@@ -13,7 +13,7 @@ those buckets belong to different loops.
 2. One connection per shard. The handshake names the shard, and the socket moves to its loop. Nothing is
    shared, and a stalled shard looks like a stalled node. Packets and connections grow with the shard count.
 
-Only option 2 was built, so this choice rests on reasoning and not on a comparison. The lookup limit of 3 ms
+Only option 2 was built at first; [a later comparison](connection-per-node.md) confirmed it on loopback. The lookup limit of 3 ms
 at p99 left little room for wake-ups on cores that also run merges and compression, and one thread per
 connection keeps the simulator simple. To bound its cost, the default shard count is a quarter of the cores (half at first; see [the packet rate](packet-rate.md)) and at
 most 8, and a bucket has the same shard index on all nodes of one size, so shard i talks only to shard i.

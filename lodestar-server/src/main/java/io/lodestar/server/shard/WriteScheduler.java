@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the write frames that a shard has received are evaluated: in slices, so that lookups
+ * Decides when the write frames that a shard has received reach their buckets: in slices, so that lookups
  * overtake them; in fair order among connections; and only while few bytes are between evaluation
  * and result. Replication is first in, first out, so a queue there would delay every client alike.
  * See journal/admission.md.
