@@ -35,7 +35,7 @@ final class HistoryLeader {
     context = new LeaderContext(service, controller, state);
     dispatcher = new TaskDispatcher(context);
     handover = new ControllerHandover(context);
-    purger = new TablePurger(context, dispatcher);
+    purger = new TablePurger(context, dispatcher, uuid -> getPins().isPinned(uuid));
     dropRetention = new DropRetention(context, purger);
     restorer =
         new TableRestorer(

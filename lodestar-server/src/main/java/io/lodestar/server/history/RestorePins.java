@@ -84,6 +84,17 @@ final class RestorePins {
     }
   }
 
+  /** Also covers the time until a pin that a forced recovery has lost is taken again. */
+  boolean isPinned(UUID sourceUuid) {
+    return state.isPinned(sourceUuid)
+        || context.getController().getMetadata().tables().values().stream()
+            .map(TableMetadata::info)
+            .filter(
+                table ->
+                    sourceUuid.toString().equals(table.options().get(TableInfo.RESTORED_OPTION)))
+            .anyMatch(table -> mayBorrowFiles(table.uuid()));
+  }
+
   CompletableFuture<HistoryRpcs.RestoreList> listRestores() {
     return context
         .getController()

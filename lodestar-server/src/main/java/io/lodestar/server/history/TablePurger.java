@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Frees the blob space of purged tables: at once, and again after a plan lifetime, for the uploads
@@ -18,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 final class TablePurger {
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
+  private final Predicate<UUID> pinTester;
   private final Backoff backoff;
   private final Map<UUID, Long> purgedAtNanos = new HashMap<>();
   private final Set<UUID> unregisteredTables = new HashSet<>();
   private final Set<UUID> purgingTables = new HashSet<>();
 
-  TablePurger(LeaderContext context, TaskDispatcher dispatcher) {
+  TablePurger(LeaderContext context, TaskDispatcher dispatcher, Predicate<UUID> pinTester) {
+    this.pinTester = pinTester;
     this.context = context;
     this.dispatcher = dispatcher;
     backoff =
@@ -48,7 +51,7 @@ final class TablePurger {
         .forEach(
             (uuid, name) -> {
               Long purgedAt = purgedAtNanos.get(uuid);
-              boolean isPinned = context.getState().getRestores().isPinned(uuid);
+              boolean isPinned = pinTester.test(uuid);
               boolean isDue =
                   isPinned
                       ? !hasDeleted(uuid)
