@@ -1,5 +1,6 @@
 package io.lodestar.bench.report;
 
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The result of a run as one JSON object. {@code docs/benchmark.md} describes its fields. */
 public final class Report {
   private static final int FORMAT_VERSION = 2;
+  private static final int STALL_PROFILE_STEP_COUNT = 50;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -254,8 +256,8 @@ public final class Report {
               .filter(second -> second > fault.undoSecond())
               .min()
               .orElse(Double.MAX_VALUE);
-      faults
-          .addObject()
+      ObjectNode object = faults.addObject();
+      object
           .put("action", fault.fault().action().name().toLowerCase(Locale.ROOT))
           .put("node", fault.node())
           .put("start_second", round(fault.startSecond()))
@@ -269,6 +271,11 @@ public final class Report {
               findMaxLatencyMillis(
                   run.maxDeliveryMicros(), fault.startSecond(), fault.undoSecond()))
           .put("undo_stall_ms", findStallMillis(fault.undoSecond(), nextStartSecond));
+      ArrayNode profile = object.putArray("request_stall_profile_ms");
+      Arrays.stream(run.maxRequestMicros())
+          .skip(Math.max(0, toStep(fault.startSecond()) - 1))
+          .limit(STALL_PROFILE_STEP_COUNT)
+          .forEach(micros -> profile.add(micros / 1000));
     }
   }
 
