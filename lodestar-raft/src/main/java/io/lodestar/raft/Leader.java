@@ -154,8 +154,16 @@ final class Leader {
     advanceCommitIndex();
   }
 
+  /**
+   * A closed connection gets time to reopen. Voters that have been silent for an election timeout
+   * are electing a successor already, and clients wait here until this leader steps down.
+   */
   boolean hasLostQuorum() {
-    return ticksWithoutQuorum > state.options.electionTicks() / 2;
+    return ticksWithoutQuorum > state.options.electionTicks() / 2
+        || (ticksWithoutQuorum > 0
+            && replicator.getQuorumValue(
+                    1, follower -> state.context.isSilent(follower.nodeId) ? 0 : 1)
+                == 0);
   }
 
   boolean startHandover(int nodeId) {
@@ -190,6 +198,7 @@ final class Leader {
     return follower != null
         && follower.voter
         && follower.ready
+        && !state.isCatchingUp(follower)
         && state.context.isReachable(nodeId);
   }
 

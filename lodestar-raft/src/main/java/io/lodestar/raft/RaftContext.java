@@ -27,6 +27,9 @@ public interface RaftContext {
   /** Returns false if {@code nodeId} has stopped answering heartbeats. */
   boolean isReachable(int nodeId);
 
+  /** Returns true if the node has answered nothing for an election timeout. */
+  boolean isSilent(int nodeId);
+
   /** Returns true if the current heartbeats of {@code nodeId} say that it leads in {@code term}. */
   boolean isLeaderAlive(int nodeId, long term);
 

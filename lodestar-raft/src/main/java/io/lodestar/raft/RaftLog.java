@@ -35,9 +35,15 @@ public interface RaftLog {
    * Reads about {@code maxBytes} of entries, and later runs the callback with at least one, or with
    * none if {@code fromIndex} is no longer in the log. The read may wait for memory, and yields
    * none if {@code isNeeded} is false by then.
+   *
+   * @param isUrgent whether commits wait for these entries; other reads are paced
    */
   void loadEntries(
-      long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback);
+      long fromIndex,
+      int maxBytes,
+      boolean isUrgent,
+      BooleanSupplier isNeeded,
+      Consumer<List<Entry>> callback);
 
   /** Appends an entry. An {@code index} at or below the last index replaces that suffix. */
   void append(long index, Entry entry);

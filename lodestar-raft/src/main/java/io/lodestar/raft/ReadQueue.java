@@ -96,12 +96,19 @@ final class ReadQueue {
     int count = 0;
     for (Progress other : followers) {
       if (other.voter
-          && !other.probing
-          && Integer.compareUnsigned(other.nodeId - state.selfId, follower.nodeId - state.selfId)
-              < 0) {
+          && isResponsive(other)
+          && (!isResponsive(follower)
+              || Integer.compareUnsigned(
+                      other.nodeId - state.selfId, follower.nodeId - state.selfId)
+                  < 0)) {
         count++;
       }
     }
     return count;
+  }
+
+  /** A follower that receives or replays a backlog has a busy loop, and answers late. */
+  private boolean isResponsive(Progress follower) {
+    return !follower.probing && follower.ready && !state.isCatchingUp(follower);
   }
 }

@@ -93,6 +93,14 @@ final class ReplicaState {
   }
 
   /**
+   * Returns true if {@code follower} lacks many committed entries. It cannot tell that itself,
+   * because it learns the commit index only as far as its log reaches.
+   */
+  boolean isCatchingUp(Progress follower) {
+    return commitIndex - follower.matchIndex > MAX_READY_LAG;
+  }
+
+  /**
    * Returns true while the mark is set in memory or on disk. A crash brings the stored one back, so
    * another replica's data loss would until then count as the second one.
    */

@@ -196,6 +196,7 @@ final class Replicator {
     state.log.loadEntries(
         fromIndex,
         state.options.maxAppendBytes(),
+        isNeededForQuorum(follower),
         () -> !closed && state.context.canSendEntries(follower.nodeId),
         entries -> {
           follower.loading = false;
@@ -209,6 +210,20 @@ final class Replicator {
             sendAppend(follower, entries);
           }
         });
+  }
+
+  private boolean isNeededForQuorum(Progress follower) {
+    return follower.voter
+        && getQuorumValue(
+                1,
+                other ->
+                    !other.equals(follower)
+                            && !other.probing
+                            && !other.loading
+                            && other.matchIndex >= state.commitIndex
+                        ? 1
+                        : 0)
+            == 0;
   }
 
   private void sendAppend(Progress follower, List<Entry> entries) {

@@ -106,7 +106,11 @@ final class MemoryLog implements RaftLog {
 
   @Override
   public void loadEntries(
-      long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+      long fromIndex,
+      int maxBytes,
+      boolean isUrgent,
+      BooleanSupplier isNeeded,
+      Consumer<List<Entry>> callback) {
     pendingLoads.add(
         () ->
             callback.accept(

@@ -170,6 +170,11 @@ final class ModelNode implements RaftContext {
   }
 
   @Override
+  public boolean isSilent(int nodeId) {
+    return false;
+  }
+
+  @Override
   public boolean isLeaderAlive(int nodeId, long term) {
     return cluster.getAnnouncedTerm(nodeId, id) == term;
   }

@@ -430,6 +430,32 @@ class RaftScenarioTest {
   }
 
   @Test
+  void followerThatIsCatchingUpGetsNoLeadership() {
+    cluster.isolate(third.id);
+    for (int entry = 0; entry < 1000; entry++) {
+      cluster.propose(first);
+    }
+    cluster.runTicks(100);
+    long commitIndex = first.raft.getCommitIndex();
+    assertThat(commitIndex).isGreaterThan(1000);
+    cluster.heal();
+
+    while (third.raft.getAppliedIndex() < commitIndex / 2) {
+      cluster.nodes.forEach(cluster::exchangeHeartbeats);
+      cluster.nodes.forEach(ModelNode::tick);
+      cluster.nodes.forEach(ModelNode::flush);
+      cluster.nodes.forEach(ModelNode::advanceSync);
+      for (int packet = 0; packet < 20; packet++) {
+        cluster.deliverRandomPacket();
+      }
+    }
+
+    assertThat(first.raft.canTransferLeadership(third.id)).isFalse();
+    cluster.runTicks(100);
+    assertThat(first.raft.canTransferLeadership(third.id)).isTrue();
+  }
+
+  @Test
   void followerOutOfSpaceAppendsNothingButLearnsOfCommits() {
     long storedIndex = cluster.propose(first);
     first.flush();

@@ -1,6 +1,5 @@
 package io.lodestar.bench.report;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -14,6 +13,7 @@ import io.lodestar.bench.report.RunRecord.ServerUsage;
 import io.lodestar.bench.report.RunRecord.TimelinePoint;
 import io.lodestar.bench.report.RunRecord.Window;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;

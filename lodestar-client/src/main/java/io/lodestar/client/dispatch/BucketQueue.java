@@ -40,6 +40,13 @@ abstract class BucketQueue {
   private boolean enqueuedOnLink;
   private EventLoop.@Nullable Timer retryTimer;
   private int failureCount;
+
+  /**
+   * One bit per node id, modulo 64, that has been named as the leader since the last success. Each
+   * is tried without backoff once, so that replicas with outdated hints cause no busy loop.
+   */
+  private long followedHints;
+
   private String lastError = "no response";
 
   BucketQueue(Dispatcher dispatcher, TableContext table, int bucket) {
@@ -117,6 +124,7 @@ abstract class BucketQueue {
 
   final void recordSuccess() {
     failureCount = 0;
+    followedHints = 0;
     lastError = "no response";
   }
 
@@ -128,7 +136,15 @@ abstract class BucketQueue {
   /** Handles a refusal after which a retry can succeed. */
   final void handleRefusal(ShardLink source, Refusal refusal, long detail, String message) {
     if (refusal == Refusal.NOT_LEADER || refusal == Refusal.LEADERSHIP_LOST) {
-      table.reportNotLeader(bucket, source.getNodeId(), (int) detail);
+      // A replica that names itself has won the election, and serves after its first entry.
+      if (detail != source.getNodeId()) {
+        table.reportNotLeader(bucket, source.getNodeId(), (int) detail);
+        if (detail != NodeInfo.NO_NODE && (followedHints & 1L << detail) == 0) {
+          followedHints |= 1L << detail;
+          backOff(source + ": " + (message.isEmpty() ? refusal : message), MIN_BACKOFF_NANOS);
+          return;
+        }
+      }
     } else if (refusal == Refusal.UNKNOWN_BUCKET) {
       table.reportNotLeader(bucket, source.getNodeId(), NodeInfo.NO_NODE);
       table.requestRoutingRefresh();

@@ -28,6 +28,9 @@ final class ShardAgent {
   /** Bounds the requests that transfers delay at one moment. */
   private static final int MAX_TRANSFERS_PER_ROUND = 32;
 
+  /** Under load a round transfers one in this many of the shard's buckets, rounded up. */
+  private static final int BUCKETS_PER_LOADED_TRANSFER = 64;
+
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A lighter load is too little to compile the new leader's code, or to overload it. */
@@ -115,7 +118,14 @@ final class ShardAgent {
     long nowNanos = shard.getLoop().getNanoTime();
     long delayNanos = node.config().get(Settings.LEADER_RETURN_DELAY).toNanos();
     Map<Long, Substitution> current = new HashMap<>();
-    long rampNanos = measureRampNanos();
+    boolean isLoaded = countNewRequests() >= MIN_RAMPED_REQUESTS_PER_ROUND;
+    long rampNanos = isLoaded ? node.config().get(Settings.LEADER_RETURN_RAMP).toNanos() : 0;
+    int maxTransferCount =
+        isLoaded
+            ? Math.min(
+                MAX_TRANSFERS_PER_ROUND,
+                Math.ceilDiv(shard.getBuckets().size(), BUCKETS_PER_LOADED_TRANSFER))
+            : MAX_TRANSFERS_PER_ROUND;
     int transferCount = 0;
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
@@ -132,7 +142,7 @@ final class ShardAgent {
               >= (substitution.wasUnready()
                   ? LeadershipRamp.computeDelayNanos(replica.getGroupId(), rampNanos)
                   : 0)
-          && transferCount < MAX_TRANSFERS_PER_ROUND
+          && transferCount < maxTransferCount
           && replica.transferLeadership(placement.replicas().getFirst())) {
         transferCount++;
         substitution = new Substitution(replica.getTerm(), nowNanos + delayNanos, false);
@@ -143,12 +153,10 @@ final class ShardAgent {
     shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
   }
 
-  /** Returns the duration of the ramp, or 0 if the shard had few requests in the last round. */
-  private long measureRampNanos() {
+  /** Returns the shard's requests since the previous call. */
+  private long countNewRequests() {
     long previousCount = lastRequestCount;
     lastRequestCount = shard.getBuckets().stream().mapToLong(Bucket::countRequests).sum();
-    return lastRequestCount - previousCount < MIN_RAMPED_REQUESTS_PER_ROUND
-        ? 0
-        : node.config().get(Settings.LEADER_RETURN_RAMP).toNanos();
+    return lastRequestCount - previousCount;
   }
 }

@@ -66,7 +66,9 @@ final class HostedReplica implements Replica {
       RaftReplicaHost host, GroupLog log, Placement placement, ReplicationOptions options) {
     this.host = host;
     this.log = log;
-    raftLog = new WalRaftLog(log, host.getMemory().sendReads(), this::wake);
+    raftLog =
+        new WalRaftLog(
+            log, host.getMemory().sendReads(), host.getBacklogReads()::submitRead, this::wake);
     context = new ReplicaContext(host, this, log.getGroupId());
     raft =
         new RaftReplica(
@@ -210,6 +212,7 @@ final class HostedReplica implements Replica {
     // committed.
     lastProposedIndex = isServingTermCurrent() ? raft.propose(payload) : lastProposedIndex + 1;
     addBacklog(payload.length);
+    host.getBacklogReads().recordProposal(payload.length);
     host.getRounds().onProposed(this);
     return lastProposedIndex;
   }

@@ -59,6 +59,10 @@ final class OutboundLink implements ConnectionListener {
 
   private boolean confirmationNeeded;
   private int ticksSinceAnswer;
+
+  /** Unlike {@link #ticksSinceAnswer}, it continues across connections. */
+  private int silentTicks;
+
   private int ticksSinceHeartbeat;
   private int ticksSinceUse;
 
@@ -72,6 +76,10 @@ final class OutboundLink implements ConnectionListener {
   boolean isReachable() {
     ticksSinceUse = 0;
     return reachable;
+  }
+
+  boolean isSilent() {
+    return silentTicks > options.electionTicks();
   }
 
   boolean isWritable() {
@@ -163,6 +171,7 @@ final class OutboundLink implements ConnectionListener {
   void tick() {
     ticksSinceUse++;
     ticksSinceAnswer++;
+    silentTicks++;
     if (connections == null) {
       if (ticksSinceAnswer >= options.retryTicks()) {
         connectIfDisconnected();
@@ -206,6 +215,7 @@ final class OutboundLink implements ConnectionListener {
       peers.getRoundTrip().addSample(peers.getNanoTime() - answered.startNanos());
     }
     ticksSinceAnswer = 0;
+    silentTicks = 0;
     if (!reachable) {
       reachable = true;
       logger.info("Node {} endpoint {} is reachable", node.id(), endpoint);

@@ -60,6 +60,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ApplyQueue leaderApplyQueue;
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
+  private final BacklogReads backlogReads;
   private final RoundRunner rounds;
   private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
@@ -101,6 +102,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     followerApplyQueue = new ApplyQueue(loop, Kind.FOLLOWER_APPLY);
     applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
+    backlogReads = new BacklogReads(loop);
     rounds =
         new RoundRunner(
             loop,
@@ -219,6 +221,10 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   int getNodeId() {
     return nodeId;
+  }
+
+  BacklogReads getBacklogReads() {
+    return backlogReads;
   }
 
   Peers getPeers() {

@@ -80,6 +80,12 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public boolean isSilent(int nodeId) {
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    return link != null && link.isSilent();
+  }
+
+  @Override
   public boolean isLeaderAlive(int nodeId, long term) {
     return peers.isLeaderAlive(nodeId, groupId, term);
   }

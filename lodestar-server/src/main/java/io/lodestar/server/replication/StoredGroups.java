@@ -82,7 +82,8 @@ final class StoredGroups {
       return;
     }
     if (StoredState.decodeTombstone(log.getHardState()) == null) {
-      var raftLog = new WalRaftLog(log, new MemoryGate(MemoryAccount.withFixedLimit(0)), () -> {});
+      var raftLog =
+          new WalRaftLog(log, new MemoryGate(MemoryAccount.withFixedLimit(0)), _ -> {}, () -> {});
       List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
       configurations.addFirst(raftLog.getStart().configuration());
       Configuration latest = configurations.removeLast();

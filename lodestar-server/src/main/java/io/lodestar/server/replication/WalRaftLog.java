@@ -17,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class WalRaftLog implements RaftLog {
   private final GroupLog log;
   private final MemoryGate reads;
+  private final Consumer<BacklogReads.Read> backlogReads;
   private final Runnable onEntriesLoaded;
 
-  WalRaftLog(GroupLog log, MemoryGate reads, Runnable onEntriesLoaded) {
+  WalRaftLog(
+      GroupLog log,
+      MemoryGate reads,
+      Consumer<BacklogReads.Read> backlogReads,
+      Runnable onEntriesLoaded) {
     this.reads = reads;
     this.log = log;
+    this.backlogReads = backlogReads;
     this.onEntriesLoaded = onEntriesLoaded;
   }
 
@@ -71,6 +77,28 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void loadEntries(
+      long fromIndex,
+      int maxBytes,
+      boolean isUrgent,
+      BooleanSupplier isNeeded,
+      Consumer<List<Entry>> callback) {
+    if (isUrgent) {
+      readEntries(fromIndex, maxBytes, isNeeded, callback);
+      return;
+    }
+    backlogReads.accept(
+        onDone ->
+            readEntries(
+                fromIndex,
+                maxBytes,
+                isNeeded,
+                entries -> {
+                  onDone.accept(entries.stream().mapToInt(entry -> entry.payload().length).sum());
+                  callback.accept(entries);
+                }));
+  }
+
+  private void readEntries(
       long fromIndex, int maxBytes, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
     long lastIndex = log.getLastIndex();
     long byteCount = log.countReadBytes(fromIndex, lastIndex, maxBytes);

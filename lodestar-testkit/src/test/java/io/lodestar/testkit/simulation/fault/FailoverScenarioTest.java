@@ -137,6 +137,17 @@ class FailoverScenarioTest {
     }
   }
 
+  @Test
+  void leaderThatOnlyClientsReachStallsWritesForAboutOneElectionTimeout() {
+    for (int seed = 0; seed < 5; seed++) {
+      var scenario = new Scenario(seed);
+      scenario.cluster.partitionFromNodes(scenario.awaitLeader());
+
+      assertThat(scenario.measureWrite()).isLessThan(Duration.ofMillis(1250));
+      scenario.verify();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void silentLeaderDoesNotDelayOtherBuckets(boolean isPaused) {
