@@ -1,6 +1,7 @@
 package io.lodestar.server.node;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
@@ -41,6 +42,9 @@ final class HeartbeatSender {
 
   private static final int FAST_HEARTBEAT_COUNT = 2 * SPEEDUP;
 
+  /** Failed heartbeats contact all of the controller's replicas at most this often. */
+  private static final long REPLICA_EXCHANGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final NodeContext node;
   private final MetadataCache cache;
   private final LocalMetadataSync localSync;
@@ -49,6 +53,7 @@ final class HeartbeatSender {
   private final Runnable onReady;
   private Map<Long, LeaderReport> reportedLeaders = Map.of();
   private long acceptedReportId;
+  private long nextReplicaExchangeNanos;
   private int previousLeaderlessCount;
   private int remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
   private boolean controllerReachable = true;
@@ -68,6 +73,7 @@ final class HeartbeatSender {
     this.reporter = reporter;
     this.onReady = onReady;
     relay = new DeltaRelay(node);
+    nextReplicaExchangeNanos = node.controlLoop().getNanoTime();
   }
 
   /** Returns false from a failed heartbeat until the next successful one. */
@@ -215,19 +221,40 @@ final class HeartbeatSender {
     if (!stopped) {
       localSync.updateCache();
     }
-    pullFromPeer();
+    exchangeWithRandomPeer();
+    exchangeWithControllerReplicas();
     node.controlLoop().schedule(RETRY_DELAY_NANOS, retry);
   }
 
   /** The controller may have moved to nodes that this node's metadata does not name. */
-  private void pullFromPeer() {
+  private void exchangeWithRandomPeer() {
     ClusterMetadata metadata = cache.getMetadata();
     List<Address> addresses =
         Stream.concat(
                 node.config().get(Settings.SEEDS).stream(),
                 metadata.getMembers().stream().map(member -> member.info().address()))
             .toList();
-    Address peer = addresses.get(node.controlLoop().getRandom().nextInt(addresses.size()));
+    exchangeMetadata(addresses.get(node.controlLoop().getRandom().nextInt(addresses.size())));
+  }
+
+  /** Random choices may miss a sole survivor until the other replicas have been declared lost. */
+  private void exchangeWithControllerReplicas() {
+    long nowNanos = node.controlLoop().getNanoTime();
+    if (nowNanos - nextReplicaExchangeNanos < 0) {
+      return;
+    }
+    nextReplicaExchangeNanos = nowNanos + REPLICA_EXCHANGE_INTERVAL_NANOS;
+    ClusterMetadata metadata = cache.getMetadata();
+    for (int nodeId : metadata.controller().replicas()) {
+      NodeInfo replica = metadata.findNode(nodeId);
+      if (replica != null && nodeId != node.self().id()) {
+        exchangeMetadata(replica.address());
+      }
+    }
+  }
+
+  private void exchangeMetadata(Address peer) {
+    ClusterMetadata metadata = cache.getMetadata();
     NodeRpcs.describeNode(node.rpcClient(), peer, metadata.version())
         .thenAccept(
             description -> {
