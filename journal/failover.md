@@ -84,3 +84,53 @@ restarted on the same mount without manual edits. No request failed and no promi
 its buckets as soon as it was ready. With a delay of 2 s and 5 million keys, five of six graceful
 restarts stalled requests for 1.1 to 1.8 s. The delay now counts from when the node is ready. With
 5 s and 10 million keys, on another machine, the worst of 20 was 0.36 s.
+
+## Where a kill's stall goes
+
+The reference workload at 200,000 writes/s, heaps of 16 GiB, one run on a host that stole 4 to 16% of the CPU time. From the nodes' logs:
+
+| Step | Time after SIGKILL |
+|---|---|
+| The peers and clients see their connections reset | 175 ms |
+| 66 of the 67 buckets have a leader that serves | 210 to 240 ms |
+| The last one has | 280 ms |
+
+The first guess was the election. But Linux frees a dying process's memory before it closes its sockets. An idle JVM with one connection:
+
+| Heap | From SIGKILL to the peer's end of stream |
+|---|---|
+| 2 GiB in huge pages | 30 ms |
+| 16 GiB in huge pages | 133, 136 ms |
+| 4 GiB in small pages | 780 ms |
+
+| Option | Result |
+|---|---|
+| Suspect a busy link after 100 ms of silence | Not built. A dying process looks like a paused one, and this host pauses processes for that long. |
+| A second process that shares the address space, so that the memory outlives the sockets | Not built. Tools and the OOM killer would see two servers. |
+| Request votes before the candidate's own is durable | Not built. It saves one fsync, and a candidate that restarts could use those votes with another log. |
+| **Follow a hint without backoff** | Chosen. A replica that had won but did not serve yet named itself, and the client left it for the next replica, which sent it back. Each step waited up to 40 ms. The client now stays, and follows each new hint within 2 ms. |
+
+With a large heap or without huge pages, a kill therefore costs up to the timeout for silence.
+
+## A leader that only clients reach
+
+The worst stall after silence came from partitions, not pauses. The leader's links failed after 1 s, and it then waited another 0.5 s for them to reopen,
+holding its clients' requests while its successor already served. That wait is meant for a reset connection, and no longer applies to voters that were silent.
+One write in the simulator, 30 seeds, simulated time; the first two rows show the hints' gain alone:
+
+| Fault | Before: median, worst | After |
+|---|---|---|
+| Kill | 7, 27 ms | 5, 11 ms |
+| Pause | 1,001, 1,083 ms | 1,001, 1,055 ms |
+| Partition from the other nodes | 1,489, 1,552 ms | 989, 1,056 ms |
+
+## A node's return
+
+| Problem | Change |
+|---|---|
+| A follower learns the commit index only as far as its log reaches, so one that was minutes behind reported itself ready. After `balance.leader-delay` its leader could start a handover, and defer proposals for up to 1 s. | The leader compares the follower's acknowledged index with its own commit index. `followerThatIsCatchingUpGetsNoLeadership` fails without this. |
+| Such a follower was asked first to confirm lookups, although its loop is the busiest. | It is asked only as a spare. |
+| Every group of a shard read and sent 256 KiB of backlog at once, as fast as the link allowed. | One read at a time per shard, at 32 MiB/s plus twice the rate of proposals. Reads for which a commit waits are not paced. |
+| Up to 32 buckets per shard changed leaders in one moment. At 60,000 writes/s on a shared machine, that window had a write p99 of 276 ms. | Under load, one in 64 of a shard's buckets moves per half second. |
+
+The last three were not measured apart.
