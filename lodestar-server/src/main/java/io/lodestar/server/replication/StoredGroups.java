@@ -64,7 +64,9 @@ final class StoredGroups {
     GroupLog log = wal.getGroup(groupId);
     return log == null
         ? new byte[0]
-        : StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot()).snapshot().payload();
+        : StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot())
+            .snapshot()
+            .payload();
   }
 
   void delete(long groupId) {

@@ -14,10 +14,10 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the write frames that a shard has received reach their buckets: in slices, so that lookups
- * overtake them; in fair order among connections; and only while few bytes are between evaluation
- * and result. Replication is first in, first out, so a queue there would delay every client alike.
- * See journal/admission.md.
+ * Decides when the write frames that a shard has received reach their buckets: in slices, so that
+ * lookups overtake them; in fair order among connections; and only while few bytes are between
+ * evaluation and result. Replication is first in, first out, so a queue there would delay every
+ * client alike. See journal/admission.md.
  */
 final class WriteScheduler {
   /** Enough for a shard's highest rate on a slow disk or network. */

@@ -65,7 +65,8 @@ class AdmissionScenarioTest {
     while (frame[0] == FrameType.WRITE && input.hasRemaining()) {
       WriteRun run = WriteRun.read(input);
       for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
-        boolean isFirst = transmissions.add(new Transmission(targetHost, run.sessionId(), sequence));
+        boolean isFirst =
+            transmissions.add(new Transmission(targetHost, run.sessionId(), sequence));
         repeatedCount += isFirst ? 0 : 1;
       }
     }
