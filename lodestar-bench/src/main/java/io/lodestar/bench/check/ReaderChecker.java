@@ -68,14 +68,21 @@ public final class ReaderChecker {
   public void checkBatch(DigestBatch batch) {
     long[] windowSums = digests.getFirst().windowSums();
     int index = 0;
-    for (DigestBatch.Run run : batch.getRuns()) {
-      int bucket = run.bucket();
-      checkContiguous(bucket, run.startOffset());
-      long endOffset = run.startOffset() + run.changeCount();
-      for (long offset = run.startOffset(); offset < endOffset; offset++) {
-        windowSums[bucket] += Digests.bindToOffset(batch.getDigest(index++), offset);
-        if ((offset & windowMask) == windowMask) {
-          completeWindow(bucket, offset);
+    for (int run = 0; run < batch.getRunCount(); run++) {
+      int bucket = batch.getRunBucket(run);
+      long offset = batch.getRunStartOffset(run);
+      checkContiguous(bucket, offset);
+      long endOffset = offset + batch.getRunLength(run);
+      while (offset < endOffset) {
+        long sum = 0;
+        for (long limit = Math.min(endOffset, (offset | windowMask) + 1);
+            offset < limit;
+            offset++) {
+          sum += Digests.bindToOffset(batch.getDigest(index++), offset);
+        }
+        windowSums[bucket] += sum;
+        if ((offset & windowMask) == 0) {
+          completeWindow(bucket, offset - 1);
         }
       }
       positions.setRelease(bucket, endOffset);

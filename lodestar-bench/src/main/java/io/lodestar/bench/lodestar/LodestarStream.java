@@ -88,14 +88,14 @@ final class LodestarStream implements ChangeStream {
       }
       int width = block.getSchema().getWidth(column);
       if (width == DataType.VARIABLE_WIDTH || width > Long.BYTES) {
-        hashBytes(column);
+        foldBytes();
       } else {
         readNumbers(width);
         if (column == batch.getWriteIdColumn()) {
           batch.setWriteIds(hashes);
         }
-        Digests.hashNumbers(column, hashes, values.getValueCount());
       }
+      Digests.hashNumbers(column, hashes, values.getValueCount());
       batch.addValues(hashes);
       for (int index = values.getChangeCount(); index < values.getValueCount(); index++) {
         int changeIndex = values.getChangeIndex(index);
@@ -104,14 +104,13 @@ final class LodestarStream implements ChangeStream {
     }
   }
 
-  private void hashBytes(int column) {
+  private void foldBytes() {
     byte[] array = values.getArray();
-    long nullHash = Digests.hashNull(column);
     for (int index = 0; index < values.getValueCount(); index++) {
       hashes[index] =
           values.isNull(index)
-              ? nullHash
-              : Digests.hashBytes(column, array, values.getOffset(index), values.getLength(index));
+              ? Digests.NULL_NUMBER
+              : Digests.foldBytes(array, values.getOffset(index), values.getLength(index));
     }
   }
 

@@ -1,18 +1,19 @@
 package io.lodestar.bench.store;
 
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Many changes, each reduced to its digest. An adapter with a columnar stream fills it one column
  * at a time, which costs much less than one {@link Change} at a time. Reusable.
+ *
+ * <p>A run holds changes of one bucket with consecutive offsets. The runs cover the batch in order.
  */
 public final class DigestBatch {
-  /** Changes of one bucket with consecutive offsets. The runs cover the batch in order. */
-  public record Run(int bucket, long startOffset, int changeCount) {}
-
   private final int writeIdColumn;
-  private final List<Run> runs = new ArrayList<>();
+  private final IntArrayList runBuckets = new IntArrayList();
+  private final IntArrayList runLengths = new IntArrayList();
+  private final LongArrayList runOffsets = new LongArrayList();
   private long[] digests = new long[0];
   private long[] writeIds = new long[0];
   private boolean[] deleted = new boolean[0];
@@ -23,12 +24,16 @@ public final class DigestBatch {
   }
 
   public void clear() {
-    runs.clear();
+    runBuckets.clear();
+    runLengths.clear();
+    runOffsets.clear();
     changeCount = 0;
   }
 
   public void addRun(int bucket, long startOffset, int count) {
-    runs.add(new Run(bucket, startOffset, count));
+    runBuckets.add(bucket);
+    runLengths.add(count);
+    runOffsets.add(startOffset);
     changeCount += count;
     if (changeCount > digests.length) {
       digests = new long[2 * changeCount];
@@ -64,8 +69,20 @@ public final class DigestBatch {
     System.arraycopy(values, 0, writeIds, 0, changeCount);
   }
 
-  public List<Run> getRuns() {
-    return runs;
+  public int getRunCount() {
+    return runBuckets.size();
+  }
+
+  public int getRunBucket(int run) {
+    return runBuckets.getInt(run);
+  }
+
+  public int getRunLength(int run) {
+    return runLengths.getInt(run);
+  }
+
+  public long getRunStartOffset(int run) {
+    return runOffsets.getLong(run);
   }
 
   public int getChangeCount() {

@@ -18,10 +18,6 @@ public final class Digests {
 
   private Digests() {}
 
-  public static long hashNull(int column) {
-    return hashLong(column, NULL_NUMBER);
-  }
-
   public static long hashLong(int column, long value) {
     return HashCommon.murmurHash3(value + (column + 1) * SALT);
   }
@@ -35,11 +31,17 @@ public final class Digests {
     }
   }
 
-  /**
-   * From 8 to 64 bytes, overlapping words cover the value. The library's branches on the length are
-   * mispredicted for such strings, which costs more than the hashing.
-   */
   public static long hashBytes(int column, byte[] array, int offset, int length) {
+    return hashLong(column, foldBytes(array, offset, length));
+  }
+
+  /**
+   * Returns the number that stands for a value in {@link #hashLong} and {@link #hashNumbers}.
+   *
+   * <p>From 8 to 64 bytes, overlapping words cover the value. The library's branches on the length
+   * are mispredicted for such strings, which costs more than the hashing.
+   */
+  public static long foldBytes(byte[] array, int offset, int length) {
     long hash;
     if (length >= 16 && length <= 64) {
       int last = offset + length - 16;
@@ -55,7 +57,7 @@ public final class Digests {
     } else {
       hash = BYTES_HASHER.hashBytesToLong(array, offset, length);
     }
-    return hashLong(column, hash + length);
+    return hash + length;
   }
 
   private static long mixWords(byte[] array, int firstOffset, int secondOffset, int seed) {
