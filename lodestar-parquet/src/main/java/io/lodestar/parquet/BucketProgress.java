@@ -23,6 +23,12 @@ final class BucketProgress {
   private long collectedStartOffset;
   private long collectedEndOffset;
 
+  /** Null unless the scan selects keys. */
+  private @Nullable KeyMatches matches;
+
+  /** The newest base in which the keys were probed. */
+  private long probedBaseEndOffset;
+
   BucketProgress(VersionRange range) {
     this.range = range;
     nextVersion = range.startVersion();
@@ -66,6 +72,33 @@ final class BucketProgress {
     }
   }
 
+  /** Begins to probe the keys, or continues under {@code history}. */
+  void openMatches(BucketHistory history) {
+    // An older base needs changes that the probe has not seen.
+    if (matches == null || history.baseEndOffset() < probedBaseEndOffset) {
+      matches = new KeyMatches(range.bucket(), nextVersion, /* maxGap= */ 0);
+    }
+    probedBaseEndOffset = history.baseEndOffset();
+  }
+
+  KeyMatches getMatches() {
+    return requireNonNull(matches);
+  }
+
+  OffsetRange getUnprobedVersions() {
+    return new OffsetRange(
+        range.bucket(),
+        Math.min(getMatches().getProbedEndOffset(), range.endVersion()),
+        range.endVersion());
+  }
+
+  /** Returns false if the probe proves that no row of {@code [startOffset, endOffset)} matters. */
+  boolean isRelevant(long startOffset, long endOffset) {
+    return matches == null
+        || (matches.mayMatch(range.startVersion(), range.endVersion())
+            && matches.mayMatch(startOffset, endOffset));
+  }
+
   /** Frees the window's memory. */
   void closeWindow() {
     superseded = null;
@@ -94,7 +127,7 @@ final class BucketProgress {
   }
 
   long sumPositions() {
-    return nextVersion + collectedEndOffset;
+    return nextVersion + collectedEndOffset + (matches == null ? 0 : matches.getProbedEndOffset());
   }
 
   /** Only a change after both a row and the base can supersede the row. */

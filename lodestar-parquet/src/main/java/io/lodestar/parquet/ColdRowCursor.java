@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
   private final RowSelection selection;
   private final Projection projection;
   private final IntFunction<BucketProgress> buckets;
+  private final Predicate<FileFooter.Group> groupFilter;
   private final PageScanner scanner;
   private final int[] selectedRows = new int[ColumnBuffer.MAX_ROW_COUNT];
   private byte[] encodedRow = new byte[0];
@@ -41,7 +43,9 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
       FetchBudget budget,
       List<FileSlice> slices,
       RowSelection selection,
-      IntFunction<BucketProgress> buckets) {
+      IntFunction<BucketProgress> buckets,
+      Predicate<FileFooter.Group> groupFilter) {
+    this.groupFilter = groupFilter;
     this.selection = selection;
     this.buckets = buckets;
     projection = new Projection(selection.columns());
@@ -67,7 +71,7 @@ final class ColdRowCursor implements RowCursor, PageScanner.Selector {
 
   @Override
   public boolean isGroupSelected(FileFooter.Group group) {
-    return filters.stream().allMatch(filter -> filter.mayMatch(group));
+    return groupFilter.test(group) && filters.stream().allMatch(filter -> filter.mayMatch(group));
   }
 
   @Override

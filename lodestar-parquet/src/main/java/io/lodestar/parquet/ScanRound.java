@@ -2,6 +2,8 @@ package io.lodestar.parquet;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.row.BucketPruner;
+import io.lodestar.parquet.column.ChunkInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -10,11 +12,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Both passes over one window of each of some buckets. The second pass reads the bases, the
- * changelog files and the hot log in turn. Each step's first requests overlap the step before.
+ * changelog files and the hot log in turn. A scan of some keys first probes their row groups. Each
+ * step's first requests overlap the step before.
  */
 final class ScanRound implements Closeable {
   private final FooterCache footers;
@@ -24,6 +28,7 @@ final class ScanRound implements Closeable {
   private final List<BucketHistory> histories;
   private final IntFunction<BucketProgress> buckets;
   private final ArrayDeque<RowCursor> cursors = new ArrayDeque<>();
+  private final boolean selectsKeys;
   private boolean hasOpenedHotLog;
 
   /** The buckets of {@code histories} must have open windows. */
@@ -40,6 +45,7 @@ final class ScanRound implements Closeable {
     this.source = source;
     this.histories = histories;
     this.buckets = buckets;
+    selectsKeys = BucketPruner.selectsKeys(selection.schema(), selection.filter());
   }
 
   /**
@@ -49,10 +55,15 @@ final class ScanRound implements Closeable {
    *     early
    */
   RowCursor collectSuperseded(boolean hasFixedWindows) throws IOException {
+    if (selectsKeys) {
+      probeKeys();
+    }
     List<OffsetRange> hotRanges = listHotRanges(BucketProgress::getUncollectedChanges);
     List<FileSlice> slices =
         listSlices(BucketHistory::changes, BucketProgress::getUncollectedChanges);
-    try (var collector = new SupersededCollector(footers, budget, slices, selection, buckets)) {
+    try (var collector =
+        new SupersededCollector(
+            footers, budget, slices, selection, buckets, this::isGroupRelevant)) {
       collector.getScanner().requestFooters();
       if (hasFixedWindows) {
         collector.getScanner().setSuccessor(openFileCursors());
@@ -94,6 +105,16 @@ final class ScanRound implements Closeable {
     }
   }
 
+  private void probeKeys() throws IOException {
+    histories.forEach(history -> buckets.apply(history.bucket()).openMatches(history));
+    List<FileSlice> slices =
+        listSlices(
+            history -> Stream.concat(history.base().stream(), history.changes().stream()).toList(),
+            BucketProgress::getUnprobedVersions);
+    new KeyProbe(footers, budget, slices, selection, bucket -> buckets.apply(bucket).getMatches())
+        .findMatches();
+  }
+
   /** Returns the scanner of the first cursor. */
   @CanIgnoreReturnValue
   private PageScanner openFileCursors() {
@@ -109,7 +130,8 @@ final class ScanRound implements Closeable {
             budget,
             listSlices(getSlices, BucketProgress::getUnexaminedVersions),
             selection,
-            buckets);
+            buckets,
+            this::isGroupRelevant);
     cursors.add(cursor);
     cursor.getScanner().requestFooters();
     return cursor.getScanner();
@@ -124,12 +146,30 @@ final class ScanRound implements Closeable {
       for (FileSlice slice : getSlices.apply(history)) {
         long startOffset = Math.max(slice.startOffset(), range.startOffset());
         long endOffset = Math.min(slice.endOffset(), range.endOffset());
-        if (startOffset < endOffset) {
+        if (startOffset < endOffset
+            && buckets.apply(slice.bucket()).isRelevant(startOffset, endOffset)) {
           clipped.add(slice.withOffsets(startOffset, endOffset));
         }
       }
     }
     return SliceOrder.groupByFile(clipped);
+  }
+
+  /** The bounds of a row group that several buckets share are those of all its rows. */
+  private boolean isGroupRelevant(FileFooter.Group group) {
+    ChunkInfo bucketBounds = group.chunks().get(FileLayout.BUCKET_INDEX);
+    ChunkInfo offsets = group.chunks().get(FileLayout.OFFSET_INDEX);
+    return !selectsKeys
+        || histories.stream()
+            .filter(
+                history ->
+                    history.bucket() >= bucketBounds.minValue()
+                        && history.bucket() <= bucketBounds.maxValue())
+            .anyMatch(
+                history ->
+                    buckets
+                        .apply(history.bucket())
+                        .isRelevant(offsets.minValue(), offsets.maxValue() + 1));
   }
 
   private List<OffsetRange> listHotRanges(Function<BucketProgress, OffsetRange> getRange) {

@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** The first pass of a scan: adds the previous offsets of changes to their buckets' windows. */
 final class SupersededCollector implements PageScanner.Selector, Closeable {
   private final RowSelection selection;
   private final IntFunction<BucketProgress> buckets;
+  private final Predicate<FileFooter.Group> groupFilter;
   private final PageScanner scanner;
   private List<ColumnFilter> keyFilters = List.of();
 
@@ -24,7 +26,9 @@ final class SupersededCollector implements PageScanner.Selector, Closeable {
       FetchBudget budget,
       List<FileSlice> slices,
       RowSelection selection,
-      IntFunction<BucketProgress> buckets) {
+      IntFunction<BucketProgress> buckets,
+      Predicate<FileFooter.Group> groupFilter) {
+    this.groupFilter = groupFilter;
     this.selection = selection;
     this.buckets = buckets;
     scanner = new PageScanner(footers, budget, slices, this);
@@ -46,7 +50,8 @@ final class SupersededCollector implements PageScanner.Selector, Closeable {
 
   @Override
   public boolean isGroupSelected(FileFooter.Group group) {
-    return keyFilters.stream().allMatch(filter -> filter.mayMatch(group));
+    return groupFilter.test(group)
+        && keyFilters.stream().allMatch(filter -> filter.mayMatch(group));
   }
 
   @Override

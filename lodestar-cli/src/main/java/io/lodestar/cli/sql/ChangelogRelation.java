@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
+import io.lodestar.client.history.KeyLocator;
 import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.BucketPruner;
 import io.lodestar.core.row.InList;
 import io.lodestar.core.row.RowReader;
@@ -20,6 +23,7 @@ import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.parquet.FileField;
 import io.lodestar.parquet.FileLayout;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -30,6 +34,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,24 +72,62 @@ record ChangelogRelation(
     keyFilter.forEach(list -> columns.add(schema.getColumn(list.column()).name()));
     List<Integer> selectedBuckets =
         BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), keyFilter);
-    int partitionSize =
-        Math.max(1, Math.ceilDiv(selectedBuckets.size(), Math.min(count, MAX_STREAM_COUNT)));
     StreamOptions options =
-        StreamOptions.DEFAULT
-            .withStart(start)
-            .withColumns(List.copyOf(columns))
-            .withPreferHistory(true);
-    return Lists.partition(selectedBuckets, partitionSize).stream()
-        .map(
-            buckets ->
-                options
-                    .withBuckets(buckets)
-                    .withEnd(
-                        new StreamEnd.AtOffsets(
-                            Maps.toMap(buckets, bucket -> requireNonNull(ends.get(bucket))))))
+        StreamOptions.DEFAULT.withColumns(List.copyOf(columns)).withPreferHistory(true);
+    boolean probesKeys =
+        BucketPruner.selectsKeys(schema, keyFilter)
+            && selectedBuckets.size() <= MAX_STREAM_COUNT
+            && selectedBuckets.stream()
+                .anyMatch(bucket -> requireNonNull(ends.get(bucket)) > 2 * KeyLocator.MAX_GAP);
+    return (probesKeys
+            ? divideByMatches(options, selectedBuckets, ends)
+            : divideByBuckets(options, selectedBuckets, ends, count))
         .<Supplier<Cursor>>map(
             partition -> () -> new StreamCursor(table.openStream(partition), getters, keyFilter))
         .toList();
+  }
+
+  private Stream<StreamOptions> divideByBuckets(
+      StreamOptions options, List<Integer> buckets, Map<Integer, Long> ends, int count) {
+    int partitionSize =
+        Math.max(1, Math.ceilDiv(buckets.size(), Math.min(count, MAX_STREAM_COUNT)));
+    return Lists.partition(buckets, partitionSize).stream()
+        .map(
+            part ->
+                options
+                    .withStart(start)
+                    .withBuckets(part)
+                    .withEnd(
+                        new StreamEnd.AtOffsets(
+                            Maps.toMap(part, bucket -> requireNonNull(ends.get(bucket))))));
+  }
+
+  private Stream<StreamOptions> divideByMatches(
+      StreamOptions options, List<Integer> buckets, Map<Integer, Long> ends) {
+    var finder = new OffsetFinder(table.getContext());
+    Map<Integer, Long> starts =
+        table
+            .getContext()
+            .getClient()
+            .await(
+                () ->
+                    start instanceof StreamStart.AtTime(Instant time)
+                        ? finder.findOffsetsAt(buckets, Timestamps.toMicros(time))
+                        : finder.findEarliestOffsetsInHistory(buckets));
+    List<OffsetRange> ranges = new ArrayList<>();
+    starts.forEach(
+        (bucket, offset) ->
+            ranges.add(
+                new OffsetRange(
+                    bucket, offset, Math.max(offset, requireNonNull(ends.get(bucket))))));
+    return KeyLocator.findRanges(table, keyFilter, ranges).stream()
+        .map(
+            range ->
+                options
+                    .withBuckets(List.of(range.bucket()))
+                    .withStart(
+                        new StreamStart.AtOffsets(Map.of(range.bucket(), range.startOffset())))
+                    .withEnd(new StreamEnd.AtOffsets(Map.of(range.bucket(), range.endOffset()))));
   }
 
   /**

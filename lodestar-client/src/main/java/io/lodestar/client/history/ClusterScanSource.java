@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -97,13 +96,6 @@ final class ClusterScanSource implements ScanSource {
     if (!HistoryErrors.isRetriable(failure) || !backoff.recordFailure()) {
       throw fallback.isUnrecoverable(failure, histories) ? new LostBaseException(failure) : failure;
     }
-    client.await(
-        () ->
-            CompletableFuture.supplyAsync(
-                () -> true,
-                task ->
-                    client
-                        .getLoop()
-                        .execute(() -> client.getLoop().schedule(backoff.getDelayNanos(), task))));
+    backoff.awaitDelay();
   }
 }

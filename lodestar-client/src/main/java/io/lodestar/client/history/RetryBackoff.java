@@ -1,6 +1,7 @@
 package io.lodestar.client.history;
 
 import io.lodestar.client.routing.ClientContext;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Paces the retries of a history read, until it has made no progress for the request timeout. */
@@ -30,6 +31,16 @@ final class RetryBackoff {
     }
     delayNanos = Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, 2 * delayNanos));
     return nowNanos - firstFailureNanos < client.getConfig().requestTimeout().toNanos();
+  }
+
+  /** Blocks for the delay, on a thread other than the event loop. */
+  void awaitDelay() {
+    client.await(
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> true,
+                task ->
+                    client.getLoop().execute(() -> client.getLoop().schedule(delayNanos, task))));
   }
 
   long getDelayNanos() {

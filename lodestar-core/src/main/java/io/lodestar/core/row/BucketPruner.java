@@ -46,6 +46,14 @@ public final class BucketPruner {
     return buckets.stream().boxed().toList();
   }
 
+  /**
+   * Returns whether {@code filter} has an equality or a list for every column of the bucket key.
+   */
+  public static boolean selectsKeys(Schema schema, List<? extends ColumnPredicate> filter) {
+    return IntStream.range(0, schema.getBucketKeyColumnCount())
+        .allMatch(slot -> findKeyCells(schema, schema.getKeyColumn(slot), filter) != null);
+  }
+
   /** Returns the shortest list of constants that {@code filter} has for {@code column}, or null. */
   private static @Nullable List<byte[]> findKeyCells(
       Schema schema, int column, List<? extends ColumnPredicate> filter) {
