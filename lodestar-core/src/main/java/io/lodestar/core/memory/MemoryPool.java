@@ -46,7 +46,7 @@ public enum MemoryPool {
   IDEMPOTENCY_KEYS(MemoryClass.REQUESTS, 0, 20, 4, Integer.MAX_VALUE),
   /** The first part of the row cache, which guarantees room for rows that are not flushed yet. */
   WRITE_BUFFERS(MemoryClass.WRITE_BUFFERS, 15, 15, 0, Integer.MAX_VALUE),
-  FILTERS(MemoryClass.FILTERS, 0, 30, 0, Integer.MAX_VALUE),
+  FILTERS(MemoryClass.FILTERS, 0, 50, 0, Integer.MAX_VALUE),
   ROWS(MemoryClass.ROWS, 5, 100, 0, Integer.MAX_VALUE),
   /** Recent log entries, which spare followers and the state machine a read of the WAL. */
   WAL_CACHE(MemoryClass.CACHES, 4, 8, 0, 256),

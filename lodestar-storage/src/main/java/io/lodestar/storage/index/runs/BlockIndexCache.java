@@ -15,6 +15,9 @@ final class BlockIndexCache {
   /** Longer reads would cost too many IOPS. */
   private static final int MAX_BLOCK_LENGTH = 16 << 10;
 
+  /** Runs keep the shorter blocks that they got while the index was smaller, which doubles this. */
+  private static final double TARGET_FILL = 0.3;
+
   private record Candidate(RunPartition partition, Run run) {}
 
   private final MemoryAccount memory;
@@ -27,7 +30,8 @@ final class BlockIndexCache {
    * Returns the shortest block length at which the indexes of {@code diskBytes} leave room to grow.
    */
   int chooseBlockLength(long diskBytes) {
-    double blockCount = 0.75 * (double) memory.getLimitBytes() / BlockIndex.MEMORY_BYTES_PER_BLOCK;
+    double blockCount =
+        TARGET_FILL * (double) memory.getLimitBytes() / BlockIndex.MEMORY_BYTES_PER_BLOCK;
     double pageCount = Math.ceil((double) diskBytes / (blockCount + 1) / RunDescriptor.PAGE_LENGTH);
     return (int)
         Math.clamp(

@@ -114,14 +114,19 @@ final class FilterCache {
 
   private void shrinkPlans(List<Plan> plans) {
     long excessBytes = plans.stream().mapToLong(Plan::getByteCount).sum() - memory.getLimitBytes();
-    if (excessBytes <= 0) {
+    // The upper half of the account is worth more as row cache than as filters of bases.
+    long upperHalfBytes = memory.getLimitBytes() / 2;
+    if (excessBytes + upperHalfBytes <= 0) {
       return;
     }
     var cheapestFirst = new PriorityQueue<Plan>(Comparator.comparingDouble(plan -> plan.cost));
     plans.forEach(Plan::updateCost);
     cheapestFirst.addAll(plans);
-    while (excessBytes > 0) {
+    while (excessBytes + upperHalfBytes > 0 && !cheapestFirst.isEmpty()) {
       Plan plan = cheapestFirst.remove();
+      if (excessBytes <= 0 && !plan.isBase) {
+        continue;
+      }
       excessBytes -= plan.getByteCount();
       plan.foldCount = plan.getNextFoldCount();
       excessBytes += plan.getByteCount();

@@ -82,7 +82,7 @@ final class RunWriter implements AutoCloseable {
       file = directory.createFile(bypassesCache);
     }
     runPosition = getPosition();
-    targetBlockLength = blockIndexes.chooseBlockLength(Math.max(initialDiskBytes, expectedLength));
+    targetBlockLength = blockIndexes.chooseBlockLength(initialDiskBytes + expectedLength);
     rowCount = 0;
     filter = filterWordCount == 0 ? null : new BloomFilter(filterWordCount, 0);
     lastSortKeys.clear();
