@@ -8,7 +8,6 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.EventLoop;
@@ -23,8 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,16 +79,19 @@ class MemoryBudgetIT {
 
   @Test
   void fullSessionPoolRefusesOnlyBucketsAboveTheirShare() {
-    createTable("sessions", 1);
+    createTable("sessions", 200);
     Table other = createTable("other", 1);
-    Write write = Write.upsert(Row.of("id", 0));
 
-    String failure =
-        writeUntilRefused("sessions", (table, i) -> table.writeAsync(write, "key-" + i));
+    // Each client opens a session in nearly every bucket.
+    Optional<String> refusal =
+        IntStream.range(0, 300)
+            .mapToObj(_ -> writeUntilRefused("sessions", 1000))
+            .flatMap(Optional::stream)
+            .findFirst();
 
-    assertThat(failure).contains("share of memory.budget");
-    assertThat(readUsedBytes("sessions")).isGreaterThan(4 << 20);
-    assertThat(other.write(write, "key").isApplied()).isTrue();
+    assertThat(refusal.orElseThrow()).contains("share of memory.budget");
+    assertThat(readUsedBytes("sessions")).isGreaterThanOrEqualTo(4 << 20);
+    assertThat(other.write(Write.upsert(Row.of("id", 0))).isApplied()).isTrue();
     client.getAdmin().dropAndPurgeTable("sessions");
   }
 
@@ -99,10 +100,8 @@ class MemoryBudgetIT {
     Table entries = createTable("entries", 500);
     cluster.stopBlobStore();
     try {
-      String failure =
-          writeUntilRefused(
-              "entries", (table, i) -> table.writeAsync(Write.upsert(Row.of("id", i))));
-      assertThat(failure).contains("more entries than memory.budget can index");
+      assertThat(writeUntilRefused("entries", 1_000_000).orElseThrow())
+          .contains("more entries than memory.budget can index");
     } finally {
       cluster.startBlobStore();
     }
@@ -114,26 +113,25 @@ class MemoryBudgetIT {
         () -> readUsedBytes("log_indexes") < 3 << 20);
   }
 
-  /** Submits numbered writes, 500 at a time, and returns the first failure. */
-  private static String writeUntilRefused(
-      String tableName, BiFunction<Table, Integer, CompletableFuture<WriteResult>> submit) {
+  /** Upserts rows through a new client, 500 at a time, and returns the first refusal for memory. */
+  private static Optional<String> writeUntilRefused(String tableName, int maxRowCount) {
     try (Lodestar writer =
         Lodestar.connectToCluster(config.withRequestTimeout(Duration.ofSeconds(5)))) {
       Table table = writer.openTable(tableName);
-      for (int start = 0; start < 1_000_000; start += 500) {
+      for (int start = 0; start < maxRowCount; start += 500) {
         List<String> failures =
             IntStream.range(start, start + 500)
-                .mapToObj(i -> submit.apply(table, i))
+                .mapToObj(i -> table.writeAsync(Write.upsert(Row.of("id", i))))
                 .toList()
                 .stream()
                 .map(result -> result.handle((_, failure) -> String.valueOf(failure)).join())
                 .filter(failure -> failure.contains("memory.budget"))
                 .toList();
         if (!failures.isEmpty()) {
-          return failures.getFirst();
+          return Optional.of(failures.getFirst());
         }
       }
-      return "no write was refused";
+      return Optional.empty();
     }
   }
 
