@@ -42,4 +42,24 @@ Zero-filling is the one job whose backlog never reaches 1. At high rates it woul
 
 The scheduler is commit `527b3de`. Its parts were not measured separately in the server; the table above has each one's effect on an fsync.
 
-RESULTS
+A load that steps between 4,000 and 32,000 writes/s of 1 kB rows, on one shard with a row cache half the size of the table, had a longest stall of 65 ms in two minutes
+(one run, on a busy machine).
+
+The main job ran at 250,000 writes/s on 5 million keys, with compaction, bases and the deletion of blob files all within 85 s. The commits alternated on one VM.
+
+| Worst write p99 in a window of 5 s, ms (seconds that the host withheld from the vCPUs) | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `6854fb4`, with the pacers | 389 (439) | 1,376 (5) | 20 (2) |
+| `527b3de` | 138 (340) | 59 (147) | 170 (222) |
+
+This proves no gain: the host disturbed four of the six runs, and all three of the scheduler. On a quiet VM with 3 million keys, the device's mean time per flush stayed between 0.13 and
+0.19 ms in every window, through compactions, bases and deletions of 250 MB/s. Write p99 was 18 to 35 ms there, with or without that work, while the shards were 80% busy.
+The scheduler's own thread takes 0.2 µs per write.
+
+## What did not help
+
+| Idea | Result |
+|---|---|
+| `SCHED_IDLE`, nice 19 or slices of 0.5 ms for background threads; slices of 0.1 ms for WAL threads | In a model of a node's two shared cores, in C, an fsync's three wake-ups had a p99 of 1.4 to 2.0 ms under every policy (three rounds, busy machine). Not built. |
+| Two zero-filled spares | Removed before the commit: one suffices once its refill starts at the roll, and takes less space. |
+| Fewer bytes per write | Not built. The index writes about a third of them, partly rows that the cache copies forward. Storing those only every few passes would save at most a quarter of that third (estimated), and double the index's files. |

@@ -65,6 +65,8 @@ its writeback of 2 MiB per fsync. With `fio` on a busy machine, 512 KiB gave no 
 The replica of 50 GB now has a lookup p99 of 1.3 to 1.9 ms, from 2.5 to 3.9. That is the sum of the separate read queue, these changes, a heap that is touched at the
 start as in production, and a collector with short pauses in the benchmark's own JVM.
 
+The pacers were later replaced by [the disk scheduler](disk-scheduler.md), which also has gradual backpressure.
+
 ## Not tried
 
 - Keeping only the rows of led buckets in the cache. Two thirds of the probes are a key's first since the hot set changed, so it would save about a tenth of the reads (computed).
