@@ -1,5 +1,7 @@
 package io.lodestar.server.bucket;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class SessionTable {
   /** Up to 65 ms, which clocks soon pass. */
   private static final long FLOOR_JITTER_MASK = 0xFFFF;
+
+  private static final int RECENT_SLOT_COUNT = 128;
+
+  /** A direct-mapped cache of {@link #sessions}. It needs no probing, so misses can overlap. */
+  private final @Nullable Session[] recentSessions = new Session[RECENT_SLOT_COUNT];
 
   private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(4, 0.5f);
   private final KeyTable keys;
@@ -49,14 +56,19 @@ final class SessionTable {
   }
 
   @Nullable Session find(long id) {
-    return sessions.get(id);
+    Session session = recentSessions[getRecentSlot(id)];
+    if (session == null || session.getId() != id) {
+      session = sessions.get(id);
+      recentSessions[getRecentSlot(id)] = session;
+    }
+    return session;
   }
 
   /** Loads sessions into the CPU cache. Misses overlap only within a short loop like this one. */
   void prefetch(long[] ids, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      Session session = sessions.get(ids[index]);
+      Session session = recentSessions[getRecentSlot(ids[index])];
       sum += session == null ? 0 : session.readCacheLines();
     }
     prefetchSum += sum;
@@ -127,6 +139,7 @@ final class SessionTable {
 
   /** Entries up to format version 2 expire keys this way too. Those stay until a key expiry. */
   void expire(long id) {
+    recentSessions[getRecentSlot(id)] = null;
     Session session = sessions.remove(id);
     if (session != null) {
       stampFloor = Math.max(stampFloor, session.getStamp());
@@ -244,6 +257,7 @@ final class SessionTable {
     stampFloor = Math.max(stampFloor, stamp);
     sessions.values().forEach(session -> stampFloor = Math.max(stampFloor, session.getStamp()));
     sessions.clear();
+    Arrays.fill(recentSessions, null);
   }
 
   private void restartKeys(
@@ -254,5 +268,9 @@ final class SessionTable {
     committedIndex = 0;
     // Lost entries may also have used the known keys.
     restartTimeouts(nowNanos);
+  }
+
+  private static int getRecentSlot(long id) {
+    return (int) HashCommon.mix(id) & (RECENT_SLOT_COUNT - 1);
   }
 }
