@@ -94,7 +94,8 @@ final class LogState {
     }
     if (index > sessionIndex) {
       prefetchSessions(Entries.getRecords(payload));
-      applyRecords(records, Entries.getBaseOffset(payload), nowNanos);
+      applyRecords(
+          records, Entries.getFormatVersion(payload), Entries.getBaseOffset(payload), nowNanos);
       sessionIndex = index;
     }
     return true;
@@ -288,7 +289,7 @@ final class LogState {
     return status == WriteStatus.REJECTED ? input.readString() : "";
   }
 
-  private void applyRecords(ByteReader input, long baseOffset, long nowNanos) {
+  private void applyRecords(ByteReader input, int entryVersion, long baseOffset, long nowNanos) {
     Session session = null;
     while (input.hasRemaining()) {
       int kind = input.readByte();
@@ -324,7 +325,13 @@ final class LogState {
         case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
         case Entries.FENCE -> fenced = true;
         case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);
-        case Entries.EXPIRY -> sessions.expire(input.readLong());
+        case Entries.EXPIRY -> {
+          long id = input.readLong();
+          // Up to version 2 it can name a key, which now stays until the next key expiry.
+          if (entryVersion > 2 || sessions.find(id) != null) {
+            sessions.expire(id);
+          }
+        }
         case Entries.COMMIT -> sessions.setCommittedIndex(input.readVarLong());
         case Entries.LOST_SESSION_EXPIRY -> sessions.expireLostSessions();
         case Entries.SCHEMA -> columns = parseColumns(input.readString());

@@ -1,14 +1,14 @@
 package io.lodestar.server.bucket;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -137,15 +137,11 @@ final class SessionTable {
     keyAges.restart(keys, nowNanos);
   }
 
-  /** Entries up to format version 2 expire keys this way too. Those stay until a key expiry. */
   void expire(long id) {
     recentSessions[getRecentSlot(id)] = null;
     Session session = sessions.remove(id);
-    if (session != null) {
-      stampFloor = Math.max(stampFloor, session.getStamp());
-    } else {
-      checkState(keys.find(id) != null, "the log expires the unknown session %s", id);
-    }
+    checkState(session != null, "the log expires the unknown session %s", id);
+    stampFloor = Math.max(stampFloor, session.getStamp());
   }
 
   /** Expires the keys that no entry after {@code lastIndex} has used. */
