@@ -16,6 +16,7 @@ import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.WriteListener;
 import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.TableSpec.Operation;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +46,7 @@ final class LoadClient {
   private final SplittableRandom random;
   private final Target[] targets;
   private final WeightedChoice tableChoice;
+  private final WeightedChoice burstTableChoice;
   private final AtomicInteger writesInFlight = new AtomicInteger();
   private final AtomicInteger lookupsInFlight = new AtomicInteger();
   private final Recorder writeLatency;
@@ -57,13 +59,17 @@ final class LoadClient {
     this.random = random;
     targets =
         context.tables().stream().map(table -> open(table, client, random)).toArray(Target[]::new);
-    tableChoice =
-        new WeightedChoice(
-            context.workload().tables().stream().mapToDouble(TableSpec::weight).toArray());
+    tableChoice = createTableChoice(context.workload().tables(), /* isBurst= */ false);
+    burstTableChoice = createTableChoice(context.workload().tables(), /* isBurst= */ true);
     writeLatency = context.metrics().createRecorder(Metrics.WRITE_LATENCY);
     lookupLatency = context.metrics().createRecorder(Metrics.LOOKUP_LATENCY);
     appliedCount = context.metrics().getCounter(Metrics.APPLIED_WRITES);
     foundCount = context.metrics().getCounter(Metrics.FOUND_LOOKUPS);
+  }
+
+  private static WeightedChoice createTableChoice(List<TableSpec> tables, boolean isBurst) {
+    return new WeightedChoice(
+        tables.stream().mapToDouble(table -> table.getWeight(isBurst)).toArray());
   }
 
   private static Target open(RunContext.Table table, StoreClient client, SplittableRandom random) {
@@ -85,7 +91,7 @@ final class LoadClient {
   }
 
   /** Sends up to {@code rowCount} requests, and returns false once the preload has no more keys. */
-  boolean sendBatch(RequestKind kind, int rowCount, long scheduledNanos) {
+  boolean sendBatch(RequestKind kind, int rowCount, long scheduledNanos, boolean isBurst) {
     boolean hasMore = true;
     if (kind == RequestKind.PRELOAD) {
       for (int i = 0; i < rowCount && hasMore; i++) {
@@ -93,7 +99,7 @@ final class LoadClient {
       }
     } else {
       for (int sentCount = 0; sentCount < rowCount; sentCount += GROUP_SIZE) {
-        sendGroup(kind, Math.min(GROUP_SIZE, rowCount - sentCount), scheduledNanos);
+        sendGroup(kind, Math.min(GROUP_SIZE, rowCount - sentCount), scheduledNanos, isBurst);
       }
     }
     for (Target target : targets) {
@@ -102,9 +108,9 @@ final class LoadClient {
     return hasMore;
   }
 
-  private void sendGroup(RequestKind kind, int rowCount, long scheduledNanos) {
+  private void sendGroup(RequestKind kind, int rowCount, long scheduledNanos, boolean isBurst) {
     for (int i = 0; i < rowCount; i++) {
-      targetIndexes[i] = tableChoice.drawIndex(random);
+      targetIndexes[i] = (isBurst ? burstTableChoice : tableChoice).drawIndex(random);
       Target target = targets[targetIndexes[i]];
       boolean inserts = false;
       if (kind == RequestKind.WRITE) {

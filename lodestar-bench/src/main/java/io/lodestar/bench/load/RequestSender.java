@@ -129,17 +129,23 @@ final class RequestSender {
     source.remainingRowCount -= rowCount;
     boolean hasMore;
     if (source.load.closedLoop()) {
-      hasMore = source.client.sendBatch(source.kind, rowCount, nowNanos);
+      hasMore = source.client.sendBatch(source.kind, rowCount, nowNanos, isBurst(nowNanos));
       source.dueNanos = nowNanos;
     } else {
       if (source.dueNanos == source.scheduledNanos) {
         dispatchLag.recordValue(Math.max(0, nowNanos - source.dueNanos) / 1000);
       }
-      hasMore = source.client.sendBatch(source.kind, rowCount, source.scheduledNanos);
+      hasMore =
+          source.client.sendBatch(
+              source.kind, rowCount, source.scheduledNanos, isBurst(source.scheduledNanos));
       source.scheduledNanos = drawNextArrival(source, source.scheduledNanos);
       source.dueNanos = Math.max(source.dueNanos, source.scheduledNanos);
     }
     return hasMore && source.remainingRowCount > 0;
+  }
+
+  private boolean isBurst(long nanos) {
+    return context.workload().burst().isActive(nanos - startNanos);
   }
 
   private long drawNextArrival(Source source, long previousNanos) {

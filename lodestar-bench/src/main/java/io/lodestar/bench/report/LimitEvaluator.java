@@ -123,6 +123,15 @@ final class LimitEvaluator {
     compareLatency(missedLimits, name, stallMillis, fault.maxStall());
   }
 
+  void evaluateCatchUp(Fault fault, double catchUpMillis) {
+    String name = "the fault at %d s: catch-up".formatted(fault.at().toSeconds());
+    compareLatency(missedLimits, name, catchUpMillis, fault.maxCatchUp());
+  }
+
+  void evaluateRequestStall(double stallMillis) {
+    compareLatency(missedLimits, "request stall", stallMillis, limits.requestStall());
+  }
+
   private static void compareLatency(
       List<String> findings, String name, double millis, @Nullable Duration limit) {
     if (limit != null && millis > limit.toNanos() / 1e6) {

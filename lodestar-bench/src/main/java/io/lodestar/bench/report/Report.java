@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class Report {
   private static final int FORMAT_VERSION = 2;
   private static final int STALL_PROFILE_STEP_COUNT = 50;
+
+  /** A reader with at most this delivery latency is current. */
+  private static final long CURRENT_DELIVERY_MICROS = 100_000;
+
   private static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -36,11 +40,12 @@ public final class Report {
     Measurements total = new Measurements();
     run.intervals().forEach(total::addMeasurements);
     limits = new LimitEvaluator(run.workload(), run.intervals(), run.windows(), total);
-    run.faults()
-        .forEach(
-            fault ->
-                limits.evaluateStall(
-                    fault.fault(), findStallMillis(fault.startSecond(), fault.undoSecond())));
+    for (InjectedFault fault : run.faults()) {
+      limits.evaluateStall(fault.fault(), findStallMillis(fault.startSecond(), fault.undoSecond()));
+      limits.evaluateCatchUp(fault.fault(), findCatchUpMillis(fault.undoSecond()));
+    }
+    double requestStallMillis = findMaxLatencyMillis(run.maxRequestMicros(), 0, Double.MAX_VALUE);
+    limits.evaluateRequestStall(requestStallMillis);
     boolean saturated = !limits.getSaturationSigns().isEmpty();
     double writeRate = total.toRate((double) total.getWriteCount());
     root.put("name", run.workload().name());
@@ -64,6 +69,7 @@ public final class Report {
     putCountedIntervals();
     putServerMemory();
     root.put("max_stall_ms", findStallMillis(0, Double.MAX_VALUE));
+    root.put("max_request_stall_ms", requestStallMillis);
     root.put("preload_rows_per_second", Math.round(run.preloadRowsPerSecond()));
     root.put("process_count", run.processCount());
     root.put("seed", run.seed());
@@ -75,6 +81,8 @@ public final class Report {
     root.set("errors", MAPPER.valueToTree(run.errors()));
     root.set("counts", MAPPER.valueToTree(total.getCounters()));
     putFaults();
+    putMaximaBySecond("request_stall_ms_by_second", run.maxRequestMicros());
+    putMaximaBySecond("reader_stall_ms_by_second", run.maxDeliveryMicros());
     ArrayNode intervals = root.putArray("intervals");
     for (Measurements interval : run.intervals()) {
       ObjectNode object = intervals.addObject().put("counted", limits.isCounted(interval));
@@ -270,13 +278,35 @@ public final class Report {
               "reader_stall_ms",
               findMaxLatencyMillis(
                   run.maxDeliveryMicros(), fault.startSecond(), fault.undoSecond()))
-          .put("undo_stall_ms", findStallMillis(fault.undoSecond(), nextStartSecond));
+          .put("undo_stall_ms", findStallMillis(fault.undoSecond(), nextStartSecond))
+          .put("reader_catch_up_ms", findCatchUpMillis(fault.undoSecond()));
       ArrayNode profile = object.putArray("request_stall_profile_ms");
       Arrays.stream(run.maxRequestMicros())
           .skip(Math.max(0, toStep(fault.startSecond()) - 1))
           .limit(STALL_PROFILE_STEP_COUNT)
           .forEach(micros -> profile.add(micros / 1000));
     }
+  }
+
+  private void putMaximaBySecond(String name, long[] latencies) {
+    ArrayNode maxima = root.putArray(name);
+    for (int second = 0; toStep(second + 1) <= latencies.length; second++) {
+      maxima.add(
+          Arrays.stream(latencies, toStep(second), toStep(second + 1)).max().orElse(0) / 1000);
+    }
+  }
+
+  /**
+   * Returns the time from {@code startSecond} to the first step whose changes reached all readers
+   * on time, or else to the end of the run.
+   */
+  private long findCatchUpMillis(double startSecond) {
+    long[] latencies = run.maxDeliveryMicros();
+    long lateStepCount =
+        IntStream.range(toStep(startSecond), latencies.length)
+            .takeWhile(step -> latencies[step] == 0 || latencies[step] > CURRENT_DELIVERY_MICROS)
+            .count();
+    return lateStepCount * LatencyTimeline.STEP_NANOS / 1_000_000;
   }
 
   /** Returns the highest latency or delivery latency of the requests scheduled in the period. */

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node a node id, or 0 for the node that leads the most buckets at that time
  * @param maxStall the limit on the latency of any request or delivery until the fault is undone
+ * @param maxCatchUp the limit on the time from the undo until all live readers are current
  */
 public record Fault(
-    Duration at, Duration duration, Action action, int node, @Nullable Duration maxStall) {
+    Duration at,
+    Duration duration,
+    Action action,
+    int node,
+    @Nullable Duration maxStall,
+    @Nullable Duration maxCatchUp) {
   public Fault {
     checkArgument(node >= 0, "node=%s must not be negative", node);
   }

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * A table and its traffic.
  *
  * @param weight the table's share of the requests, relative to the other tables
+ * @param burstWeight the weight during a burst, or null for {@code weight}
  * @param keys the number of rows to preload, which are the keys that the distribution draws from
  * @param projections named column lists; each also includes the key and the write id
  */
 public record TableSpec(
     String name,
     double weight,
+    @Nullable Double burstWeight,
     long keys,
     int buckets,
     int replicas,
@@ -32,6 +34,8 @@ public record TableSpec(
 
   public TableSpec {
     checkArgument(weight > 0, "weight=%s must be positive", weight);
+    checkArgument(
+        burstWeight == null || burstWeight > 0, "burst_weight=%s must be positive", burstWeight);
     checkArgument(
         keys >= 1 && keys <= MAX_KEY_COUNT,
         "keys=%s must be between 1 and %s",
@@ -89,6 +93,10 @@ public record TableSpec(
     public HistoryQuery {
       checkArgument(every.isPositive(), "every must be positive");
     }
+  }
+
+  public double getWeight(boolean isBurst) {
+    return isBurst && burstWeight != null ? burstWeight : weight;
   }
 
   public double getAverageRowByteCount() {

@@ -106,9 +106,13 @@ public record Workload(
           "every must be positive and at least as long as duration");
     }
 
-    public double getFactor(long elapsedNanos) {
+    public boolean isActive(long elapsedNanos) {
       long periodNanos = every.toNanos();
-      return elapsedNanos % periodNanos >= periodNanos - duration.toNanos() ? factor : 1;
+      return elapsedNanos % periodNanos >= periodNanos - duration.toNanos();
+    }
+
+    public double getFactor(long elapsedNanos) {
+      return isActive(elapsedNanos) ? factor : 1;
     }
   }
 
@@ -143,6 +147,7 @@ public record Workload(
   /**
    * What must hold in every interval. A null latency is not limited.
    *
+   * @param requestStall the limit on the latency of any write or lookup of the run
    * @param stolenRatio the share of the server cores' time above which a period's latencies are not
    *     judged
    * @param recoveryTime if not null, latencies are judged per {@code window} instead of per
@@ -154,6 +159,7 @@ public record Workload(
       @Nullable Duration writeP99,
       @Nullable Duration deliveryP99,
       @Nullable Duration historyLag,
+      @Nullable Duration requestStall,
       double failedRatio,
       Duration dispatchLagP99,
       double stolenRatio,
@@ -227,9 +233,14 @@ public record Workload(
     return tables.stream().mapToLong(TableSpec::keys).sum();
   }
 
-  /** Returns the fraction of all requests that go to {@code table}. */
+  /** Returns the highest fraction of all requests that goes to {@code table} at any time. */
   public double getShare(TableSpec table) {
-    return table.weight() / tables.stream().mapToDouble(TableSpec::weight).sum();
+    return Math.max(getShare(table, /* isBurst= */ false), getShare(table, /* isBurst= */ true));
+  }
+
+  private double getShare(TableSpec table, boolean isBurst) {
+    return table.getWeight(isBurst)
+        / tables.stream().mapToDouble(other -> other.getWeight(isBurst)).sum();
   }
 
   /** Estimates the writes of warm-up and measurement, to size the checkers and the disk. */

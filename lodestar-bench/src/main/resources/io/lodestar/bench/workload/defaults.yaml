@@ -11,6 +11,7 @@ burst: {every: 1m, duration: 0, factor: 1}
 ramp: 0
 tables:
   - weight: 1
+    burst_weight: null
     replicas: 3
     options: {}
     columns:
@@ -29,6 +30,7 @@ limits:
   write_p99: null
   delivery_p99: null
   history_lag: null
+  request_stall: null
   failed_ratio: 0.0001
   dispatch_lag_p99: 2ms
   stolen_ratio: 0.02
@@ -52,4 +54,4 @@ cluster:
   settings: {}
   check_free_space: true
 faults:
-  - {duration: 5s, node: 0, max_stall: null}
+  - {duration: 5s, node: 0, max_stall: null, max_catch_up: null}

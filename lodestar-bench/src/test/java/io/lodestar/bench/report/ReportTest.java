@@ -25,6 +25,7 @@ class ReportTest {
   private final List<Measurements> intervals = new ArrayList<>();
   private final List<Window> windows = new ArrayList<>();
   private final long[] maxDeliveryMicros = new long[180 * STEPS_PER_SECOND];
+  private final long[] maxRequestMicros = new long[maxDeliveryMicros.length];
   private double readerCoreRatio = 0.5;
   private long uncheckedCount;
 
@@ -116,6 +117,29 @@ class ReportTest {
     assertThat(report.path("missed_limits").toString()).contains("stall of 7000");
   }
 
+  @Test
+  void limitsStallOfAnyRequest() {
+    addIntervals(1, 10, 0);
+    maxRequestMicros[3 * STEPS_PER_SECOND + 5] = 101_000;
+
+    JsonNode report = createReport("rate-step");
+
+    assertThat(report.path("request_stall_ms_by_second").path(3).asInt()).isEqualTo(101);
+    assertThat(report.path("missed_limits").toString()).contains("request stall of 101");
+  }
+
+  @Test
+  void measuresCatchUpUntilFirstTimelyDelivery() {
+    addIntervals(1, 10, 0);
+    maxDeliveryMicros[80 * STEPS_PER_SECOND] = 101_000;
+    maxDeliveryMicros[86 * STEPS_PER_SECOND] = 60_000;
+
+    JsonNode report = createReport("reader-lag");
+
+    assertThat(report.path("faults").path(0).path("reader_catch_up_ms").asInt()).isEqualTo(16_000);
+    assertThat(report.path("missed_limits").toString()).contains("catch-up of 16000");
+  }
+
   private static void assertNoRatePerCore(JsonNode report) {
     assertThat(report.path("limits_met").asBoolean()).isFalse();
     assertThat(report.path("writes_per_second_per_core").isNull()).isTrue();
@@ -170,7 +194,7 @@ class ReportTest {
                 workload.faults().stream()
                     .map(fault -> new InjectedFault(fault, 1, 10, 70))
                     .toList(),
-                new long[maxDeliveryMicros.length],
+                maxRequestMicros,
                 maxDeliveryMicros,
                 new Violations.Summary(Map.of(), List.of(), uncheckedCount),
                 List.of(),

@@ -94,6 +94,23 @@ class CoordinatorTest {
   }
 
   @Test
+  void sendsBurstToTableWithHighestBurstWeight() throws Exception {
+    WorkloadFile file = createWorkload();
+    file.setField("burst", "{every: 1s, duration: 1s, factor: 1}");
+    file.setField("tables.0.operations", "[{type: upsert}]");
+    file.setField(
+        "tables.1.operations",
+        "[{type: update, set: [status], require: {column: item_count, at_least: 100}}]");
+    file.setField("tables.1.burst_weight", "9000");
+
+    JsonNode report = runLocally(file, new ModelStore());
+
+    assertCorrect(report);
+    assertThat(report.path("counts").path("condition_failed_writes").asLong())
+        .isGreaterThan(10 * report.path("counts").path("applied_writes").asLong());
+  }
+
+  @Test
   void reportsSaturatedGenerator() throws Exception {
     WorkloadFile file = createWorkload();
     file.setField("limits.dispatch_lag_p99", "0");

@@ -56,11 +56,6 @@ class LargeRowsIT {
   private Table table;
 
   static List<Size> listSizes() {
-    if (System.getProperty("size") != null) {
-      int[] v =
-          Stream.of(System.getProperty("size").split(",")).mapToInt(Integer::parseInt).toArray();
-      return List.of(new Size(v[0], v[1], v[2], v[3]));
-    } // TMP
     return IS_FULL_SIZE
         ? List.of(new Size(512, 300, 700, 1_000_000), new Size(512, 2048, 3500, 200_000))
         : List.of(new Size(256, 200, 260, 1_000_000));
