@@ -50,7 +50,7 @@ class HistoryScaleTest {
   private static final int FULL_DAY_COUNT = 547;
   private static final int DAY_COUNT = Integer.getInteger("history.days", 4);
   private static final int LATENCY_MILLIS = Integer.getInteger("history.latencyMillis", 0);
-  private static final int NODE_COUNT = 60;
+  private static final int CLUSTER_SIZE = 60;
 
   /** The segments and files of the newest days, which do not grow with the history. */
   private static final int MAX_RECENT_SEGMENT_COUNT = 75;
@@ -69,7 +69,7 @@ class HistoryScaleTest {
     var traffic =
         new Traffic(
             bucketCount,
-            NODE_COUNT,
+            CLUSTER_SIZE,
             (long) (Double.parseDouble(terabytes) * 1e12 / FULL_DAY_COUNT));
     var summary = new SummarizedTable(traffic);
     summary.runTicks((long) DAY_COUNT * Traffic.TICKS_PER_DAY);
@@ -104,7 +104,7 @@ class HistoryScaleTest {
 
   @Test
   void summaryAgreesWithRealCommits() {
-    var traffic = new Traffic(600, NODE_COUNT, 10L << 30);
+    var traffic = new Traffic(600, CLUSTER_SIZE, 10L << 30);
     var summary = new SummarizedTable(traffic);
     var committed = new CommittedTable(traffic, io.openStore());
     summary.runTicks(600);
@@ -119,7 +119,7 @@ class HistoryScaleTest {
   /** Earlier releases compacted once, into files of full size but with small ranges. */
   @Test
   void smallRangesOfFinalSegmentsAreJoined() {
-    var traffic = new Traffic(6000, NODE_COUNT, 3L << 40);
+    var traffic = new Traffic(6000, CLUSTER_SIZE, 3L << 40);
     var table = new CommittedTable(traffic, io.openStore());
     for (int round = 1; round <= 8; round++) {
       List<ChangelogFile> files =
@@ -164,7 +164,7 @@ class HistoryScaleTest {
   private static long estimateBaseFileCount(Traffic traffic) {
     int sampleCount = 8;
     int factor = traffic.bucketCount() / sampleCount;
-    var sample = new Traffic(sampleCount, NODE_COUNT, traffic.bytesPerDay() / factor);
+    var sample = new Traffic(sampleCount, CLUSTER_SIZE, traffic.bytesPerDay() / factor);
     var table = new CommittedTable(sample, new MemoryFileIO().openStore());
     // 2 PB of changes belong to a trillion rows.
     long rowsPerBucket = sample.bytesPerDay() * FULL_DAY_COUNT / 2000 / sampleCount;

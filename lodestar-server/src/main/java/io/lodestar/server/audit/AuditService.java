@@ -97,8 +97,11 @@ public final class AuditService {
                     }));
   }
 
-  private static boolean isCaughtUp(@Nullable Bucket bucket) {
-    return bucket != null && bucket.isReady() && !bucket.getReplica().isRecovering();
+  static boolean isCaughtUp(@Nullable Bucket bucket) {
+    return bucket != null
+        && bucket.isReady()
+        && !bucket.getReplica().isRecovering()
+        && !bucket.isAwaitingEpoch();
   }
 
   private Bucket getBucket(long groupId) {

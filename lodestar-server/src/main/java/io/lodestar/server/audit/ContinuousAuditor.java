@@ -154,7 +154,7 @@ public final class ContinuousAuditor {
     updateEntries();
     List<Bucket> buckets =
         listBuckets().stream()
-            .filter(bucket -> bucket.isReady() && !bucket.getReplica().isRecovering())
+            .filter(AuditService::isCaughtUp)
             .filter(bucket -> getNanoTime() - getEntry(bucket).notBeforeNanos >= 0)
             .toList();
     Optional<Bucket> comparable = buckets.stream().filter(this::isComparable).findFirst();
@@ -174,17 +174,17 @@ public final class ContinuousAuditor {
    * Each node breaks ties in another order, so that a replica finds a peer's agreement.
    */
   private Comparator<Bucket> createAuditOrder() {
+    long nowMicros = getNowMicros();
     long nodeSeed = (2L * node.self().id() + 1) * 0x9e3779b97f4a7c15L;
     return Comparator.<Bucket, Boolean>comparing(
             bucket -> getEntry(bucket).isRetry() == wasLastAuditRetry)
-        .thenComparingLong(bucket -> getEntry(bucket).audit.getReferenceMicros())
+        .thenComparingLong(bucket -> -getEntry(bucket).audit.getAgeMicros(nowMicros))
         .thenComparingLong(bucket -> bucket.getGroupId() * nodeSeed);
   }
 
   private boolean isDue(Bucket bucket) {
     ReplicaAudit audit = getEntry(bucket).audit;
-    // An agreement in the future is from a wrong clock.
-    long ageMicros = Math.abs(getNowMicros() - audit.getReferenceMicros());
+    long ageMicros = audit.getAgeMicros(getNowMicros());
     return audit.pending() == null
         && !bucket.isOutOfSpace()
         && (audit.agreement() == null
@@ -243,6 +243,10 @@ public final class ContinuousAuditor {
     if (agreement.isPresent()) {
       entry.retryDelayNanos = 0;
       return entry.audit.withAgreement(agreement.get());
+    }
+    if (bucket.isAwaitingEpoch() || index.epoch() < bucket.getEpoch().number()) {
+      // A follower can apply a survivor's tail before it learns that replicas were declared lost.
+      return entry.audit.withPending(null);
     }
     LOG.error(
         "The index of bucket {} differs from history at offset {};"

@@ -34,6 +34,11 @@ record ReplicaAudit(
     return agreement == null ? createdMicros : agreement.index().timeMicros();
   }
 
+  /** A reference time after {@code nowMicros} is from a wrong clock, and counts as old too. */
+  long getAgeMicros(long nowMicros) {
+    return Math.abs(nowMicros - getReferenceMicros());
+  }
+
   ReplicaAudit withPending(@Nullable IndexChecksum newPending) {
     return new ReplicaAudit(tableUuid, createdMicros, agreement, newPending, isDifferent);
   }

@@ -200,9 +200,8 @@ public final class Bucket implements StateMachine, Changelog {
    * @return whether a flush of the index would allow a later cut
    */
   public boolean compactLog(long maxIndex) {
-    if (replica.hasLostMember()
-        || EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number()) {
-      // The tail may differ from history at the same offsets; the next epoch must compare them.
+    if (isAwaitingEpoch()) {
+      // The next epoch must compare the tail with history.
       return false;
     }
     LogPosition tiered = hotLog.findCutPosition(maxIndex);
@@ -554,6 +553,12 @@ public final class Bucket implements StateMachine, Changelog {
     if (state.isFenced()) {
       markDropped();
     }
+  }
+
+  /** While true, the log's tail and the index may differ from history at the same offsets. */
+  public boolean isAwaitingEpoch() {
+    return replica.hasLostMember()
+        || EpochStarter.getRequiredNumber(replica, table) > state.getEpoch().number();
   }
 
   private void enterEpoch(boolean keepsLog) {

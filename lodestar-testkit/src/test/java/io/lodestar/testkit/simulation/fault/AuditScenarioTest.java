@@ -15,8 +15,10 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -145,6 +147,18 @@ class AuditScenarioTest {
     flipBits.run();
     checker.verifyAndStop();
     assertThat(listReplicas(scenario)).allMatch(replica -> replica.failureCount() == 0);
+  }
+
+  @Test
+  void agreementFromWrongClockDoesNotStarveItsReplica() {
+    Scenario scenario = createIdleScenario(Map.of("audit.interval", "1s", "audit.rate", "2KiB"));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    long futureMicros = scenario.simulation.getTrueTimeMicros() + TimeUnit.DAYS.toMicros(1);
+    nodes.forEach(node -> node.getHost().setClockOffset(Duration.ofDays(2)));
+    waitUntilAll(scenario, nodes.getFirst(), replica -> replica.agreementMicros() > futureMicros);
+
+    nodes.forEach(node -> node.getHost().setClockOffset(Duration.ZERO));
+    waitUntilAll(scenario, nodes.getFirst(), replica -> replica.agreementMicros() < futureMicros);
   }
 
   @Test
