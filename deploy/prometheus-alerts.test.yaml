@@ -4,11 +4,12 @@ tests:
   # The cluster is healthy for 20 minutes, and then every signal is unhealthy.
   - interval: 1m
     input_series:
-      - {series: 'lodestar_buckets{table="stock",health="unavailable"}', values: 0x20 2x20}
-      - {series: 'lodestar_buckets{table="stock",health="under_replicated"}', values: 0x20 3x20}
+      - {series: 'lodestar_problem{table="stock",kind="no_leader"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="writes_refused"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="under_replicated"}', values: _x21 1x20}
       - {series: lodestar_controller_leader, values: 1x20 0x20}
       - {series: lodestar_nodes_down, values: 0x20 1x20}
-      - {series: 'lodestar_history_lag_seconds{table="stock"}', values: 40x20 200x20}
+      - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
       - {series: lodestar_clock_offset_seconds, values: 0.01x20 -30x20}
@@ -39,6 +40,7 @@ tests:
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}
           - {labels: '{alertname="LodestarClockUnverified"}', value: 1}
+          - {labels: '{alertname="LodestarWritesRefused"}', value: 1}
           - {labels: '{alertname="LodestarWalFull"}', value: 1}
           - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}
           - {labels: '{alertname="LodestarAuditDifference"}', value: 1}

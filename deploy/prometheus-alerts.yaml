@@ -1,20 +1,26 @@
 # Example alerting rules. docs/runbook.md says what to do about each.
+# lodestar_problem has the same problems as the status page and "lodestar node list".
 groups:
   - name: lodestar
     rules:
       - alert: LodestarBucketsUnavailable
-        expr: max by (table) (lodestar_buckets{health="unavailable"}) > 0
+        expr: max by (table) (lodestar_problem{kind=~"no_leader|leader_not_ready"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} buckets of table {{ $labels.table }} have no leader."
+          summary: "Writes and lookups fail in some buckets of table {{ $labels.table }}."
+      - alert: LodestarWritesRefused
+        expr: max by (table) (lodestar_problem{kind="writes_refused"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Some buckets of table {{ $labels.table }} refuse writes for lack of space. Lookups work."
 
       - alert: LodestarBucketsUnderReplicated
-        expr: max by (table) (lodestar_buckets{health="under_replicated"}) > 0
+        expr: max by (table) (lodestar_problem{kind="under_replicated"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} buckets of table {{ $labels.table }} lack a live replica."
+          summary: "Some buckets of table {{ $labels.table }} lack a live replica."
 
       - alert: LodestarControllerUnavailable
         expr: max(lodestar_controller_leader) == 0
@@ -31,11 +37,11 @@ groups:
           summary: "{{ $value }} nodes send no heartbeats."
 
       - alert: LodestarHistoryLag
-        expr: max by (table) (lodestar_history_lag_seconds) > 180
+        expr: max by (table) (lodestar_problem{kind="history_lag"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The history of table {{ $labels.table }} is {{ $value | humanizeDuration }} behind."
+          summary: "The history of table {{ $labels.table }} is more than three tiering intervals behind."
 
       - alert: LodestarRecoveringReplicaWaits
         expr: lodestar_replicas_recovering > 0 and lodestar_replicas_leaderless > 0

@@ -7,6 +7,7 @@ import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Admin;
 import io.lodestar.client.Lodestar;
+import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
@@ -58,7 +59,12 @@ public final class NodeCommand {
             node.live() ? node.diskFreeBytes() : null);
       }
     }
-    status.warnings().forEach(warning -> output.getStreams().err().println("warning: " + warning));
+    if (status.health() != ClusterHealth.HEALTHY) {
+      PrintStream errors = output.getStreams().err();
+      errors.println("health: " + status.health().name().toLowerCase(Locale.ROOT));
+      status.problems().forEach(problem -> errors.println("warning: " + problem.formatText()));
+      status.advice().forEach(advice -> errors.println("advice: " + advice));
+    }
     return ExitCodes.SUCCESS;
   }
 

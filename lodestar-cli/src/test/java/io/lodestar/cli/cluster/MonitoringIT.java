@@ -49,8 +49,10 @@ class MonitoringIT {
                   == 298);
 
       List<String> lines = scrapeNodes(cluster);
-      assertThat(sumValues(lines, "lodestar_writes_total")).isGreaterThanOrEqualTo(300);
-      assertThat(sumValues(lines, "lodestar_lookups_total")).isGreaterThanOrEqualTo(300);
+      assertThat(sumValues(lines, "lodestar_writes_total{table=\"stock\"}"))
+          .isGreaterThanOrEqualTo(300);
+      assertThat(sumValues(lines, "lodestar_lookups_total{table=\"stock\"}"))
+          .isGreaterThanOrEqualTo(300);
       assertThat(sumValues(lines, "lodestar_lookup_latency_seconds_count")).isPositive();
       assertThat(sumValues(lines, "lodestar_clock_verified")).isPositive();
       assertThat(sumValues(lines, "lodestar_history_lag_seconds{table=\"stock\"}")).isPositive();
@@ -80,6 +82,15 @@ class MonitoringIT {
       cluster.processes.killNode(2);
       Polling.waitUntil(
           "node 3 is not ready", TIMEOUT, () -> fetchPath(survivor, "/ready").statusCode() == 503);
+      Polling.waitUntil(
+          "the survivor reports the outage without a controller",
+          TIMEOUT,
+          () ->
+              scrapeNodes(cluster)
+                  .containsAll(
+                      List.of(
+                          "lodestar_health 2.0",
+                          "lodestar_problem{kind=\"no_leader\",table=\"stock\"} 1.0")));
       assertThat(fetchPath(survivor, "/health").statusCode()).isEqualTo(200);
       assertThat(fetchPath(survivor, "/status").body()).contains("\"controllerLeaderId\":0");
     }

@@ -7,21 +7,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.sun.security.auth.module.UnixSystem;
+import io.lodestar.cli.CliRun;
+import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 
 /** Needs {@code chromium} and {@code chromedriver} on the PATH. */
@@ -40,6 +58,7 @@ class StatusPageIT {
             .addArguments(
                 "--headless",
                 "--disable-gpu",
+                "--window-size=1280,1150",
                 // A container's /dev/shm has 64 MiB by default.
                 "--disable-dev-shm-usage",
                 "--disable-quic",
@@ -52,6 +71,7 @@ class StatusPageIT {
       // Chromium refuses to run its sandbox as root.
       options.addArguments("--no-sandbox");
     }
+    options.setAcceptInsecureCerts(true);
     browser =
         new ChromeDriver(
             new ChromeDriverService.Builder()
@@ -83,21 +103,247 @@ class StatusPageIT {
             return readText("#rate .values").matches("writes [1-9].*lookups [1-9].*")
                 && readText("#latency .values").matches("writes \\d.*lookups \\d.*");
           });
-      assertThat(countElements("polyline:not([points=''])")).isEqualTo(5);
+      assertThat(countElements("path:not([d=''])")).isEqualTo(5);
 
       cluster.processes.killNode(1);
       waitUntil("all buckets are under-replicated", () -> countElements(".map .bucket.r") == 12);
       assertThat(readText("#summary")).isEqualTo("Degraded: 2 of 3 nodes up");
       assertThat(countElements("#nodes tr.down")).isEqualTo(1);
+      waitUntil(
+          "the rates are known again",
+          () -> {
+            writeRows(table, 1);
+            assertRows(table, 1);
+            return readField("Changes/s").matches("[1-9].*");
+          });
+      saveScreenshot("degraded");
 
       cluster.processes.killNode(2);
       waitUntil("all buckets are unavailable", () -> countElements(".map .bucket.u") == 12);
-      assertThat(readText("#warnings")).contains("lodestar node remove 2 --lost");
+      assertThat(readText("#problems"))
+          .contains("Writes, lookups and streams fail there. Tables: stock.");
+      assertThat(readText("#advice"))
+          .contains(
+              "lodestar node remove 2 --lost",
+              "acknowledged writes that no surviving node holds are lost");
+      waitUntil("the rate is unknown", () -> readField("Changes/s").equals("–"));
+      saveScreenshot("unavailable");
       assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
       cluster.processes.killNode(3);
       waitUntil(
-          "the page says that it is outdated", () -> readText("#summary").contains("outdated"));
+          "the page says that it is outdated",
+          () ->
+              readText("#failure").contains("outdated")
+                  && readText("#summary").equals("Health unknown"));
+    }
+  }
+
+  @Test
+  void reportsBlobOutageAndRefusedWrites() {
+    var spec =
+        ProcessCluster.createTestSpec(1)
+            .withSetting("wal.max-size", "8MiB")
+            .withSetting("wal.retained-size", "0");
+    try (var cluster = new ClusterFixture(directory.resolve("cluster"), spec)) {
+      Table table =
+          cluster.client.createTable(
+              TableSpec.of("notes", Schema.parse("id INT, body BYTES", "id"))
+                  .withBucketCount(1)
+                  .withReplicaCount(1));
+      openPage(cluster, 1);
+      cluster.processes.stopBlobStore();
+      var random = new Random(1);
+      List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+      waitUntil(
+          "writes are refused",
+          () -> {
+            if (writes.isEmpty() || writes.getLast().isDone()) {
+              byte[] body = new byte[500_000];
+              random.nextBytes(body);
+              writes.add(
+                  table.writeAsync(
+                      Write.upsert(Row.of("id", writes.size()).withValue("body", body))));
+            }
+            return countElements(".map .bucket.w") == 1;
+          });
+      waitUntil("history is overdue", () -> readText("#problems").contains("History is at least"));
+
+      saveScreenshot("blob-outage");
+      String refusal = "Writes are refused there; lookups and streams work. Tables: notes.";
+      assertThat(readText("#summary")).isEqualTo("Unavailable: 1 of 1 nodes up");
+      assertThat(readText("#problems")).contains(refusal);
+      assertThat(cluster.runCommand("node", "list").err())
+          .contains("health: unavailable", refusal)
+          .doesNotContain("--lost");
+      assertThat(table.lookupRow(Row.of("id", 0))).isPresent();
+
+      cluster.processes.startBlobStore();
+      waitUntilHealthy();
+    }
+  }
+
+  @Test
+  void reportsUnknownHealthAndLeavesPlotGapWhileItsNodeHangs() {
+    try (var cluster =
+        new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(1))) {
+      openPage(cluster, 1);
+      waitUntil("the rate is plotted", () -> countRateSegments() > 0);
+      long segmentCount = countRateSegments();
+
+      cluster.processes.pauseNode(1);
+      // Only a request that has not timed out yet gives this message.
+      waitUntil("the request is late", () -> readText("#failure").contains("or one that it asks"));
+      assertThat(readText("#summary")).isEqualTo("Health unknown");
+      assertThat(countElements("main.outdated")).isEqualTo(1);
+      saveScreenshot("hung-node");
+      cluster.processes.resumeNode(1);
+
+      waitUntilHealthy();
+      waitUntil("the plot has a gap", () -> countRateSegments() > segmentCount);
+    }
+  }
+
+  @Test
+  void includesLeaderlessBucketsInHistoryLag() {
+    var spec = ProcessCluster.createTestSpec(3).withSetting("tiering.interval", "1h");
+    try (var cluster = new ClusterFixture(directory.resolve("cluster"), spec)) {
+      Table table = cluster.client.createTable(createSpec("stock", 3));
+      writeRows(table, 1);
+      openPage(cluster, 3);
+      waitUntil("history lags", () -> readLagSeconds() >= 2);
+      int earlierLagSeconds = readLagSeconds();
+
+      cluster.processes.killNode(1);
+      cluster.processes.killNode(2);
+
+      waitUntil("no bucket has a leader", () -> countElements(".map .bucket.u") == 3);
+      waitUntil("the lag still grows", () -> readLagSeconds() > earlierLagSeconds + 2);
+      assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
+      assertThat(readField("Named readers")).isEqualTo("–");
+    }
+  }
+
+  @Test
+  void raisesNoAlarmForNewTable() {
+    try (var cluster =
+        new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(3))) {
+      openPage(cluster, 1);
+      browser.executeScript(
+          """
+  window.alarms = [];
+  for (const list of document.querySelectorAll("#problems, #advice")) {
+    new MutationObserver(() => alarms.push(list.textContent)).observe(list, {childList: true});
+  }
+  """);
+
+      List<Table> tables = new ArrayList<>();
+      waitUntil(
+          "the page shows a starting bucket",
+          () -> {
+            tables.add(cluster.client.createTable(createSpec("stock" + tables.size(), 6)));
+            return countElements(".map .bucket.s") > 0;
+          });
+
+      waitUntil(
+          "all buckets are healthy", () -> countElements(".map .bucket.h") == 6L * tables.size());
+      assertThat((List<?>) browser.executeScript("return alarms")).isEmpty();
+    }
+  }
+
+  @Test
+  void showsTableDetailsByKeyboardAndKeepsSelection() {
+    try (var cluster =
+        new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(1))) {
+      Table table = cluster.client.createTable(createSpec("stock", 3).withReplicaCount(1));
+      writeRows(table, 1);
+      table.getReaders().commitOffsets("billing", Map.of(0, 0L, 1, 2L, 2, 0L));
+      openPage(cluster, 1);
+      waitUntil("the rows are counted", () -> readField("Rows, at most").equals("300"));
+      assertThat(readField("Hot log")).matches("[1-9].* KiB");
+      assertThat(readField("Named readers")).isEqualTo("billing (298 changes behind)");
+
+      new Actions(browser).sendKeys(Keys.TAB, Keys.END, Keys.ARROW_LEFT).perform();
+      assertThat(readText(".bucket-details")).startsWith("stock/1: ").contains("end offset");
+      Object selectedText =
+          browser.executeScript(
+              "getSelection().selectAllChildren(document.querySelector('.totals')); return getSelection().toString()");
+      waitUntil(
+          "the hottest bucket is named",
+          () -> {
+            int bucket = table.upsertRow(Row.of("id", 7L)).bucket();
+            return readField("Hottest buckets").startsWith("stock/" + bucket + " on node 1");
+          });
+
+      assertThat((String) browser.executeScript("return getSelection().toString()"))
+          .contains("300")
+          .isEqualTo(selectedText);
+      new Actions(browser).sendKeys(Keys.ARROW_LEFT).perform();
+      assertThat(readText(".bucket-details")).startsWith("stock/0: healthy, leader node 1");
+      browser.findElement(By.cssSelector(".map span:last-child")).click();
+      assertThat(readText(".bucket-details")).startsWith("stock/2: ");
+      saveScreenshot("details");
+    }
+  }
+
+  @Test
+  void keepsTokenAcrossReloadUntilSignOut() throws IOException {
+    Path certificates = directory.resolve("certificates");
+    CliRun.run("", "certs", "init", "--dir=" + certificates).expectExitCode(0);
+    CliRun.run(
+            "", "certs", "issue", "viewer", "--grant=monitor:*", "--token", "--dir=" + certificates)
+        .expectExitCode(0);
+    var spec =
+        ProcessCluster.createTestSpec(1)
+            .withSetting("security.credentials", certificates.resolve("node").toString());
+    try (var cluster = ProcessCluster.start(directory.resolve("cluster"), spec)) {
+      browser.get("https://" + cluster.getNode(1).getHttpAddress() + "/");
+      waitUntil("a token is needed", () -> readText("#summary").equals("Not signed in"));
+      browser
+          .findElement(By.id("token"))
+          .sendKeys(Files.readString(certificates.resolve("viewer/token")).strip(), Keys.ENTER);
+      waitUntilHealthy();
+
+      browser.navigate().refresh();
+      waitUntilHealthy();
+
+      browser.findElement(By.id("logout")).click();
+      waitUntil("a token is needed again", () -> readText("#summary").equals("Not signed in"));
+    }
+  }
+
+  private void openPage(ClusterFixture cluster, int nodeId) {
+    browser.get("http://" + cluster.processes.getNode(nodeId).getHttpAddress() + "/");
+    waitUntilHealthy();
+  }
+
+  private void waitUntilHealthy() {
+    waitUntil("the cluster is healthy", () -> readText("#summary").startsWith("Healthy"));
+  }
+
+  private String readField(String label) {
+    return readText("[data-key='" + label + "'] dd");
+  }
+
+  /** Returns the first table's history lag, or -1 if it is not known exactly. */
+  private int readLagSeconds() {
+    String text = readField("History lag");
+    return text.matches("\\d+ s") ? Integer.parseInt(text.replace(" s", "")) : -1;
+  }
+
+  private long countRateSegments() {
+    return (Long)
+        browser.executeScript(
+            "return document.querySelector('#rate path').getAttribute('d').split('M').length - 1");
+  }
+
+  private void saveScreenshot(String name) {
+    try {
+      Files.write(
+          Files.createDirectories(Path.of("target", "screenshots")).resolve(name + ".png"),
+          browser.getScreenshotAs(OutputType.BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -67,6 +67,7 @@ class SecureClusterIT {
             "init",
             "issue reader --grant read:orders --token",
             "issue analyst --grant read:* --token",
+            "issue scraper --grant monitor:* --token",
             "issue writer --grant write:orders",
             "issue outsider --grant admin:scratch_*",
             "issue former --grant admin:* --token")) {
@@ -318,6 +319,24 @@ class SecureClusterIT {
     assertThat(sendHttp("outsider", "/status", null)).startsWith("200").doesNotContain("orders");
     assertThat(sendHttp("reader", "/metrics", null)).startsWith("403");
     assertThat(sendHttp("admin", "/metrics", null)).startsWith("200");
+  }
+
+  @Test
+  void monitorPermissionGivesMetricsAndStatusButNoRows() {
+    assertThat(sendHttp("scraper", "/metrics", null))
+        .startsWith("200")
+        .contains("table=\"orders\"");
+    assertThat(sendHttp("analyst", "/metrics", null)).startsWith("200");
+    assertThat(sendHttp("scraper", "/status", null)).startsWith("200").contains("orders");
+    assertThat(
+            List.of(
+                sendHttp("scraper", "orders", null),
+                sendHttp("scraper", "orders/lookup", KEY),
+                sendHttp("scraper", "orders/scan", null),
+                sendHttp("scraper", "orders/changes", null),
+                sendHttp("scraper", "orders/write", UPSERT)))
+        .allMatch(response -> response.startsWith("403"));
+    assertDenied(run("scraper", "", "scan", "orders"), "read");
   }
 
   @Test

@@ -19,11 +19,11 @@ public record Grant(Permission permission, String tablePattern) {
         tablePattern);
   }
 
-  /** Parses {@code read:PATTERN}, {@code write:PATTERN} or {@code admin:PATTERN}. */
+  /** Parses {@code PERMISSION:PATTERN}, such as {@code read:orders}. */
   public static Grant parse(String text) {
     checkArgument(
-        text.matches("(read|write|admin):.*"),
-        "grant '%s' is invalid; expected read:TABLE, write:TABLE or admin:TABLE",
+        text.matches("(monitor|read|write|admin):.*"),
+        "grant '%s' is invalid; expected monitor:TABLE, read:TABLE, write:TABLE or admin:TABLE",
         text);
     int separator = text.indexOf(':');
     return new Grant(
@@ -34,6 +34,7 @@ public record Grant(Permission permission, String tablePattern) {
   boolean allows(Permission required, String tableName) {
     boolean implied =
         permission == required
+            || (permission == Permission.READ && required == Permission.MONITOR)
             || permission == Permission.NODE
             || (permission == Permission.ADMIN && required != Permission.NODE);
     return implied && matchesTable(tableName);

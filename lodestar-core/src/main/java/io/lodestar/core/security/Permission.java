@@ -4,6 +4,8 @@ package io.lodestar.core.security;
 public enum Permission {
   /** Held by every authenticated caller. */
   AUTHENTICATED,
+  /** Status and metrics, which hold no rows. READ implies it. */
+  MONITOR,
   /** Lookups, streams, scans and cold-read plans. */
   READ,
   /** Writes of every kind. */

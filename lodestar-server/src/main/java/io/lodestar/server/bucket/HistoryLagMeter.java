@@ -39,16 +39,26 @@ public final class HistoryLagMeter {
 
   /** Completes on the shard's loop. */
   public CompletableFuture<Long> measureLagMillis() {
-    discardTieredSamples();
-    if (changelog.getTieredOffset() >= changelog.getEndOffset()) {
-      return CompletableFuture.completedFuture(0L);
-    }
-    long lagMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - oldest.nanos());
+    long lagMillis = getMinLagMillis();
     long offset = changelog.getTieredOffset();
-    // An earlier leader's change can be older than this process, or have arrived late.
-    return offset >= leadershipStartOffset
+    // Another leader's change can be older than this process, or have arrived late.
+    return offset >= changelog.getEndOffset()
+            || offset < changelog.getHotStartOffset()
+            || (changelog.isLeader() && offset >= leadershipStartOffset)
         ? CompletableFuture.completedFuture(lagMillis)
         : readAgeMillis(offset).thenApply(ageMillis -> Math.max(lagMillis, ageMillis));
+  }
+
+  /** Returns the lag as far as it is known without reading the log. */
+  public long getMinLagMillis() {
+    discardTieredSamples();
+    long offset = changelog.getTieredOffset();
+    if (offset >= changelog.getEndOffset()) {
+      return 0;
+    }
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - oldest.nanos()),
+        offset == cachedOffset ? getAgeMillis(cachedTimestampMicros) : 0);
   }
 
   void markLeadershipStart() {

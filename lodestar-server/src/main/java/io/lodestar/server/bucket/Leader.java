@@ -182,7 +182,9 @@ final class Leader implements Proposer.RunListener {
     workspace.prefetchSum += sum;
     for (PendingRun pending : runs) {
       sessions.answerRun(pending.run, requireNonNull(pending.session), pending.responder);
-      context.writeMetrics().finishRequest(pending.startNanos, pending.run.count());
+      context
+          .writeMetrics()
+          .finishRequest(pending.run.groupId(), pending.startNanos, pending.run.count());
       pending.responder.finishRun(pending.run);
     }
   }

@@ -72,7 +72,7 @@ final class Lookups {
 
     /** Ends the lookup, and returns the frame for its response. */
     final ByteWriter finish() {
-      context.lookupMetrics().finishRequest(startNanos, 1);
+      context.lookupMetrics().finishRequest(replica.getGroupId(), startNanos, 1);
       responder.finishLookup(replica.getGroupId(), cost);
       return responder.getFrame();
     }

@@ -1,9 +1,12 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -53,6 +56,7 @@ public final class RequestMetrics {
 
   private final EventLoop loop;
   private final long[] latencyCounts = new long[LATENCY_BOUNDS_MICROS.size() + 1];
+  private final Int2LongOpenHashMap countsByTable = new Int2LongOpenHashMap();
   private long latencySumMicros;
   private long startCount;
   private long count;
@@ -66,7 +70,8 @@ public final class RequestMetrics {
     return startCount++ % SAMPLING_INTERVAL == 0 ? loop.getNanoTime() : NOT_TIMED;
   }
 
-  void finishRequest(long startNanos, int operationCount) {
+  void finishRequest(long groupId, long startNanos, int operationCount) {
+    countsByTable.addTo(GroupIds.getTableId(groupId), operationCount);
     count += operationCount;
     if (startNanos != NOT_TIMED) {
       long latencyMicros = TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - startNanos);
@@ -78,5 +83,10 @@ public final class RequestMetrics {
 
   public Totals getTotals() {
     return new Totals(count, latencyCounts.clone(), latencySumMicros);
+  }
+
+  /** Returns a copy of the counts by table id. */
+  public Map<Integer, Long> getCountsByTable() {
+    return countsByTable.clone();
   }
 }

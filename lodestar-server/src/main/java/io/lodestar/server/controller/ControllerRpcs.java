@@ -88,7 +88,8 @@ public final class ControllerRpcs {
       long maxReplicaCount,
       boolean diskUnproven,
       List<Integer> lostNodeIds,
-      List<Integer> unknownSchemaTableIds) {}
+      List<Integer> unknownSchemaTableIds,
+      ServiceReport service) {}
 
   /** A {@link NodeReport} and all buckets that the node leads. */
   public record FullReport(NodeReport report, List<LeaderReport> leaders) {}

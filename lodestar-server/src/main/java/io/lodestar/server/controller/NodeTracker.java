@@ -11,6 +11,7 @@ import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.placement.BucketLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class NodeTracker {
   private final Long2ObjectOpenHashMap<ReportedLeader> leaders = new Long2ObjectOpenHashMap<>();
   private final LoadTracker loads = new LoadTracker();
   private final Set<Integer> fencingTableIds = new HashSet<>();
+  private final Map<Integer, Long> tableDiscoveryNanos = new HashMap<>();
   private long livenessTimeoutNanos;
 
   public NodeTracker(EventLoop loop, ClusterMetadata metadata) {
@@ -58,6 +60,9 @@ public final class NodeTracker {
                 metadata.isTableRemoved(GroupIds.getTableId(leader.report().groupId()))
                     || metadata.hasNodeLeft(leader.nodeId()));
     fencingTableIds.removeIf(metadata::isTableRemoved);
+    tableDiscoveryNanos.keySet().removeIf(metadata::isTableRemoved);
+    long nowNanos = loop.getNanoTime();
+    metadata.tables().keySet().forEach(id -> tableDiscoveryNanos.putIfAbsent(id, nowNanos));
     loads.retainGroups(leaders.keySet());
     livenessTimeoutNanos = 3 * ControllerRpcs.getHeartbeatInterval(metadata).toNanos();
   }
@@ -101,6 +106,16 @@ public final class NodeTracker {
   long getSilenceNanos(int nodeId) {
     Session session = sessions.get(nodeId);
     return loop.getNanoTime() - (session == null ? creationNanos : session.arrivalNanos);
+  }
+
+  /** Returns for how long this tracker has known a table. */
+  long getTableAgeNanos(int tableId) {
+    long nowNanos = loop.getNanoTime();
+    return nowNanos - tableDiscoveryNanos.getOrDefault(tableId, nowNanos);
+  }
+
+  @Nullable NodeReport findLiveReport(int nodeId) {
+    return isLive(nodeId) ? findReport(nodeId) : null;
   }
 
   long getLivenessTimeoutNanos() {

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.HealthProblem;
+import io.lodestar.core.admin.HealthProblem.Kind;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.admin.TableMetadata;
@@ -16,23 +19,45 @@ import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Summarizes the metadata and the nodes' reports as a {@link ClusterStatus}. */
+/**
+ * Summarizes the metadata and the nodes' reports as a {@link ClusterStatus}. It alone decides the
+ * health that the status page, {@code node list} and the alerts show.
+ */
 public final class StatusBuilder {
+  /** A new bucket that has no leader after this long is unavailable. */
+  private static final long MAX_STARTING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Below this, a node with the default segment size hands over its buckets. */
+  private static final long MIN_FREE_MEBIBYTES = 128;
+
+  private static final class AffectedBuckets {
+    final Set<String> tables = new TreeSet<>();
+    int count;
+  }
+
   private final ClusterMetadata metadata;
   private final NodeTracker tracker;
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
-  private final Set<Integer> awaitedNodes = new TreeSet<>();
-  private final Set<Integer> confirmableNodes = new TreeSet<>();
+  private final Map<Kind, AffectedBuckets> affectedBuckets = new EnumMap<>(Kind.class);
+  private final RecoveryAdvisor advisor;
 
   private StatusBuilder(ClusterMetadata metadata, NodeTracker tracker) {
     this.metadata = metadata;
     this.tracker = tracker;
+    advisor = new RecoveryAdvisor(metadata, tracker);
   }
 
   public static ClusterStatus buildStatus(
@@ -42,44 +67,102 @@ public final class StatusBuilder {
 
   private ClusterStatus buildStatus(int controllerLeaderId) {
     List<TableStatus> tables =
-        metadata.tables().values().stream().map(this::buildTableStatus).toList();
-    List<NodeStatus> nodes = metadata.getMembers().stream().map(this::buildNodeStatus).toList();
-    List<String> warnings = new ArrayList<>();
-    if (controllerLeaderId == NodeInfo.NO_NODE) {
-      warnings.add(
-          "The controller has no reachable leader: tables cannot change, and history is not published.");
-      addAwaitedNodes(metadata.controller());
-    }
-    int unavailableCount =
-        tables.stream().mapToInt(table -> table.countBuckets(BucketHealth.UNAVAILABLE)).sum();
-    if (unavailableCount > 0) {
-      warnings.add(unavailableCount + " buckets have no leader.");
-    }
-    for (int nodeId : confirmableNodes) {
-      warnings.add(
-          "Node %d cannot prove that its disk is current, as after a reboot. If that disk is the original and no restored copy, run 'lodestar node confirm-disk %d', which loses nothing."
-              .formatted(nodeId, nodeId));
-    }
-    for (int nodeId : awaitedNodes) {
-      warnings.add(
-          "Groups without a leader wait for node %d. Start it or, if its disk is gone for good, run 'lodestar node remove %d --lost'."
-              .formatted(nodeId, nodeId));
-    }
-    List<Integer> recoveringIds =
-        nodes.stream()
-            .filter(node -> node.recoveringCount() > 0)
-            .map(node -> node.node().id())
+        metadata.tables().values().stream()
+            .map(table -> buildTableStatus(table, controllerLeaderId != NodeInfo.NO_NODE))
             .toList();
-    if (!warnings.isEmpty() && awaitedNodes.isEmpty() && recoveringIds.size() > 1) {
-      warnings.add(
-          "Nodes %s are recovering. If this lasts, a majority of some group has lost its data: return one of the original disks, or stop one of these nodes and run 'lodestar node remove ID --lost' for it."
-              .formatted(recoveringIds));
+    List<NodeStatus> nodes = metadata.getMembers().stream().map(this::buildNodeStatus).toList();
+    List<HealthProblem> problems = new ArrayList<>();
+    addBucketProblem(
+        problems, Kind.NO_LEADER, "no leader. Writes, lookups and streams fail there.");
+    addBucketProblem(
+        problems,
+        Kind.LEADER_NOT_READY,
+        "a leader that waits for its index or for history. Writes and lookups fail there.");
+    addBucketProblem(
+        problems,
+        Kind.WRITES_REFUSED,
+        "a full WAL or disk. Writes are refused there; lookups and streams work.");
+    if (controllerLeaderId == NodeInfo.NO_NODE) {
+      problems.add(
+          new HealthProblem(
+              Kind.NO_CONTROLLER,
+              "The controller has no reachable leader: tables cannot change, and history is not published.",
+              List.of()));
+      advisor.addLeaderlessGroup(metadata.controller());
     }
+    addHistoryProblem(problems);
+    addBucketProblem(
+        problems,
+        Kind.UNDER_REPLICATED,
+        "too few live replicas. The data is available, with less redundancy.");
+    addNodeProblem(problems, Kind.NODES_DOWN, "Down", nodes.stream().filter(node -> !node.live()));
+    addNodeProblem(
+        problems,
+        Kind.DISK_FULL,
+        "Less than " + MIN_FREE_MEBIBYTES + " MiB of free disk, which can stall writes",
+        nodes.stream()
+            .filter(node -> node.live() && node.diskFreeBytes() < (MIN_FREE_MEBIBYTES << 20)));
+    ClusterHealth health =
+        problems.stream()
+            .map(problem -> problem.kind().getHealth())
+            .max(Comparator.naturalOrder())
+            .orElse(ClusterHealth.HEALTHY);
     return new ClusterStatus(
-        metadata.clusterId(), metadata.version(), controllerLeaderId, nodes, tables, warnings);
+        metadata.clusterId(),
+        metadata.version(),
+        controllerLeaderId,
+        nodes,
+        tables,
+        health,
+        problems,
+        advisor.listAdvice());
   }
 
-  private TableStatus buildTableStatus(TableMetadata table) {
+  private void addBucketProblem(List<HealthProblem> problems, Kind kind, String description) {
+    AffectedBuckets buckets = affectedBuckets.get(kind);
+    if (buckets != null) {
+      String subject = buckets.count == 1 ? "1 bucket has " : buckets.count + " buckets have ";
+      problems.add(new HealthProblem(kind, subject + description, List.copyOf(buckets.tables)));
+    }
+  }
+
+  private static void addNodeProblem(
+      List<HealthProblem> problems, Kind kind, String description, Stream<NodeStatus> nodes) {
+    String nodeIds =
+        nodes.map(node -> "node " + node.node().id()).collect(Collectors.joining(", "));
+    if (!nodeIds.isEmpty()) {
+      problems.add(new HealthProblem(kind, description + ": " + nodeIds + ".", List.of()));
+    }
+  }
+
+  private void addHistoryProblem(List<HealthProblem> problems) {
+    Map<String, Long> lagMillisByTable = new TreeMap<>();
+    for (NodeReport report : tracker.listLiveReports()) {
+      report
+          .service()
+          .overdueLagMillis()
+          .forEach(
+              (tableId, lagMillis) -> {
+                TableMetadata table = metadata.tables().get(tableId);
+                if (table != null) {
+                  lagMillisByTable.merge(getDisplayName(table), lagMillis, Math::max);
+                }
+              });
+    }
+    if (!lagMillisByTable.isEmpty()) {
+      problems.add(
+          new HealthProblem(
+              Kind.HISTORY_LAG,
+              "History is at least %d s behind; check the blob store. Newer changes are only in the WAL, which grows until writes are refused."
+                  .formatted(Collections.max(lagMillisByTable.values()) / 1000),
+              List.copyOf(lagMillisByTable.keySet())));
+    }
+  }
+
+  private TableStatus buildTableStatus(TableMetadata table, boolean hasController) {
+    // Without a controller, a table's age and its buckets' phases are unknown.
+    boolean isNew =
+        hasController && tracker.getTableAgeNanos(table.info().id()) < MAX_STARTING_NANOS;
     List<Integer> leaders = new ArrayList<>();
     var health = new StringBuilder();
     for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
@@ -89,25 +172,65 @@ public final class StatusBuilder {
       placement.getHosts().forEach(nodeId -> replicaCounts.addTo(nodeId, 1));
       leaderCounts.addTo(leader, 1);
       leaders.add(leader);
-      if (leader == NodeInfo.NO_NODE) {
-        addAwaitedNodes(placement);
-        health.append(BucketHealth.UNAVAILABLE.getCode());
-      } else {
-        health.append(
-            getHealth(table.info(), placement, requireNonNull(tracker.findLeaderReport(groupId)))
-                .getCode());
-      }
+      BucketHealth condition =
+          leader == NodeInfo.NO_NODE
+              ? assessLeaderlessBucket(table, placement, isNew)
+              : assessLedBucket(table, placement, groupId, leader);
+      health.append(condition.getCode());
     }
     return new TableStatus(
         table.info().id(),
-        // The name may be in use again, and labels the metrics.
-        table.info().name() + (table.isDropped() ? "@dropped-" + table.info().id() : ""),
+        getDisplayName(table),
         table.info().replicaCount(),
         leaders,
         health.toString());
   }
 
-  private BucketHealth getHealth(TableInfo table, BucketPlacement placement, LeaderReport report) {
+  /** A dropped table's name may be in use again, and labels the metrics. */
+  private static String getDisplayName(TableMetadata table) {
+    return table.info().name() + (table.isDropped() ? "@dropped-" + table.info().id() : "");
+  }
+
+  private BucketHealth assessLeaderlessBucket(
+      TableMetadata table, BucketPlacement placement, boolean isTableNew) {
+    if (isTableNew
+        && placement.phase() == BucketPlacement.Phase.NEW
+        && placement.replicas().stream().allMatch(tracker::isLive)) {
+      return BucketHealth.STARTING;
+    }
+    advisor.addLeaderlessGroup(placement);
+    recordAffectedBucket(Kind.NO_LEADER, table);
+    return BucketHealth.UNAVAILABLE;
+  }
+
+  private BucketHealth assessLedBucket(
+      TableMetadata table, BucketPlacement placement, long groupId, int leader) {
+    ServiceReport service = requireNonNull(tracker.findReport(leader)).service();
+    BucketHealth replication =
+        getReplicationHealth(
+            table.info(), placement, requireNonNull(tracker.findLeaderReport(groupId)));
+    if (replication == BucketHealth.UNDER_REPLICATED) {
+      recordAffectedBucket(Kind.UNDER_REPLICATED, table);
+    }
+    if (service.unreadyGroupIds().contains(groupId)) {
+      recordAffectedBucket(Kind.LEADER_NOT_READY, table);
+      return BucketHealth.UNAVAILABLE;
+    }
+    if (service.readOnlyGroupIds().contains(groupId)) {
+      recordAffectedBucket(Kind.WRITES_REFUSED, table);
+      return BucketHealth.READ_ONLY;
+    }
+    return replication;
+  }
+
+  private void recordAffectedBucket(Kind kind, TableMetadata table) {
+    AffectedBuckets buckets = affectedBuckets.computeIfAbsent(kind, _ -> new AffectedBuckets());
+    buckets.count++;
+    buckets.tables.add(getDisplayName(table));
+  }
+
+  private BucketHealth getReplicationHealth(
+      TableInfo table, BucketPlacement placement, LeaderReport report) {
     if (report.voters().stream().filter(tracker::isLive).count() < table.replicaCount()) {
       return BucketHealth.UNDER_REPLICATED;
     }
@@ -116,41 +239,9 @@ public final class StatusBuilder {
         : BucketHealth.HEALTHY;
   }
 
-  /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
-  private void addAwaitedNodes(BucketPlacement placement) {
-    List<Integer> downIds = new ArrayList<>();
-    List<Integer> unprovenIds = new ArrayList<>();
-    int currentCount = 0;
-    for (int nodeId : placement.getHosts()) {
-      NodeReport report = findLiveReport(nodeId);
-      if (report == null) {
-        if (!metadata.hasNodeLeft(nodeId)) {
-          downIds.add(nodeId);
-        }
-      } else if (report.diskUnproven()) {
-        unprovenIds.add(nodeId);
-      } else if (report.recoveringCount() == 0) {
-        currentCount++;
-      }
-    }
-    if (currentCount > placement.getHosts().size() / 2 || downIds.isEmpty()) {
-      return;
-    }
-    awaitedNodes.addAll(downIds);
-    // A node's recovering replicas may all belong to other groups, so every live host counts.
-    if (placement.getHosts().stream().filter(tracker::isLive).count()
-        > placement.replicas().size() / 2) {
-      confirmableNodes.addAll(unprovenIds);
-    }
-  }
-
-  private @Nullable NodeReport findLiveReport(int nodeId) {
-    return tracker.isLive(nodeId) ? tracker.findReport(nodeId) : null;
-  }
-
   private NodeStatus buildNodeStatus(NodeMetadata node) {
     int nodeId = node.info().id();
-    NodeReport report = findLiveReport(nodeId);
+    NodeReport report = tracker.findLiveReport(nodeId);
     return new NodeStatus(
         node.info(),
         node.state(),

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code /health}, {@code /ready}, {@code /metrics} and the status page of one node. */
 public final class Monitor {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration READER_LAG_TIMEOUT = Duration.ofSeconds(1);
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -151,7 +152,7 @@ public final class Monitor {
   private void sendMetrics(HttpCall call) throws IOException {
     call.checkMethod("GET");
     // The labels name every table.
-    call.checkPermission(Permission.READ, Grant.ALL_TABLES);
+    call.checkPermission(Permission.MONITOR, Grant.ALL_TABLES);
     var output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, registry.scrape());
     call.sendBytes(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
@@ -179,14 +180,26 @@ public final class Monitor {
             CompletableFuture.supplyAsync(current.controller()::findStatus, node.controlLoop()));
     metrics.addGauge(
         "controller_leader", "1 if this node leads the controller.", status.isPresent() ? 1 : 0);
-    status.ifPresent(metrics::addClusterMetrics);
     // The other metrics matter most while the controller is down, so its failure is not theirs.
-    metrics.addReaderLags(
+    Optional<ReaderRpcs.LagList> readerLags =
         awaitResult(
             node.controller()
                 .callLeader(
                     ReaderRpcs.COMPUTE_LAGS, metrics.getEndOffsets(), READER_LAG_TIMEOUT.toNanos())
-                .handle((response, _) -> response == null ? List.of() : response.lags())));
+                .handle((response, _) -> Optional.ofNullable(response)));
+    metrics.addReaderLags(readerLags.map(ReaderRpcs.LagList::lags).orElse(List.of()));
+    if (status.isEmpty()
+        && readerLags.isEmpty()
+        && node.metadata().get().controller().isHostedBy(node.self().id())) {
+      // Without a leader, the controller's replicas report the health, so that the alerts continue.
+      status =
+          awaitResult(
+              StatusPage.fetchStatus(node)
+                  .handle((result, _) -> Optional.ofNullable(result))
+                  .completeOnTimeout(
+                      Optional.empty(), STATUS_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    }
+    status.ifPresent(metrics::addClusterMetrics);
     try {
       FileStore volume = Files.getFileStore(node.config().get(Settings.DATA_DIRECTORY));
       metrics.addGauge(

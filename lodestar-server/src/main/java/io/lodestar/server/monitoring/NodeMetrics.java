@@ -3,15 +3,17 @@ package io.lodestar.server.monitoring;
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableStatus;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.history.MaintenanceTotals;
-import io.lodestar.server.monitoring.ShardSample.LeaderSample;
+import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -24,6 +26,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -45,9 +48,18 @@ final class NodeMetrics {
   }
 
   void addShardMetrics(ClusterMetadata metadata) {
-    addRequests("write", "Write operations committed by this node's leaders.", ShardSample::writes);
-    addRequests(
-        "lookup", "Lookups answered or refused by this node's leaders.", ShardSample::lookups);
+    addTableCounter(
+        "writes",
+        "Write operations committed by this node's leaders.",
+        metadata,
+        ShardSample::writesByTable);
+    addTableCounter(
+        "lookups",
+        "Lookups answered or refused by this node's leaders.",
+        metadata,
+        ShardSample::lookupsByTable);
+    addLatencies("write", ShardSample::writes);
+    addLatencies("lookup", ShardSample::lookups);
     addCounter(
         "overload_refusals",
         "Requests refused for a full WAL or a lack of credit.",
@@ -57,7 +69,10 @@ final class NodeMetrics {
         "Times that this node has become the leader of a bucket.",
         ShardSample::electionCount);
     addShardGauge("replicas", "Bucket replicas.", ShardSample::replicaCount);
-    addShardGauge("leaders", "Buckets that this node leads.", shard -> shard.leaders().size());
+    addShardGauge(
+        "leaders",
+        "Buckets that this node leads.",
+        shard -> shard.buckets().stream().filter(BucketSample::leader).count());
     addShardGauge(
         "replicas_leaderless", "Replicas that know no leader.", ShardSample::leaderlessCount);
     addShardGauge(
@@ -145,12 +160,18 @@ final class NodeMetrics {
         clock.findWallClockErrorMicros().orElse(0) / 1e6);
   }
 
-  /** Adds what only the controller's leader knows. */
+  /** Adds the metrics of the whole cluster. */
   void addClusterMetrics(ClusterStatus status) {
-    var buckets =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "buckets")
-            .help("Buckets by health. Only from the controller's leader.");
+    addGauge(
+        "health",
+        "0 if the cluster is healthy, 1 if it is degraded, 2 if writes or lookups fail.",
+        switch (status.health()) {
+          case HEALTHY -> 0;
+          case DEGRADED -> 1;
+          case UNAVAILABLE -> 2;
+        });
+    addProblems(status.problems());
+    var buckets = GaugeSnapshot.builder().name(PREFIX + "buckets").help("Buckets by health.");
     for (TableStatus table : status.tables()) {
       for (BucketHealth health : BucketHealth.values()) {
         buckets.dataPoint(
@@ -163,13 +184,10 @@ final class NodeMetrics {
       }
     }
     metrics.metricSnapshot(buckets.build());
-    addGauge(
-        "nodes",
-        "Members of the cluster. Only from the controller's leader.",
-        status.nodes().size());
+    addGauge("nodes", "Members of the cluster.", status.nodes().size());
     addGauge(
         "nodes_down",
-        "Members without heartbeats. Only from the controller's leader.",
+        "Members without heartbeats.",
         (double) status.nodes().stream().filter(node -> !node.live()).count());
   }
 
@@ -184,15 +202,11 @@ final class NodeMetrics {
 
   /** Returns the end offsets of the buckets that this node leads. */
   ReaderRpcs.EndOffsets getEndOffsets() {
-    Map<Integer, Map<Integer, Long>> tables = new TreeMap<>();
-    for (ShardSample shard : shards) {
-      for (LeaderSample leader : shard.leaders()) {
-        tables
-            .computeIfAbsent(leader.tableId(), _ -> new TreeMap<>())
-            .put(leader.bucket(), leader.endOffset());
-      }
-    }
-    return new ReaderRpcs.EndOffsets(tables);
+    return BucketSample.collectEndOffsets(streamBuckets().filter(BucketSample::leader));
+  }
+
+  private Stream<BucketSample> streamBuckets() {
+    return shards.stream().flatMap(shard -> shard.buckets().stream());
   }
 
   void addReaderLags(List<ReaderRpcs.Lag> lags) {
@@ -211,25 +225,62 @@ final class NodeMetrics {
 
   private void addHistoryLag(ClusterMetadata metadata) {
     Map<String, Long> lagsByTable = new TreeMap<>();
-    for (LeaderSample leader :
-        shards.stream().flatMap(shard -> shard.leaders().stream()).toList()) {
-      TableMetadata table = metadata.findTable(leader.tableId());
+    for (BucketSample bucket : streamBuckets().toList()) {
+      TableMetadata table = metadata.findTable(bucket.tableId());
       if (table != null) {
-        lagsByTable.merge(table.info().name(), leader.historyLagMillis(), Math::max);
+        lagsByTable.merge(table.info().name(), bucket.historyLagMillis(), Math::max);
       }
     }
     var gauge =
         GaugeSnapshot.builder()
             .name(PREFIX + "history_lag_seconds")
-            .help("Age of the oldest unpublished change in the buckets that this node leads.");
+            .help(
+                "Age of the oldest unpublished change in this node's replicas that lead or know no leader.");
     lagsByTable.forEach(
         (table, lagMillis) -> gauge.dataPoint(createPoint(lagMillis / 1e3, "table", table)));
     metrics.metricSnapshot(gauge.build());
   }
 
-  private void addRequests(
-      String name, String help, Function<ShardSample, RequestMetrics.Totals> kind) {
-    addCounter(name + "s", help, shard -> kind.apply(shard).count());
+  private void addTableCounter(
+      String name,
+      String help,
+      ClusterMetadata metadata,
+      Function<ShardSample, Map<Integer, Long>> counts) {
+    var counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    for (TableInfo table : metadata.listLiveTables()) {
+      long total =
+          shards.stream()
+              .mapToLong(shard -> counts.apply(shard).getOrDefault(table.id(), 0L))
+              .sum();
+      counter.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .value((double) total)
+              .labels(Labels.of("table", table.name()))
+              .build());
+    }
+    metrics.metricSnapshot(counter.build());
+  }
+
+  /** A kind that affects no table has one series without that label. */
+  private void addProblems(List<HealthProblem> problems) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "problem")
+            .help("1 for each current problem and affected table.");
+    for (HealthProblem.Kind kind : HealthProblem.Kind.values()) {
+      String label = kind.name().toLowerCase(Locale.ROOT);
+      Optional<HealthProblem> problem =
+          problems.stream().filter(candidate -> candidate.kind() == kind).findAny();
+      List<String> tables = problem.map(HealthProblem::tables).orElse(List.of());
+      tables.forEach(table -> gauge.dataPoint(createPoint(1, "kind", label, "table", table)));
+      if (tables.isEmpty()) {
+        gauge.dataPoint(createPoint(problem.isPresent() ? 1 : 0, "kind", label));
+      }
+    }
+    metrics.metricSnapshot(gauge.build());
+  }
+
+  private void addLatencies(String name, Function<ShardSample, RequestMetrics.Totals> kind) {
     RequestMetrics.Totals totals =
         shards.stream()
             .map(kind)

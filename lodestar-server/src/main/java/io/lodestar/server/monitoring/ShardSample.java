@@ -1,19 +1,25 @@
 package io.lodestar.server.monitoring;
 
+import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.storage.index.IndexStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The counters and gauges of one shard at one moment.
  *
  * @param leaderlessCount replicas that know no leader
  * @param rebuildingCount replicas whose index is catching up
- * @param leaders the buckets that the shard leads
+ * @param buckets the replicas that lead, or know no leader
  */
 record ShardSample(
     RequestMetrics.Totals writes,
     RequestMetrics.Totals lookups,
+    Map<Integer, Long> writesByTable,
+    Map<Integer, Long> lookupsByTable,
     long overloadRefusalCount,
     long electionCount,
     int replicaCount,
@@ -25,8 +31,36 @@ record ShardSample(
     long walStallNanos,
     long backlogBytes,
     IndexStatistics index,
-    List<LeaderSample> leaders) {
+    List<BucketSample> buckets) {
 
-  /** {@code historyLagMillis} is the age of the bucket's oldest change that is not tiered. */
-  record LeaderSample(int tableId, int bucket, long endOffset, long historyLagMillis) {}
+  /**
+   * One replica of a bucket.
+   *
+   * @param requestCount a counter of its changes and lookups
+   * @param historyLagMillis the age of its oldest change that is not tiered
+   * @param maxRowCount its index entries, which include replaced rows until they are merged; -1 if
+   *     the index is not ready
+   */
+  record BucketSample(
+      int tableId,
+      int bucket,
+      boolean leader,
+      long endOffset,
+      long requestCount,
+      long historyLagMillis,
+      long maxRowCount,
+      long indexBytes,
+      long hotLogBytes) {
+
+    /** Returns the highest end offset of each bucket. */
+    static ReaderRpcs.EndOffsets collectEndOffsets(Stream<BucketSample> samples) {
+      Map<Integer, Map<Integer, Long>> tables = new TreeMap<>();
+      samples.forEach(
+          sample ->
+              tables
+                  .computeIfAbsent(sample.tableId(), _ -> new TreeMap<>())
+                  .merge(sample.bucket(), sample.endOffset(), Math::max));
+      return new ReaderRpcs.EndOffsets(tables);
+    }
+  }
 }

@@ -7,8 +7,9 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.monitoring.ShardSample.LeaderSample;
+import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.index.BucketIndex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -25,7 +26,7 @@ final class ShardSampler {
   /** May be called on any thread. Fails once the shard is closed. */
   CompletableFuture<ShardSample> sampleShard() {
     return completedFuture(shard)
-        .thenComposeAsync(_ -> sampleLeaders(), shard.getLoop())
+        .thenComposeAsync(_ -> sampleBuckets(), shard.getLoop())
         .thenApply(this::createSample);
   }
 
@@ -41,29 +42,44 @@ final class ShardSampler {
         shard.getLoop());
   }
 
-  private CompletableFuture<List<LeaderSample>> sampleLeaders() {
-
+  private CompletableFuture<List<BucketSample>> sampleBuckets() {
     return Futures.collectAll(
-        shard.getBuckets().stream().filter(Bucket::isLeader).map(this::sampleLeader).toList());
+        shard.getBuckets().stream()
+            .filter(
+                bucket ->
+                    bucket.getReplica().isLeader() || bucket.getLeaderId() == NodeInfo.NO_NODE)
+            .map(
+                bucket ->
+                    bucket
+                        .getLagMeter()
+                        .measureLagMillis()
+                        .thenApply(lagMillis -> sampleBucket(bucket, lagMillis)))
+            .toList());
   }
 
-  private CompletableFuture<LeaderSample> sampleLeader(Bucket bucket) {
-    return bucket
-        .getLagMeter()
-        .measureLagMillis()
-        .thenApply(
-            lagMillis ->
-                new LeaderSample(
-                    bucket.getTable().id(), bucket.getBucket(), bucket.getEndOffset(), lagMillis));
+  private static BucketSample sampleBucket(Bucket bucket, long lagMillis) {
+    BucketIndex index = bucket.isClosed() ? null : bucket.getReadyIndex();
+    return new BucketSample(
+        bucket.getTable().id(),
+        bucket.getBucket(),
+        bucket.isLeader(),
+        bucket.getEndOffset(),
+        bucket.countRequests(),
+        lagMillis,
+        index == null ? -1 : index.estimateRowCount(),
+        index == null ? 0 : index.getDiskBytes(),
+        bucket.estimateBytesFrom(bucket.getHotStartOffset()));
   }
 
-  private ShardSample createSample(List<LeaderSample> leaders) {
+  private ShardSample createSample(List<BucketSample> buckets) {
     if (shard.isClosed()) {
       throw new RpcException(RpcError.UNAVAILABLE, "the node is stopping");
     }
     return new ShardSample(
         shard.getWriteMetrics().getTotals(),
         shard.getLookupMetrics().getTotals(),
+        shard.getWriteMetrics().getCountsByTable(),
+        shard.getLookupMetrics().getCountsByTable(),
         shard.getOverloadRefusalCount(),
         shard.getReplicaHost().getElectionCount(),
         shard.getBuckets().size(),
@@ -75,7 +91,7 @@ final class ShardSampler {
         shard.getWal().getStallNanos(),
         shard.getReplicaHost().getBacklogBytes(),
         shard.getIndex().getStatistics(),
-        leaders);
+        buckets);
   }
 
   private int countBuckets(Predicate<Bucket> condition) {

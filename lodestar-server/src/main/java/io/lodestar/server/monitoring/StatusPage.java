@@ -7,17 +7,21 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.admin.TableStatus;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcContext;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
-import io.lodestar.server.monitoring.ShardSample.LeaderSample;
+import io.lodestar.server.monitoring.ShardSample.BucketSample;
 import io.lodestar.server.node.NodeContext;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +37,21 @@ import org.jspecify.annotations.Nullable;
 final class StatusPage {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Map<String, String> CONTENT_TYPES =
-      Map.of("index.html", "text/html", "status.css", "text/css", "status.js", "text/javascript");
+      Map.of(
+          "index.html",
+          "text/html",
+          "status.css",
+          "text/css",
+          "status.js",
+          "text/javascript",
+          "activity.js",
+          "text/javascript",
+          "dom.js",
+          "text/javascript",
+          "plots.js",
+          "text/javascript",
+          "tables.js",
+          "text/javascript");
 
   /** The counters of one node, from which the page derives rates. */
   record NodeLoad(
@@ -41,15 +59,19 @@ final class StatusPage {
       long timeMillis,
       RequestMetrics.Totals writes,
       RequestMetrics.Totals lookups,
-      List<LeaderSample> leaders) {}
+      List<BucketSample> buckets) {}
 
-  /** {@code sequence} grows with each collection, which several viewers may share. */
+  /**
+   * {@code sequence} grows with each collection, which several viewers may share. {@code readers}
+   * is null if the controller did not answer.
+   */
   record Document(
       int nodeId,
       long sequence,
       ClusterStatus cluster,
       List<Long> latencyBoundsMicros,
-      List<NodeLoad> loads) {}
+      List<NodeLoad> loads,
+      @Nullable List<ReaderRpcs.Lag> readers) {}
 
   private static final RpcMethod<Empty, NodeLoad> GET_LOAD =
       RpcMethod.of("monitoring.getLoad", Empty.class, NodeLoad.class, Permission.NODE);
@@ -110,14 +132,22 @@ final class StatusPage {
                         load.timeMillis(),
                         load.writes(),
                         load.lookups(),
-                        load.leaders().stream()
-                            .filter(leader -> tableIds.contains(leader.tableId()))
+                        load.buckets().stream()
+                            .filter(bucket -> tableIds.contains(bucket.tableId()))
                             .toList()))
             .toList();
+    List<ReaderRpcs.Lag> readers = full.readers();
+    if (readers != null) {
+      readers =
+          readers.stream()
+              .filter(lag -> call.getCaller().hasPermission(Permission.MONITOR, lag.table()))
+              .toList();
+    }
     call.setHeader("Cache-Control", "no-store");
     call.sendJson(
         200,
-        new Document(full.nodeId(), full.sequence(), visible, full.latencyBoundsMicros(), loads));
+        new Document(
+            full.nodeId(), full.sequence(), visible, full.latencyBoundsMicros(), loads, readers));
   }
 
   /** A collection asks every node, so its frequency falls as the cluster grows. */
@@ -128,13 +158,18 @@ final class StatusPage {
           nowNanos
               + TimeUnit.MILLISECONDS.toNanos(
                   Math.max(500, 10L * node.metadata().get().nodes().size()));
-      var context = new RpcContext(Caller.UNRESTRICTED, TIMEOUT_NANOS);
-      document =
-          node.rpcServer()
-              .invoke(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE, context)
-              .thenCompose(this::collectLoads);
+      document = fetchStatus(node).thenCompose(this::collectLoads);
     }
     return document;
+  }
+
+  /** May be called on any thread. Completes on the control loop. */
+  static CompletableFuture<ClusterStatus> fetchStatus(NodeContext node) {
+    var context = new RpcContext(Caller.UNRESTRICTED, TIMEOUT_NANOS);
+    return completedFuture(node)
+        .thenComposeAsync(
+            _ -> node.rpcServer().invoke(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE, context),
+            node.controlLoop());
   }
 
   private CompletableFuture<Document> collectLoads(ClusterStatus status) {
@@ -147,14 +182,31 @@ final class StatusPage {
                         .call(live.node().address(), GET_LOAD, Empty.INSTANCE, TIMEOUT_NANOS))
             .toList();
     return Futures.collectSuccessful(calls)
-        .thenApply(
+        .thenCompose(
             loads ->
-                new Document(
-                    node.self().id(),
-                    ++sequence,
-                    status,
-                    RequestMetrics.LATENCY_BOUNDS_MICROS,
-                    loads));
+                fetchReaderLags(status, loads)
+                    .handle(
+                        (readers, _) ->
+                            new Document(
+                                node.self().id(),
+                                ++sequence,
+                                status,
+                                RequestMetrics.LATENCY_BOUNDS_MICROS,
+                                loads,
+                                readers == null ? null : readers.lags())));
+  }
+
+  private CompletableFuture<ReaderRpcs.LagList> fetchReaderLags(
+      ClusterStatus status, List<NodeLoad> loads) {
+    if (status.controllerLeaderId() == NodeInfo.NO_NODE) {
+      return CompletableFuture.failedFuture(
+          new RpcException(RpcError.UNAVAILABLE, "the controller has no leader"));
+    }
+    return node.controller()
+        .callLeader(
+            ReaderRpcs.COMPUTE_LAGS,
+            BucketSample.collectEndOffsets(loads.stream().flatMap(load -> load.buckets().stream())),
+            TIMEOUT_NANOS);
   }
 
   private NodeLoad createLoad(List<ShardSample> shards) {
@@ -164,6 +216,6 @@ final class StatusPage {
         TimeUnit.NANOSECONDS.toMillis(node.controlLoop().getNanoTime()),
         shards.stream().map(ShardSample::writes).reduce(empty, RequestMetrics.Totals::add),
         shards.stream().map(ShardSample::lookups).reduce(empty, RequestMetrics.Totals::add),
-        shards.stream().flatMap(shard -> shard.leaders().stream()).toList());
+        shards.stream().flatMap(shard -> shard.buckets().stream()).toList());
   }
 }

@@ -4,6 +4,7 @@ import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.controller.ServiceReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,7 +63,10 @@ final class NodeReporter {
             reports.stream()
                 .flatMap(report -> report.unknownSchemaTableIds().stream())
                 .distinct()
-                .toList()),
+                .toList(),
+            reports.stream()
+                .map(ShardAgent.Report::service)
+                .reduce(ServiceReport.HEALTHY, ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 

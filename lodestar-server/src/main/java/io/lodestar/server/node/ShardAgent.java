@@ -7,6 +7,7 @@ import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.controller.ControllerRpcs.DropPhase;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
+import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
@@ -40,7 +41,8 @@ final class ShardAgent {
       List<LeaderReport> leaders,
       int recoveringCount,
       int leaderlessCount,
-      Set<Integer> unknownSchemaTableIds) {}
+      Set<Integer> unknownSchemaTableIds,
+      ServiceReport service) {}
 
   /**
    * A term in which this node leads in place of the preferred leader.
@@ -51,6 +53,7 @@ final class ShardAgent {
 
   private final NodeContext node;
   private final Shard shard;
+  private final ServiceChecker serviceChecker;
   private Long2ObjectOpenHashMap<LoadMeter> meters = new Long2ObjectOpenHashMap<>();
   private Map<Long, Substitution> substitutions = Map.of();
   private long lastRequestCount;
@@ -58,6 +61,7 @@ final class ShardAgent {
   ShardAgent(NodeContext node, Shard shard) {
     this.node = node;
     this.shard = shard;
+    serviceChecker = new ServiceChecker(shard, node.config().get(Settings.TIERING_INTERVAL));
     if (node.config().get(Settings.BALANCE_ENABLED)) {
       shard.getLoop().schedule(ROUND_INTERVAL_NANOS, this::returnLeadership);
     }
@@ -96,7 +100,12 @@ final class ShardAgent {
       }
     }
     meters = currentMeters;
-    return new Report(leaders, recoveringCount, leaderlessCount, unknownSchemaTableIds);
+    return new Report(
+        leaders,
+        recoveringCount,
+        leaderlessCount,
+        unknownSchemaTableIds,
+        serviceChecker.createReport());
   }
 
   private static DropPhase getDropPhase(Bucket bucket) {

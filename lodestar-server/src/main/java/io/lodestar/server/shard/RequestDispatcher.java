@@ -111,6 +111,10 @@ final class RequestDispatcher {
     return false;
   }
 
+  boolean refusesWrites() {
+    return wal.isFull() || census.getLogIndexes().isFull();
+  }
+
   private void submitRuns(ClientEndpoint client, List<WriteRun> runs) {
     Caller caller = client.getCaller();
     boolean isWalFull = wal.isFull();

@@ -150,6 +150,11 @@ public final class Shard {
     return rpcServer;
   }
 
+  /** Returns whether this shard's leaders refuse all writes for lack of space. */
+  public boolean refusesWrites() {
+    return dispatcher.refusesWrites();
+  }
+
   public RequestMetrics getWriteMetrics() {
     return context.writeMetrics();
   }

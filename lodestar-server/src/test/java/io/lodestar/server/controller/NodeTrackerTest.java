@@ -71,7 +71,17 @@ class NodeTrackerTest {
   private void reportNode(int nodeId, boolean diskUnproven, List<LeaderReport> leaders) {
     NodeInfo node = metadata.getMember(nodeId).info();
     var report =
-        new NodeReport(node, metadata.version(), 0, 0, 0, 0, diskUnproven, List.of(), List.of());
+        new NodeReport(
+            node,
+            metadata.version(),
+            0,
+            0,
+            0,
+            0,
+            diskUnproven,
+            List.of(),
+            List.of(),
+            ServiceReport.HEALTHY);
     tracker.recordReport(new FullReport(report, leaders));
   }
 
@@ -79,7 +89,17 @@ class NodeTrackerTest {
     NodeInfo node = metadata.getMember(nodeId).info();
     tracker.recordReport(
         new FullReport(
-            new NodeReport(node, metadata.version(), 0, 0, 0, 0, false, lostNodeIds, List.of()),
+            new NodeReport(
+                node,
+                metadata.version(),
+                0,
+                0,
+                0,
+                0,
+                false,
+                lostNodeIds,
+                List.of(),
+                ServiceReport.HEALTHY),
             List.of(
                 new LeaderReport(
                     GROUP_ID,

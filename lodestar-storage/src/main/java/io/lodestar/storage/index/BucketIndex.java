@@ -57,6 +57,9 @@ public interface BucketIndex {
   /** Returns about how many rows a snapshot has to read, replaced ones included. */
   long estimateRowCount();
 
+  /** Returns the size of the rows that are flushed. */
+  long getDiskBytes();
+
   /** Returns whether every row is in memory, so that no {@link #probe} needs a read. */
   boolean isResident();
 

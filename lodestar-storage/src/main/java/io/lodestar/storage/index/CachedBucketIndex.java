@@ -127,6 +127,11 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public long getDiskBytes() {
+    return partition.getDiskBytes();
+  }
+
+  @Override
   public long estimateRowCount() {
     return partition.estimateRowCount()
         + owner.dirtyRows.getCount()

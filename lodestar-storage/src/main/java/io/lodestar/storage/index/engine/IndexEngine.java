@@ -14,6 +14,9 @@ public interface IndexEngine extends AutoCloseable {
     /** Returns the number of stored rows, replaced ones included. */
     long estimateRowCount();
 
+    /** Returns the size of the stored rows. Does not block. */
+    long getDiskBytes();
+
     /** Returns false only if no row has this sort key. Does not block. */
     boolean mayContain(long sortKey);
 

@@ -59,6 +59,11 @@ final class RunPartition implements IndexEngine.Partition {
   }
 
   @Override
+  public long getDiskBytes() {
+    return Merge.getLength(runs);
+  }
+
+  @Override
   public long estimateRowCount() {
     return runs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
   }

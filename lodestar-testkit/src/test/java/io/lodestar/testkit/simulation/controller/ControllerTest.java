@@ -10,6 +10,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.BucketHealth;
+import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.NodeStatus;
@@ -21,7 +22,9 @@ import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -128,6 +131,45 @@ class ControllerTest {
 
     admin.waitForStatus("node 7 is live", status -> status.nodes().getLast().live());
     assertThat(cluster.getNode(1).isRemoved()).isTrue();
+  }
+
+  @Test
+  void staysHealthyWhileNewTableElectsLeaders() {
+    startCluster(1, 3);
+    admin.waitForStatus("all nodes are up", status -> status.health() == ClusterHealth.HEALTHY);
+    var creation = admin.getClient().getAdmin().createTableAsync(createSpec("stock", 30));
+    Set<Integer> startingCounts = new HashSet<>();
+
+    cluster.pollUntil(
+        "all buckets are healthy",
+        () -> {
+          ClusterStatus status = admin.getStatus();
+          assertThat(status.problems()).isEmpty();
+          assertThat(status.advice()).isEmpty();
+          startingCounts.add(status.countBuckets(BucketHealth.STARTING));
+          return status.countBuckets(BucketHealth.HEALTHY) == 30;
+        });
+
+    admin.await(creation);
+    assertThat(startingCounts).anyMatch(count -> count > 0);
+  }
+
+  @Test
+  void advisesNoForcedRemovalForBucketWithoutSurvivor() {
+    startCluster(1, 3);
+    admin.await(
+        admin.getClient().getAdmin().createTableAsync(createSpec("stock", 3).withReplicaCount(1)));
+    admin.waitForStatus(
+        "all buckets are healthy", status -> status.countBuckets(BucketHealth.HEALTHY) == 3);
+
+    cluster.getNode(3).kill();
+
+    admin.waitForStatus(
+        "one bucket is unavailable", status -> status.countBuckets(BucketHealth.UNAVAILABLE) == 1);
+    ClusterStatus status = admin.getStatus();
+    assertThat(status.health()).isEqualTo(ClusterHealth.UNAVAILABLE);
+    assertThat(status.problems().getFirst().tables()).containsExactly("stock");
+    assertThat(status.advice().toString()).contains("Start nodes [3]").doesNotContain("--lost");
   }
 
   @Test

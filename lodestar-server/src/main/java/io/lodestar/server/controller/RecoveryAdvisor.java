@@ -1,0 +1,94 @@
+package io.lodestar.server.controller;
+
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Derives what an operator can do for the groups that have no leader. */
+final class RecoveryAdvisor {
+  private static final String COST_OF_LOST =
+      "That cannot be undone: acknowledged writes that no surviving node holds are lost, and readers that have read them fail.";
+
+  private final ClusterMetadata metadata;
+  private final NodeTracker tracker;
+  private final Set<Integer> confirmableNodes = new TreeSet<>();
+  private final Set<Integer> awaitedNodes = new TreeSet<>();
+  private final Set<Integer> nodesWithoutSurvivor = new TreeSet<>();
+  private final Set<Integer> blockedNodes = new TreeSet<>();
+
+  RecoveryAdvisor(ClusterMetadata metadata, NodeTracker tracker) {
+    this.metadata = metadata;
+    this.tracker = tracker;
+  }
+
+  /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
+  void addLeaderlessGroup(BucketPlacement placement) {
+    List<Integer> downIds = new ArrayList<>();
+    List<Integer> unprovenIds = new ArrayList<>();
+    List<Integer> blockedIds = new ArrayList<>();
+    int liveCount = 0;
+    int currentCount = 0;
+    for (int nodeId : placement.getHosts()) {
+      NodeReport report = tracker.findLiveReport(nodeId);
+      if (report == null) {
+        if (!metadata.hasNodeLeft(nodeId)) {
+          downIds.add(nodeId);
+        }
+        continue;
+      }
+      liveCount++;
+      if (report.service().recoveryBlocked()) {
+        blockedIds.add(nodeId);
+      }
+      if (report.diskUnproven()) {
+        unprovenIds.add(nodeId);
+      } else if (report.recoveringCount() == 0) {
+        currentCount++;
+      }
+    }
+    if (currentCount > placement.getHosts().size() / 2) {
+      return;
+    }
+    if (liveCount == 0) {
+      nodesWithoutSurvivor.addAll(downIds);
+    } else if (!downIds.isEmpty()) {
+      awaitedNodes.addAll(downIds);
+      // A node's recovering replicas may all belong to other groups, so every live host counts.
+      if (liveCount > placement.replicas().size() / 2) {
+        confirmableNodes.addAll(unprovenIds);
+      }
+    } else if (blockedIds.size() > 1) {
+      blockedNodes.addAll(blockedIds);
+    }
+  }
+
+  /** Returns the steps that lose nothing first. */
+  List<String> listAdvice() {
+    List<String> advice = new ArrayList<>();
+    for (int nodeId : confirmableNodes) {
+      advice.add(
+          "Node %d cannot prove that its disk is current, as after a reboot. If that disk is the original and no restored copy, run 'lodestar node confirm-disk %d', which loses nothing."
+              .formatted(nodeId, nodeId));
+    }
+    if (!nodesWithoutSurvivor.isEmpty()) {
+      advice.add(
+          "Start nodes %s: some groups have no other replica. If their disks are permanently lost, only the published history can be restored, with 'lodestar table restore --tiered-only'."
+              .formatted(nodesWithoutSurvivor));
+    }
+    for (int nodeId : awaitedNodes) {
+      advice.add(
+          "Start node %d, which loses nothing: groups without a leader wait for it. Only if its disk is permanently lost, run 'lodestar node remove %d --lost'. %s"
+              .formatted(nodeId, nodeId, COST_OF_LOST));
+    }
+    if (awaitedNodes.isEmpty() && !blockedNodes.isEmpty()) {
+      advice.add(
+          "Nodes %s are recovering and cannot elect a leader, so a majority of some group has lost its data. Return one of the original disks. Only if they are permanently lost, stop one of these nodes and run 'lodestar node remove ID --lost' for it. %s"
+              .formatted(blockedNodes, COST_OF_LOST));
+    }
+    return advice;
+  }
+}
