@@ -22,7 +22,7 @@ final class Flow implements ConnectionListener {
   static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Counted in checks rather than in time, so that a pause of this process is not a timeout. */
-  private static final int MAX_SILENT_CHECK_COUNT = 11;
+  private static final int MAX_SILENT_CHECK_COUNT = 10;
 
   /** A probe delays no bucket, so it can wait for a slow handshake. */
   private static final int MAX_SILENT_PROBE_CHECK_COUNT = 50;

@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  * are contiguous, and fills the delivery queue. Owned by the client's event loop.
  */
 final class StreamSession {
-  /** The least time from one attempt to attach a bucket to the next. */
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** Each failed attempt to attach a bucket adds this to the least time until the next. */
+  private static final long RETRY_DELAY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** This many attempts follow leader hints without a delay. */
   private static final int IMMEDIATE_RETRY_COUNT = 3;
@@ -299,7 +301,7 @@ final class StreamSession {
       stop(table.getFailure());
     }
     long nowNanos = loop.getNanoTime();
-    boolean hasDelayedBucket = false;
+    long minDelayNanos = Long.MAX_VALUE;
 
     for (BucketState state : buckets.values()) {
       if (stopped || state.flow != null || state.verifying) {
@@ -310,12 +312,12 @@ final class StreamSession {
       } else if (state.failureCount <= IMMEDIATE_RETRY_COUNT || nowNanos - state.retryNanos >= 0) {
         attachToLeader(state, nowNanos);
       } else {
-        hasDelayedBucket = true;
+        minDelayNanos = Math.min(minDelayNanos, state.retryNanos - nowNanos);
       }
     }
     if (!stopped) {
-      if (hasDelayedBucket) {
-        retryTimer = loop.schedule(RETRY_DELAY_NANOS / 4, this::assignBuckets);
+      if (minDelayNanos != Long.MAX_VALUE) {
+        retryTimer = loop.schedule(Math.max(minDelayNanos, RETRY_DELAY_STEP_NANOS), this::assignBuckets);
       }
       resume();
     }
@@ -332,16 +334,17 @@ final class StreamSession {
     var key =
         new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
     Flow flow = flows.computeIfAbsent(key, this::openFlow);
+    long retryNanos = nowNanos + Math.min(state.failureCount * RETRY_DELAY_STEP_NANOS, MAX_RETRY_DELAY_NANOS);
     if (silentEndpoints.contains(key)) {
       retryElsewhere(state, flow, NodeInfo.NO_NODE);
       // One silent replica is skipped without a delay.
       if (state.skippedEndpoint) {
-        state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+        state.retryNanos = retryNanos;
       }
       state.skippedEndpoint = true;
     } else {
       state.skippedEndpoint = false;
-      state.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+      state.retryNanos = retryNanos;
       state.flow = flow;
       flow.addBucket(new OffsetRange(state.bucket, state.nextOffset, state.endOffset));
     }

@@ -18,6 +18,7 @@ final class BucketReader {
   /** Set while a publication is expected to bring this reader up to date. */
   private boolean joining;
 
+  private long joinBytes;
   private boolean removed;
 
   BucketReader(Subscriber subscriber, BucketFeed feed, OffsetRange range) {
@@ -62,7 +63,13 @@ final class BucketReader {
     return !joining && isBehind();
   }
 
-  void startJoin() {
+  /** Returns about the size of the changes that the last join had to encode. */
+  long getJoinBytes() {
+    return joinBytes;
+  }
+
+  void startJoin(long byteCount) {
+    joinBytes = byteCount;
     joining = true;
     subscriber.addJoiningReader(this);
   }

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 /**
  * Serves the subscribers that are behind the cache from the log. Channels take turns, with one read
  * each at a time. The reads are encoded on one other thread, which bounds their share of the node
- * and keeps them from delaying live readers.
+ * and keeps them from delaying live readers. Channels that prefer history have a thread of less weight.
  */
 final class CatchUpScheduler {
   private static final int MAX_ACTIVE_READ_COUNT = 2;
@@ -47,17 +47,19 @@ final class CatchUpScheduler {
       new ShardTap.ReadResult(List.of(), EventType.NOT_LEADER, Long.MIN_VALUE);
 
   private final EventLoop loop;
-  private final Executor encodingExecutor;
+  private final Executor catchUpExecutor;
+  private final Executor backfillExecutor;
   private final CatchUpCache cache;
   private final Compression compression;
   private final LinkedHashSet<Channel> waitingChannels = new LinkedHashSet<>();
   private final List<Channel> activeChannels = new ArrayList<>();
 
   CatchUpScheduler(
-      EventLoop loop, Executor encodingExecutor, CatchUpCache cache, Compression compression) {
+      EventLoop loop, Executor catchUpExecutor, Executor backfillExecutor, CatchUpCache cache, Compression compression) {
     this.compression = compression;
     this.loop = loop;
-    this.encodingExecutor = encodingExecutor;
+    this.catchUpExecutor = catchUpExecutor;
+    this.backfillExecutor = backfillExecutor;
     this.cache = cache;
   }
 
@@ -138,7 +140,8 @@ final class CatchUpScheduler {
     private void addResult(int index, ShardTap.ReadResult result) {
       results[index] = result;
       if (pendingCount.decrementAndGet() == 0) {
-        encodingExecutor.execute(
+        Executor executor = channel.getKey().prefersHistory() ? backfillExecutor : catchUpExecutor;
+        executor.execute(
             () -> {
               List<SharedBlock> blocks = encodeBlocks();
               loop.execute(() -> finish(blocks));

@@ -36,7 +36,7 @@ final class Publisher {
   private static final int MAX_PENDING_BYTES = 8 << 20;
 
   private final EventLoop loop;
-  private final BlockCache cache;
+  private final CatchUpCache cache;
   private final EncoderPool encoders;
   private final IntSupplier subscriberCount;
   private final Inbox inbox;
@@ -45,7 +45,7 @@ final class Publisher {
   private long lastPublicationNanos;
   private boolean awaitingEncoders;
 
-  Publisher(EventLoop loop, BlockCache cache, EncoderPool encoders, IntSupplier subscriberCount) {
+  Publisher(EventLoop loop, CatchUpCache cache, EncoderPool encoders, IntSupplier subscriberCount) {
     this.loop = loop;
     this.cache = cache;
     this.encoders = encoders;
@@ -99,7 +99,7 @@ final class Publisher {
     Map<Channel, List<BucketReader>> joining = joiningReaders;
     joiningReaders = new LinkedHashMap<>();
     EncoderPool.Job job = encoders.startJob();
-    joining.values().forEach(readers -> encodeGaps(job, readers));
+    joining.forEach((channel, readers) -> encodeGaps(job, channel, readers));
     Map<Channel, Map<BucketFeed, List<ChangeBatch>>> batchesByChannel = new LinkedHashMap<>();
     for (Inbox.Update update : updates) {
       if (update.feed.isOpen()) {
@@ -118,8 +118,8 @@ final class Publisher {
         });
   }
 
-  /** {@code readers} are of one channel, and share the blocks. */
-  private void encodeGaps(EncoderPool.Job job, List<BucketReader> readers) {
+  /** {@code readers} are of one channel. After a failover, its others soon need the same blocks. */
+  private void encodeGaps(EncoderPool.Job job, Channel channel, List<BucketReader> readers) {
     Map<BucketFeed, Long> startOffsets = new LinkedHashMap<>();
     Set<Subscriber> subscribers = new LinkedHashSet<>();
     for (BucketReader reader : readers) {
@@ -134,8 +134,11 @@ final class Publisher {
       encodeBlocks(
           job,
           gaps,
-          subscribers,
-          block -> subscribers.forEach(target -> target.offerBlock(block, 1)));
+          channel.getSubscribers(),
+          block -> {
+            cache.getLogBlocks().addBlock(channel, block);
+            subscribers.forEach(target -> target.offerBlock(block, 1));
+          });
     }
   }
 
@@ -165,7 +168,7 @@ final class Publisher {
     return reader.limitOffset(Long.MAX_VALUE) > batch.baseOffset()
         && (!reader.getSubscriber().getChannel().getKey().prefersHistory()
             || !reader.isLagging()
-            || cache.findBlock(reader) != null);
+            || cache.getPublishedBlocks().findBlock(reader) != null);
   }
 
   private void encodeUpdates(
@@ -176,7 +179,7 @@ final class Publisher {
         channel.getSubscribers(),
         block -> {
           channel.recordPublication(block);
-          cache.addBlock(channel, block);
+          cache.getPublishedBlocks().addBlock(channel, block);
           for (Subscriber subscriber : channel.getSubscribers()) {
             subscriber.offerBlock(block, (block.changeCount + 1) / 2);
           }

@@ -35,8 +35,8 @@ final class ShardTap implements ChangelogListener {
   private static final int BATCHES_PER_DELAY_CHECK = 8;
 
   // During an election, readers wait here for its result instead of polling all replicas.
-  private static final long ELECTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int MAX_ELECTION_CHECK_COUNT = 10;
+  private static final long ELECTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MAX_ELECTION_CHECK_COUNT = 20;
 
   private final int nodeId;
   private final EventLoop loop;

@@ -44,6 +44,7 @@ final class StreamEndpoint {
       EventLoop loop,
       Executor liveExecutor,
       Executor catchUpExecutor,
+      Executor backfillExecutor,
       BandwidthScheduler bandwidthScheduler,
       int shardCount,
       MemoryAccount cacheMemory,
@@ -54,11 +55,11 @@ final class StreamEndpoint {
     publisher =
         new Publisher(
             loop,
-            cache.getPublishedBlocks(),
+            cache,
             new EncoderPool(loop, liveExecutor, compression),
             subscribers::size);
     frameAssembler = new FrameAssembler(loop);
-    catchUpScheduler = new CatchUpScheduler(loop, catchUpExecutor, cache, compression);
+    catchUpScheduler = new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
   }

@@ -45,7 +45,9 @@ public final class StreamService {
           new StreamEndpoint(
               environment.newEventLoop("stream-" + i),
               liveExecutor,
-              environment.newBackgroundExecutor("stream-catch-up-" + i, 1),
+              // A live reader that is behind is already late.
+              environment.newBackgroundExecutor("stream-catch-up-" + i, 1, /* backlog= */ () -> 1),
+              environment.newBackgroundExecutor("stream-backfill-" + i, 1),
               bandwidthScheduler,
               shardCount,
               memory.openAccount(MemoryPool.STREAM_CACHE, endpointIds.length),

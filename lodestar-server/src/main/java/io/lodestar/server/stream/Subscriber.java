@@ -30,8 +30,8 @@ final class Subscriber implements ConnectionListener {
   private static final int MAX_BYTES_PER_TURN = 256 << 10;
   private static final int MAX_BLOCKS_PER_TURN = 32;
 
-  /** Encoding this much with a publication delays the others by about 10 ms. */
-  private static final int MAX_JOIN_BYTES = 4 << 20;
+  /** Encoding this much with a publication delays the others by about 20 ms. */
+  private static final int MAX_JOIN_BYTES = 8 << 20;
 
   private final StreamEndpoint endpoint;
   private final Connection connection;
@@ -50,7 +50,7 @@ final class Subscriber implements ConnectionListener {
   /** It goes negative by at most one block. */
   private long creditBytes;
 
-  private int joiningReaderCount;
+  private long joiningBytes;
   private int announcedColumnCount;
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
@@ -221,13 +221,13 @@ final class Subscriber implements ConnectionListener {
   }
 
   void addJoiningReader(BucketReader reader) {
-    joiningReaderCount++;
+    joiningBytes += reader.getJoinBytes();
     updateLag(reader);
     endpoint.getPublisher().addJoiningReader(reader);
   }
 
   void removeJoiningReader(BucketReader reader) {
-    joiningReaderCount--;
+    joiningBytes -= reader.getJoinBytes();
     if (findReader(reader.getFeed()) == reader) {
       updateLag(reader);
     }
@@ -247,9 +247,7 @@ final class Subscriber implements ConnectionListener {
       requestCatchUp();
       return;
     }
-    if (joiningReaderCount == 0) {
-      joinNextPublication();
-    }
+    joinNextPublication();
     if (canCatchUp()) {
       getChannel().addWaitingSubscriber(this);
       endpoint.getCatchUpScheduler().enqueue(getChannel());
@@ -257,15 +255,13 @@ final class Subscriber implements ConnectionListener {
   }
 
   private void joinNextPublication() {
-    long remainingBytes = MAX_JOIN_BYTES;
     for (BucketReader reader : List.copyOf(laggingReaders.values())) {
       long byteCount = reader.getFeed().estimateRecentBytes(reader.getNextOffset());
       // The first read of the log sends such a reader to history, if its offset is tiered.
       boolean mayNeedHistory =
           getChannel().getKey().prefersHistory() && reader.getTimestampMicros() == 0;
-      if (byteCount >= 0 && byteCount <= remainingBytes && !mayNeedHistory) {
-        remainingBytes -= byteCount;
-        reader.startJoin();
+      if (byteCount >= 0 && joiningBytes + byteCount <= MAX_JOIN_BYTES && !mayNeedHistory) {
+        reader.startJoin(byteCount);
       }
     }
   }

@@ -29,7 +29,7 @@ class SubscriberFuzzTest {
     var random = new SplittableRandom(1);
     var endpoint =
         new StreamEndpoint(
-            loop,
+            loop, loop,
             loop,
             loop,
             new BandwidthScheduler(),
