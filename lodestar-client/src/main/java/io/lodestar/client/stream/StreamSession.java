@@ -317,7 +317,8 @@ final class StreamSession {
     }
     if (!stopped) {
       if (minDelayNanos != Long.MAX_VALUE) {
-        retryTimer = loop.schedule(Math.max(minDelayNanos, RETRY_DELAY_STEP_NANOS), this::assignBuckets);
+        retryTimer =
+            loop.schedule(Math.max(minDelayNanos, RETRY_DELAY_STEP_NANOS), this::assignBuckets);
       }
       resume();
     }
@@ -334,7 +335,8 @@ final class StreamSession {
     var key =
         new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));
     Flow flow = flows.computeIfAbsent(key, this::openFlow);
-    long retryNanos = nowNanos + Math.min(state.failureCount * RETRY_DELAY_STEP_NANOS, MAX_RETRY_DELAY_NANOS);
+    long retryNanos =
+        nowNanos + Math.min(state.failureCount * RETRY_DELAY_STEP_NANOS, MAX_RETRY_DELAY_NANOS);
     if (silentEndpoints.contains(key)) {
       retryElsewhere(state, flow, NodeInfo.NO_NODE);
       // One silent replica is skipped without a delay.

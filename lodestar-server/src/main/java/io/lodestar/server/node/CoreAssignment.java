@@ -52,6 +52,8 @@ record CoreAssignment(List<Integer> shardCores, List<Integer> otherCores) {
   void pinProcess() {
     if (!shardCores.isEmpty() && CpuAffinity.pinProcess(otherCores)) {
       LOG.info("Shards run on the cores {}", shardCores);
+      // A failover invalidates compiled code, whose recompilation would take the other cores.
+      ThreadClass.BACKLOGGED.assignToThreads("C2 Compiler");
     }
   }
 

@@ -1,9 +1,13 @@
 package io.lodestar.server.node;
 
 import io.lodestar.storage.disk.SystemCalls;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +60,23 @@ enum ThreadClass {
   }
 
   void assignToCurrentThread() {
+    assignToThread(0);
+  }
+
+  /** Finds the threads by their native names, so that those of the JVM itself are included. */
+  void assignToThreads(String namePrefix) {
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path task : tasks) {
+        if (Files.readString(task.resolve("comm")).startsWith(namePrefix)) {
+          assignToThread(Long.parseLong(task.getFileName().toString()));
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot list the threads with namePrefix={}", namePrefix, e);
+    }
+  }
+
+  private void assignToThread(long threadId) {
     if (!SystemCalls.IS_SUPPORTED) {
       return;
     }
@@ -77,7 +98,7 @@ enum ThreadClass {
             NICE_OFFSET,
             Math.min(attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement, MAX_NICE));
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-        status = SystemCalls.invokeCall(SCHED_SETATTR, 0, attributes.address(), 0, 0, 0);
+        status = SystemCalls.invokeCall(SCHED_SETATTR, threadId, attributes.address(), 0, 0, 0);
       }
       if (status != 0) {
         LOG.debug("The kernel refused the scheduling class {}", this);

@@ -26,7 +26,8 @@ import java.util.function.Consumer;
 /**
  * Serves the subscribers that are behind the cache from the log. Channels take turns, with one read
  * each at a time. The reads are encoded on one other thread, which bounds their share of the node
- * and keeps them from delaying live readers. Channels that prefer history have a thread of less weight.
+ * and keeps them from delaying live readers. Channels that prefer history have a thread of less
+ * weight.
  */
 final class CatchUpScheduler {
   private static final int MAX_ACTIVE_READ_COUNT = 2;
@@ -55,7 +56,11 @@ final class CatchUpScheduler {
   private final List<Channel> activeChannels = new ArrayList<>();
 
   CatchUpScheduler(
-      EventLoop loop, Executor catchUpExecutor, Executor backfillExecutor, CatchUpCache cache, Compression compression) {
+      EventLoop loop,
+      Executor catchUpExecutor,
+      Executor backfillExecutor,
+      CatchUpCache cache,
+      Compression compression) {
     this.compression = compression;
     this.loop = loop;
     this.catchUpExecutor = catchUpExecutor;

@@ -54,12 +54,10 @@ final class StreamEndpoint {
     cache = new CatchUpCache(loop, cacheMemory);
     publisher =
         new Publisher(
-            loop,
-            cache,
-            new EncoderPool(loop, liveExecutor, compression),
-            subscribers::size);
+            loop, cache, new EncoderPool(loop, liveExecutor, compression), subscribers::size);
     frameAssembler = new FrameAssembler(loop);
-    catchUpScheduler = new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
+    catchUpScheduler =
+        new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
     taps = new ShardTap[shardCount];
     unansweredProbeCounts = new int[shardCount];
   }

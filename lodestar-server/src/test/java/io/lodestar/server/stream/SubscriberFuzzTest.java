@@ -29,7 +29,8 @@ class SubscriberFuzzTest {
     var random = new SplittableRandom(1);
     var endpoint =
         new StreamEndpoint(
-            loop, loop,
+            loop,
+            loop,
             loop,
             loop,
             new BandwidthScheduler(),
