@@ -83,7 +83,7 @@ final class Election {
       successors.add(formerLeaderId);
       remainingTicks = successors.indexOf(state.selfId) * RANK_TICKS;
     }
-    if (!state.context.isReady() || state.lagsBehind(state.commitIndex)) {
+    if (!state.canServePromptly(state.commitIndex)) {
       remainingTicks += successors.size() * RANK_TICKS;
     }
     VoteRequest request = earlyRequest;

@@ -25,7 +25,7 @@ final class Follower {
   private @Nullable DroppedEntry dropped;
 
   private long acknowledgedIndex;
-  private boolean acknowledgedReady;
+  private Readiness acknowledgedReadiness = Readiness.NONE;
   private boolean acknowledgmentRequested;
 
   Follower(ReplicaState state) {
@@ -98,32 +98,28 @@ final class Follower {
         && state.leaderId != NodeInfo.NO_NODE
         && (acknowledgmentRequested
             || Math.min(verifiedIndex, state.durableIndex) > acknowledgedIndex
-            || isReady() != acknowledgedReady);
+            || state.getReadiness() != acknowledgedReadiness);
   }
 
   void flush() {
     if (needsAcknowledgment()) {
       acknowledgmentRequested = false;
       acknowledgedIndex = Math.min(verifiedIndex, state.durableIndex);
-      acknowledgedReady = isReady();
+      acknowledgedReadiness = state.getReadiness();
       state.send(
           state.leaderId,
           new AppendAccepted(
-              state.term, verifiedIndex, acknowledgedIndex, state.commitIndex, acknowledgedReady));
+              state.term,
+              verifiedIndex,
+              acknowledgedIndex,
+              state.commitIndex,
+              acknowledgedReadiness));
     }
   }
 
   /** Refuses a handover, correcting the leader's belief that this replica is ready. */
   void requestAcknowledgment() {
     acknowledgmentRequested = true;
-  }
-
-  boolean isReady() {
-    return !state.hasRecoveringMark()
-        && !state.snapshotPending
-        && !state.lagsBehind(state.commitIndex)
-        && state.context.isReady()
-        && state.context.canLead();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.lodestar.raft.Message.AppendRejected;
 import io.lodestar.raft.Message.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The leader role of one term: proposals, commitment, membership changes and handover. */
 final class Leader {
@@ -141,7 +142,7 @@ final class Leader {
       return true;
     }
     // A node that restarted may have a current log, but still be replaying it.
-    if (!state.context.isReady() || !state.context.canLead() || state.lagsBehind(termStartIndex)) {
+    if (!state.canServePromptly(termStartIndex) || !state.context.canLead()) {
       handOverToBestFollower();
       active = true;
     }
@@ -177,19 +178,18 @@ final class Leader {
     return true;
   }
 
-  /** Prefers the voters that stay, and spreads the groups of one node over its peers. */
+  /** Prefers ready voters, then those that stay, and spreads a node's groups over its peers. */
   void handOverToBestFollower() {
-    List<Integer> candidates = new ArrayList<>();
+    List<Progress> candidates = new ArrayList<>();
     for (Progress follower : replicator.getFollowers()) {
       if (canTakeOver(follower.nodeId) && follower.matchIndex >= catchUpIndex) {
-        candidates.add(follower.nodeId);
+        candidates.add(follower);
       }
     }
-    if (candidates.stream().anyMatch(state.placement.voters()::contains)) {
-      candidates.retainAll(state.placement.voters());
-    }
+    retainIfAny(candidates, follower -> follower.readiness == Readiness.READY);
+    retainIfAny(candidates, follower -> state.placement.voters().contains(follower.nodeId));
     if (!candidates.isEmpty()) {
-      startHandover(candidates.get(Election.getRotation(state.groupId, candidates.size())));
+      startHandover(candidates.get(Election.getRotation(state.groupId, candidates.size())).nodeId);
     }
   }
 
@@ -197,9 +197,36 @@ final class Leader {
     Progress follower = replicator.findFollower(nodeId);
     return follower != null
         && follower.voter
-        && follower.ready
+        && follower.readiness.isAtLeast(getMinSuccessorReadiness())
         && !state.isCatchingUp(follower)
         && state.context.isReachable(nodeId);
+  }
+
+  /** Returns the reachable voters whose state machines can serve, this leader included. */
+  List<Integer> listServableVoters() {
+    List<Integer> nodeIds = new ArrayList<>();
+    if (state.context.canServe()) {
+      nodeIds.add(state.selfId);
+    }
+    for (Progress follower : replicator.getFollowers()) {
+      if (follower.voter
+          && follower.readiness.isAtLeast(Readiness.DEGRADED)
+          && state.context.isReachable(follower.nodeId)) {
+        nodeIds.add(follower.nodeId);
+      }
+    }
+    return nodeIds;
+  }
+
+  /** A slow successor is better than a leader that cannot serve. */
+  private Readiness getMinSuccessorReadiness() {
+    return state.context.canServe() ? Readiness.READY : Readiness.DEGRADED;
+  }
+
+  private static void retainIfAny(List<Progress> candidates, Predicate<Progress> isPreferred) {
+    if (candidates.stream().anyMatch(isPreferred)) {
+      candidates.removeIf(isPreferred.negate());
+    }
   }
 
   private void continueHandover() {
@@ -211,7 +238,7 @@ final class Leader {
     if (target != null
         && target.matchIndex == lastIndex
         && (state.commitIndex == lastIndex || handoverTicks >= HANDOVER_COMMIT_TICKS)) {
-      state.send(handoverTarget, new TimeoutNow(state.term));
+      state.send(handoverTarget, new TimeoutNow(state.term, getMinSuccessorReadiness()));
       timeoutSent = true;
     }
   }
@@ -243,7 +270,7 @@ final class Leader {
       servingIndex = state.log.getLastIndex();
       return true;
     }
-    switch (MembershipPlanner.planStep(state, replicator, catchUpIndex)) {
+    switch (MembershipPlanner.planStep(state, this, catchUpIndex)) {
       case MembershipPlanner.Change(var voters, var learners) ->
           appendConfiguration(voters, learners, state.placement.version(), current.epoch());
       case MembershipPlanner.Action.HAND_OVER -> handOverToBestFollower();

@@ -19,9 +19,13 @@ final class MembershipPlanner {
     HAND_OVER
   }
 
+  /** The election timeouts that a surplus voter has to restart, if no other voter can serve. */
+  private static final int RESTART_TIMEOUTS = 20;
+
   private MembershipPlanner() {}
 
-  static Step planStep(ReplicaState state, Replicator replicator, long catchUpIndex) {
+  static Step planStep(ReplicaState state, Leader leader, long catchUpIndex) {
+    Replicator replicator = leader.getReplicator();
     Configuration current = state.membership.getLatest();
     Placement placement = state.placement;
     List<Integer> voters = current.voters();
@@ -38,13 +42,22 @@ final class MembershipPlanner {
     // A new replica must hear from every member, so dead members go first.
     for (Progress follower : replicator.getFollowers()) {
       boolean surplus = !placement.voters().contains(follower.nodeId);
-      boolean dead = follower.unreachableTicks >= state.options.electionTicks();
+      int timeoutCount = follower.unreachableTicks / state.options.electionTicks();
+      boolean dead =
+          timeoutCount > 0
+              && (!follower.voter
+                  || timeoutCount >= RESTART_TIMEOUTS
+                  || !leader.listServableVoters().isEmpty());
       if (follower.voter ? surplus && dead && voters.size() > 2 : surplus || dead) {
         return new Change(without(voters, follower.nodeId), without(learners, follower.nodeId));
       }
     }
+    // A missing voter is replaced from the log alone. An additional one would only raise the quorum
+    // until it can serve, since the voter that it replaces stays until then.
+    Readiness minReadiness =
+        voters.size() < placement.voters().size() ? Readiness.LOG_ONLY : Readiness.READY;
     for (Progress follower : replicator.getFollowers()) {
-      if (!follower.voter && isCaughtUp(follower, catchUpIndex)) {
+      if (!follower.voter && isCaughtUp(follower, minReadiness, catchUpIndex)) {
         return new Change(with(voters, follower.nodeId), without(learners, follower.nodeId));
       }
     }
@@ -58,7 +71,7 @@ final class MembershipPlanner {
     for (Progress follower : replicator.getFollowers()) {
       if (!placement.voters().contains(follower.nodeId)) {
         surplusNodeId = follower.nodeId;
-      } else if (follower.voter && isCaughtUp(follower, catchUpIndex)) {
+      } else if (follower.voter && isCaughtUp(follower, Readiness.READY, catchUpIndex)) {
         caughtUpCount++;
       }
     }
@@ -70,8 +83,10 @@ final class MembershipPlanner {
         : new Change(without(voters, surplusNodeId), learners);
   }
 
-  private static boolean isCaughtUp(Progress follower, long catchUpIndex) {
-    return follower.ready && follower.unreachableTicks == 0 && follower.matchIndex >= catchUpIndex;
+  private static boolean isCaughtUp(Progress follower, Readiness minReadiness, long catchUpIndex) {
+    return follower.readiness.isAtLeast(minReadiness)
+        && follower.unreachableTicks == 0
+        && follower.matchIndex >= catchUpIndex;
   }
 
   private static List<Integer> with(List<Integer> nodeIds, int added) {

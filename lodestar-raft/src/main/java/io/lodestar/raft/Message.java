@@ -17,10 +17,9 @@ public sealed interface Message {
    *
    * @param verifiedIndex the end of the prefix that equals the leader's log
    * @param durableIndex the end of the fsynced part of that prefix
-   * @param ready true if the follower could take over as leader
    */
   record AppendAccepted(
-      long term, long verifiedIndex, long durableIndex, long commitIndex, boolean ready)
+      long term, long verifiedIndex, long durableIndex, long commitIndex, Readiness readiness)
       implements Message {}
 
   /** Reports a mismatch at {@code previousIndex}. No entry after {@code hint} can match. */
@@ -45,8 +44,10 @@ public sealed interface Message {
     }
   }
 
-  /** Tells the target of a handover to campaign at once, without a pre-vote. */
-  record TimeoutNow(long term) implements Message {}
+  /**
+   * Tells the target of a handover to campaign without a pre-vote, if it has {@code minReadiness}.
+   */
+  record TimeoutNow(long term, Readiness minReadiness) implements Message {}
 
   /**
    * Asks what a recovering replica may have forgotten.

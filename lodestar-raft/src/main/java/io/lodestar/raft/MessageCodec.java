@@ -27,6 +27,9 @@ public final class MessageCodec {
   private static final int RECOVERY_REQUEST = 8;
   private static final int RECOVERY_RESPONSE = 9;
 
+  private static final List<Readiness> READINESS_BY_CODE =
+      List.of(Readiness.NONE, Readiness.LOG_ONLY, Readiness.DEGRADED, Readiness.READY);
+
   private MessageCodec() {}
 
   public static void writeMessage(ByteWriter out, Message message) {
@@ -48,7 +51,7 @@ public final class MessageCodec {
         out.writeVarLong(accepted.verifiedIndex());
         out.writeVarLong(accepted.durableIndex());
         out.writeVarLong(accepted.commitIndex());
-        out.writeBoolean(accepted.ready());
+        out.writeByte(READINESS_BY_CODE.indexOf(accepted.readiness()));
       }
       case AppendRejected rejected -> {
         writeHeader(out, APPEND_REJECTED, message);
@@ -74,7 +77,10 @@ public final class MessageCodec {
         out.writeBoolean(response.granted());
         out.writeBoolean(response.intact());
       }
-      case TimeoutNow _ -> writeHeader(out, TIMEOUT_NOW, message);
+      case TimeoutNow timeout -> {
+        writeHeader(out, TIMEOUT_NOW, message);
+        out.writeByte(READINESS_BY_CODE.indexOf(timeout.minReadiness()));
+      }
       case RecoveryRequest request -> {
         writeHeader(out, RECOVERY_REQUEST, message);
         out.writeLong(request.nonce());
@@ -140,7 +146,7 @@ public final class MessageCodec {
           new Append(term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readEntries(in));
       case APPEND_ACCEPTED ->
           new AppendAccepted(
-              term, readUnsigned(in), readUnsigned(in), readUnsigned(in), in.readBoolean());
+              term, readUnsigned(in), readUnsigned(in), readUnsigned(in), readReadiness(in));
       case APPEND_REJECTED -> new AppendRejected(term, readUnsigned(in), readPosition(in));
       case INSTALL_SNAPSHOT ->
           new InstallSnapshot(
@@ -153,7 +159,7 @@ public final class MessageCodec {
       case VOTE_RESPONSE ->
           new VoteResponse(
               term, readUnsigned(in), in.readBoolean(), in.readBoolean(), in.readBoolean());
-      case TIMEOUT_NOW -> new TimeoutNow(term);
+      case TIMEOUT_NOW -> new TimeoutNow(term, readReadiness(in));
       case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
       case RECOVERY_RESPONSE ->
           new RecoveryResponse(
@@ -181,6 +187,14 @@ public final class MessageCodec {
       entries.add(entry);
     }
     return entries;
+  }
+
+  private static Readiness readReadiness(ByteReader in) {
+    int code = in.readByte();
+    if (code < 0 || code >= READINESS_BY_CODE.size()) {
+      throw new MalformedDataException("unknown readiness=" + code);
+    }
+    return READINESS_BY_CODE.get(code);
   }
 
   private static void writeHeader(ByteWriter out, int type, Message message) {

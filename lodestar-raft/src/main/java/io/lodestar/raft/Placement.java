@@ -7,9 +7,10 @@ import java.util.Set;
 
 /**
  * The voters that a group should have. Its leader moves the {@link Configuration} there one step at
- * a time: it removes an unreachable surplus voter first, adds each new node as a learner, promotes
- * it once its log and state machine have caught up, and only then removes a reachable surplus
- * voter, handing over leadership if that is itself.
+ * a time: it removes an unreachable surplus voter first, adds each new node as a learner, and
+ * promotes it: in place of a missing voter once it has the log, otherwise once it can serve too. It
+ * removes a reachable surplus voter only when all others can serve, handing over leadership if that
+ * is itself.
  *
  * @param version grows with every change of {@code voters}, so that a leader with an outdated
  *     placement cannot undo a newer one

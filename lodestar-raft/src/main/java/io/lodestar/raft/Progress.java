@@ -27,7 +27,7 @@ final class Progress {
   /** True while the follower waits for its first recovery round, and so ignores the leader. */
   boolean awaitingRecovery;
 
-  boolean ready;
+  Readiness readiness = Readiness.NONE;
   long sentCommitIndex;
   long acknowledgedCommitIndex;
 
@@ -79,7 +79,7 @@ final class Progress {
   void resetAcknowledgments(long lastIndex) {
     matchIndex = 0;
     acknowledgedCommitIndex = 0;
-    ready = false;
+    readiness = Readiness.NONE;
     startProbe(lastIndex);
   }
 }

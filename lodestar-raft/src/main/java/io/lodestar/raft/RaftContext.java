@@ -36,8 +36,11 @@ public interface RaftContext {
   /** Returns the nodes that an operator has declared lost. */
   Set<Integer> getLostNodes();
 
-  /** Returns false if the state machine cannot serve requests, so that another should lead. */
-  boolean isReady();
+  /** Returns false while the state machine cannot serve requests, as during an index rebuild. */
+  boolean canServe();
+
+  /** Returns false while the disk is slow or nearly full, so that another replica should lead. */
+  boolean isDiskHealthy();
 
   /** Returns true while the log's remaining space is needed to compact it. */
   boolean isOutOfSpace();

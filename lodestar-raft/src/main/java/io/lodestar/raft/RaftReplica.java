@@ -220,6 +220,14 @@ public final class RaftReplica {
     return leader != null && leader.canTakeOver(nodeId);
   }
 
+  /**
+   * Returns the reachable voters whose state machines can serve; none unless this replica leads.
+   */
+  public List<Integer> listServableVoters() {
+    Leader leader = roles.getLeader();
+    return leader == null ? List.of() : leader.listServableVoters();
+  }
+
   /** Returns false if this replica does not lead or {@code nodeId} cannot take over. */
   public boolean transferLeadership(int nodeId) {
     Leader leader = roles.getLeader();

@@ -108,6 +108,21 @@ final class ReplicaState {
     return recovering || durableRecovering;
   }
 
+  Readiness getReadiness() {
+    if (hasRecoveringMark() || snapshotPending || !context.canLead() || context.isOutOfSpace()) {
+      return Readiness.NONE;
+    }
+    if (!context.canServe()) {
+      return Readiness.LOG_ONLY;
+    }
+    return canServePromptly(commitIndex) ? Readiness.READY : Readiness.DEGRADED;
+  }
+
+  /** Returns false if a leader that must first apply up to {@code index} would delay requests. */
+  boolean canServePromptly(long index) {
+    return context.canServe() && context.isDiskHealthy() && !lagsBehind(index);
+  }
+
   LogPosition getLogEnd() {
     return getPosition(log.getLastIndex());
   }

@@ -83,7 +83,7 @@ final class Replicator {
         accepted.verifiedIndex());
     follower.silentTicks = 0;
     follower.awaitingRecovery = false;
-    follower.ready = accepted.ready();
+    follower.readiness = accepted.readiness();
     follower.acknowledgedCommitIndex =
         Math.max(follower.acknowledgedCommitIndex, accepted.commitIndex());
     follower.acknowledge(accepted.durableIndex());

@@ -153,7 +153,8 @@ final class Roles {
       case AppendRejected rejected when leader != null -> leader.onRejected(senderId, rejected);
       case VoteRequest request -> election.onVoteRequest(senderId, request);
       case VoteResponse response when leader == null -> countVote(senderId, response);
-      case TimeoutNow _ when follower.isReady() -> election.startVote();
+      case TimeoutNow timeout when state.getReadiness().isAtLeast(timeout.minReadiness()) ->
+          election.startVote();
       case TimeoutNow _ -> follower.requestAcknowledgment();
       default -> {}
     }

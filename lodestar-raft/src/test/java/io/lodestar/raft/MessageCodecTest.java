@@ -22,13 +22,13 @@ class MessageCodecTest {
               1,
               250,
               List.of(Entry.of(CONFIGURATION), new Entry(2, Entry.COMMAND, new byte[] {7}))),
-          new Message.AppendAccepted(2, 301, 300, 250, true),
+          new Message.AppendAccepted(2, 301, 300, 250, Readiness.LOG_ONLY),
           new Message.AppendRejected(2, 299, new LogPosition(1, 17)),
           new Message.InstallSnapshot(
               3, new LogStart(2, CONFIGURATION, new Snapshot(301, new byte[] {1, 2}))),
           new Message.VoteRequest(3, true, new LogPosition(2, 301)),
           new Message.VoteResponse(4, 3, false, true, true),
-          new Message.TimeoutNow(4),
+          new Message.TimeoutNow(4, Readiness.DEGRADED),
           new Message.RecoveryRequest(0, -5, true),
           new Message.RecoveryResponse(
               4,
@@ -77,7 +77,7 @@ class MessageCodecTest {
             new Message.Append(1, 5, 1, 0, List.of(entry)),
             new Message.Append(3, 5, 3, 0, List.of(entry)),
             new Message.Append(2, 5, 1, 0, List.of(Entry.of(CONFIGURATION))),
-            new Message.AppendAccepted(2, 5, 6, 0, true),
+            new Message.AppendAccepted(2, 5, 6, 0, Readiness.READY),
             new Message.InstallSnapshot(
                 3, new LogStart(2, CONFIGURATION, new Snapshot(5, new byte[0]))))) {
       assertThatThrownBy(() -> MessageCodec.readMessage(new ByteReader(encode(message))))

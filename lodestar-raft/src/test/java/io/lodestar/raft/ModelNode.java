@@ -16,7 +16,9 @@ final class ModelNode implements RaftContext {
   final int id;
   RaftReplica raft;
   MemoryLog log;
-  boolean ready = true;
+  boolean canServe = true;
+  boolean canLead = true;
+  boolean diskHealthy = true;
   boolean outOfSpace;
   boolean hasReserve = true;
   boolean applies = true;
@@ -185,8 +187,13 @@ final class ModelNode implements RaftContext {
   }
 
   @Override
-  public boolean isReady() {
-    return ready;
+  public boolean canServe() {
+    return canServe;
+  }
+
+  @Override
+  public boolean isDiskHealthy() {
+    return diskHealthy;
   }
 
   @Override
@@ -201,7 +208,7 @@ final class ModelNode implements RaftContext {
 
   @Override
   public boolean canLead() {
-    return true;
+    return canLead;
   }
 
   @Override

@@ -136,12 +136,12 @@ class RaftScenarioTest {
   @Test
   void wipedLeaderWaitsForLearnerThatItMayHavePromoted() {
     ModelNode learner = cluster.getNode(4);
-    learner.ready = false;
+    learner.canLead = false;
     third.crash();
     setPlacement(new Placement(2, List.of(1, 2, 4), false));
     cluster.runTicks(40);
     cluster.isolate(second.id);
-    learner.ready = true;
+    learner.canLead = true;
     cluster.runTicks(3);
     long index = cluster.propose(first);
     cluster.runTicks(2);
@@ -238,7 +238,7 @@ class RaftScenarioTest {
   @ValueSource(booleans = {false, true})
   void learnerWithMostCompleteLogLeadsAfterLossOfMajority(boolean removesThird) {
     ModelNode learner = cluster.getNode(4);
-    learner.ready = false;
+    learner.canLead = false;
     cluster.isolate(third.id);
     cluster.setBlocked(third.id, learner.id, false);
     cluster.setBlocked(learner.id, third.id, false);
@@ -251,7 +251,7 @@ class RaftScenarioTest {
 
     first.crash();
     second.crash();
-    learner.ready = true;
+    learner.canLead = true;
     third.setLostNodes(Set.of(first.id, second.id));
     learner.setLostNodes(Set.of(first.id, second.id));
     cluster.runTicks(40);
@@ -264,7 +264,7 @@ class RaftScenarioTest {
   @Test
   void survivorAsksLeavingReplicaBeforeItLeadsAlone() {
     ModelNode learner = cluster.getNode(4);
-    learner.ready = false;
+    learner.canLead = false;
     cluster.isolate(third.id);
     setPlacement(new Placement(2, List.of(1, 2, 4), List.of(3), false));
     cluster.runTicks(40);
@@ -279,7 +279,7 @@ class RaftScenarioTest {
     cluster.runTicks(40);
     assertThat(third.raft.isLeader()).isFalse();
 
-    learner.ready = true;
+    learner.canLead = true;
     learner.setLostNodes(Set.of(first.id, second.id));
     cluster.heal();
     cluster.runTicks(60);
@@ -385,13 +385,13 @@ class RaftScenarioTest {
   void deadVoterIsReplacedThroughLearner() {
     third.crash();
     first.compactLog();
-    cluster.getNode(4).ready = false;
+    cluster.getNode(4).canLead = false;
     first.raft.setPlacement(new Placement(2, List.of(1, 2, 4), false));
     cluster.runTicks(40);
 
     assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2);
     assertThat(first.raft.getCommittedConfiguration().learners()).containsExactly(4);
-    cluster.getNode(4).ready = true;
+    cluster.getNode(4).canLead = true;
     cluster.runTicks(5);
     assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2, 4);
   }
@@ -500,12 +500,79 @@ class RaftScenarioTest {
 
   @Test
   void unreadyLeaderHandsOver() {
-    first.ready = false;
-    second.ready = false;
+    first.canServe = false;
+    second.canServe = false;
     first.process();
     cluster.runTicks(10);
 
     assertThat(cluster.findLeader()).isSameAs(third);
+  }
+
+  @Test
+  void missingVoterIsReplacedFromTheLogAlone() {
+    ModelNode fourth = cluster.getNode(4);
+    fourth.canServe = false;
+    third.crash();
+    first.compactLog();
+    setPlacement(new Placement(2, List.of(1, 2, 4), false));
+    cluster.runTicks(40);
+    assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2, 4);
+    assertThat(first.raft.listServableVoters()).containsExactly(1, 2);
+
+    second.crash();
+    long index = cluster.propose(first);
+    cluster.runTicks(4);
+    assertThat(first.raft.getCommitIndex()).isEqualTo(index);
+
+    // Only the fourth can win, and the second needs its entry before it can take over.
+    first.crash();
+    cluster.restart(second);
+    cluster.runTicks(40);
+    assertThat(cluster.findLeader()).isSameAs(second);
+    assertThat(second.raft.getAppliedIndex()).isGreaterThan(index);
+  }
+
+  @Test
+  void liveVoterStaysUntilItsReplacementCanServe() {
+    ModelNode fourth = cluster.getNode(4);
+    fourth.canServe = false;
+    setPlacement(new Placement(2, List.of(1, 2, 4), false));
+    cluster.runTicks(200);
+    assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2, 3);
+
+    fourth.canServe = true;
+    cluster.runTicks(10);
+    assertThat(first.raft.getCommittedConfiguration().voters()).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void onlyVoterThatCanServeHasTimeToRestartBeforeItsRemoval() {
+    cluster.nodes.forEach(node -> node.canServe = node.id == first.id);
+    setPlacement(new Placement(2, List.of(2, 3, 4), false));
+    cluster.runTicks(20);
+    first.crash();
+    cluster.runTicks(80);
+    cluster.restart(first);
+    cluster.runTicks(20);
+    assertThat(cluster.findLeader()).isSameAs(first);
+
+    first.crash();
+    cluster.runTicks(180);
+    assertThat(second.raft.getCommittedConfiguration().voters()).containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void followerWithSlowDiskTakesOverOnlyFromLeaderThatCannotServe() {
+    cluster.nodes.forEach(node -> node.diskHealthy = false);
+    third.canServe = false;
+    cluster.runTicks(2);
+    first.process();
+    cluster.runTicks(20);
+    assertThat(cluster.findLeader()).isSameAs(first);
+
+    first.canServe = false;
+    cluster.runTicks(10);
+    assertThat(cluster.findLeader()).isSameAs(second);
   }
 
   private void setPlacement(Placement placement) {

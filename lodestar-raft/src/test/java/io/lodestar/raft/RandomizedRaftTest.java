@@ -116,8 +116,9 @@ class RandomizedRaftTest {
         case 1 -> node.compactLog();
         case 2 -> node.raft.transferLeadership(otherId);
         case 3 -> {
-          node.ready = random.nextInt(3) > 0;
-          node.outOfSpace = !node.ready && random.nextBoolean();
+          node.canServe = random.nextInt(3) > 0;
+          node.outOfSpace = !node.canServe && random.nextBoolean();
+          node.diskHealthy = otherId != node.id;
         }
         default -> node.raft.setPlacement(cluster.placement);
       }
@@ -166,7 +167,8 @@ class RandomizedRaftTest {
     void checkConvergence() {
       cluster.heal();
       for (ModelNode node : cluster.nodes) {
-        node.ready = true;
+        node.canServe = true;
+        node.diskHealthy = true;
         node.outOfSpace = false;
         if (!node.isUp()) {
           cluster.restart(node);

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RebalancingIT {
+  private static final String UNINDEXED_VOTERS = "lodestar_unindexed_voters";
+
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -94,6 +96,69 @@ class RebalancingIT {
       stopping.set(true);
       assertRows(table, load.join());
     }
+  }
+
+  @Test
+  void bucketServesWhenSecondNodeStopsBeforeTheReplacementHasAnIndex() {
+    // At this rate, a copy of the 32 MiB takes eight minutes.
+    var spec =
+        ProcessCluster.createTestSpec(5)
+            .withSetting("repair.delay", "5s")
+            .withSetting("controller.replicas", "5")
+            .withSetting("index.rebuild-rate", "64KiB")
+            .withSetting("wal.retained-size", "0");
+    try (var cluster = new ClusterFixture(directory, spec)) {
+      Table table =
+          cluster.client.createTable(
+              TableSpec.of("stock", Schema.parse("id BIGINT, generation INT, image BYTES", "id"))
+                  .withBucketCount(1));
+      var random = new SplittableRandom(1);
+      for (long id = -1; id >= -512; id--) {
+        byte[] image = new byte[64 << 10];
+        random.nextBytes(image);
+        assertThat(
+                table.writeAsync(Write.upsert(Row.of("id", id).withValue("image", image))).join())
+            .isInstanceOf(WriteResult.Applied.class);
+      }
+      cluster.waitUntilHealthy();
+      List<Integer> hostIds = listHosts(cluster.getStatus());
+      Polling.waitUntil(
+          "most rows have left the WALs",
+          Duration.ofMinutes(1),
+          () ->
+              hostIds.stream()
+                  .allMatch(id -> cluster.readMetric(id, "lodestar_wal_bytes") < (8 << 20)));
+      var stopping = new AtomicBoolean();
+      CompletableFuture<Integer> load =
+          CompletableFuture.supplyAsync(
+              () -> writeUntil(table, stopping), Thread::startVirtualThread);
+
+      cluster.processes.killNode(hostIds.getFirst());
+      cluster.waitForStatus("a replacement is chosen", status -> listHosts(status).size() == 4);
+      int replacementId =
+          listHosts(cluster.getStatus()).stream()
+              .filter(id -> !hostIds.contains(id))
+              .findFirst()
+              .orElseThrow();
+      Polling.waitUntil(
+          "the replacement votes without an index",
+          Duration.ofMinutes(1),
+          () -> cluster.readMetric(replacementId, UNINDEXED_VOTERS) == 1);
+      cluster.processes.stopNode(cluster.getStatus().tables().getFirst().leaders().getFirst());
+
+      stopping.set(true);
+      int generation = load.join() + 1;
+      writeRows(table, generation);
+      assertRows(table, generation);
+      assertThat(cluster.readMetric(replacementId, UNINDEXED_VOTERS)).isOne();
+    }
+  }
+
+  private static List<Integer> listHosts(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(node -> node.replicaCount() > 0)
+        .map(node -> node.node().id())
+        .toList();
   }
 
   /** Returns the last generation that was written. */

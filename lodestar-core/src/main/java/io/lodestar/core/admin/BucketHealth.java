@@ -7,7 +7,7 @@ public enum BucketHealth {
   STARTING('s'),
   /** It is fully replicated, and a replica is moving to another node. */
   MOVING('m'),
-  /** It has fewer live voters than its table asks for. */
+  /** It has fewer live voters with an index than its table asks for. */
   UNDER_REPLICATED('r'),
   /** Its leader serves lookups, but refuses writes for lack of space. */
   READ_ONLY('w'),

@@ -20,7 +20,7 @@ public record BucketPlacement(
   public enum Phase {
     /** No leader has been reported yet, so replicas with empty logs may elect one. */
     NEW,
-    /** A leader has reported that the committed voters are {@code replicas}. */
+    /** A leader has reported that the committed voters are {@code replicas}, each with an index. */
     STABLE,
     /** The group has yet to reach {@code replicas}. */
     MOVING

@@ -201,7 +201,7 @@ public final class Settings {
           "repair.max-moves",
           ofInteger(1, 10_000),
           "8",
-          "How many of a node's buckets may be moving at once, for repair, draining or balancing.");
+          "How many of a node's buckets may be moving at once, for draining or balancing. The replicas of a failed node are all replaced at once.");
 
   public static final Setting<Integer> CONTROLLER_REPLICA_COUNT =
       defineComputed(

@@ -35,6 +35,7 @@ public final class ControllerRpcs {
    * A bucket that a node leads.
    *
    * @param voters of the committed configuration
+   * @param indexedVoters the voters that the leader reaches and that could serve from their index
    * @param placementVersion the newest placement that this configuration has acted on, or -1 while
    *     it has learners
    */
@@ -42,6 +43,7 @@ public final class ControllerRpcs {
       long groupId,
       long term,
       List<Integer> voters,
+      List<Integer> indexedVoters,
       long placementVersion,
       DropPhase dropPhase,
       BucketLoad load) {
@@ -51,6 +53,7 @@ public final class ControllerRpcs {
           replica.getGroupId(),
           replica.getTerm(),
           configuration.voters(),
+          replica.listServableVoters(),
           configuration.learners().isEmpty() ? configuration.placementVersion() : -1,
           dropPhase,
           load);
@@ -64,6 +67,7 @@ public final class ControllerRpcs {
                   other.groupId,
                   other.term,
                   other.voters,
+                  other.indexedVoters,
                   other.placementVersion,
                   other.dropPhase,
                   load));

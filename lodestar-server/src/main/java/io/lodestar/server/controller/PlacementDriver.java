@@ -124,7 +124,8 @@ final class PlacementDriver {
     }
     return placement.phase() == Phase.NEW
         || (report.placementVersion() >= placement.targetVersion()
-            && Set.copyOf(report.voters()).equals(Set.copyOf(placement.replicas())));
+            && Set.copyOf(report.voters()).equals(Set.copyOf(placement.replicas()))
+            && report.indexedVoters().containsAll(placement.replicas()));
   }
 
   private static void updateNode(MetadataEditor editor, NodeInfo reported) {

@@ -231,7 +231,7 @@ public final class StatusBuilder {
 
   private BucketHealth getReplicationHealth(
       TableInfo table, BucketPlacement placement, LeaderReport report) {
-    if (report.voters().stream().filter(tracker::isLive).count() < table.replicaCount()) {
+    if (report.indexedVoters().stream().filter(tracker::isLive).count() < table.replicaCount()) {
       return BucketHealth.UNDER_REPLICATED;
     }
     return placement.phase() == BucketPlacement.Phase.MOVING

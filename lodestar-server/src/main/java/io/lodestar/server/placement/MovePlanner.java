@@ -92,9 +92,12 @@ public final class MovePlanner {
     if (replicas.size() == replicaCount && placement.replicas().size() == replicaCount) {
       return;
     }
-    // A move whose new node has failed already counts against the limit.
+    // A move in progress already counts against the limit. A missing voter is replaced at once,
+    // because that takes only the log; the new node queues the copy of the index.
     boolean throttled =
-        groupId != GroupIds.CONTROLLER && placement.phase() == BucketPlacement.Phase.STABLE;
+        groupId != GroupIds.CONTROLLER
+            && placement.phase() == BucketPlacement.Phase.STABLE
+            && !lacksVoter(placement, replicaCount);
     if (throttled && !plan.hasMoveCapacity(replicas)) {
       return;
     }
@@ -117,6 +120,14 @@ public final class MovePlanner {
     if (!replicas.isEmpty() && !Set.copyOf(replicas).equals(Set.copyOf(placement.replicas()))) {
       plan.moveGroup(groupId, replicas);
     }
+  }
+
+  private boolean lacksVoter(BucketPlacement placement, int replicaCount) {
+    return placement.replicas().stream()
+            .filter(
+                nodeId -> !input.failedNodes().contains(nodeId) && !metadata.hasNodeLeft(nodeId))
+            .count()
+        < replicaCount;
   }
 
   private boolean needsReplacement(int nodeId) {

@@ -334,6 +334,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public List<Integer> listServableVoters() {
+    return raft.listServableVoters();
+  }
+
+  @Override
   public void clearKnownDataLoss() {
     raft.clearKnownDataLoss();
   }

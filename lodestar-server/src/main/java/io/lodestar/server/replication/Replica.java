@@ -105,6 +105,11 @@ public interface Replica {
   boolean canTransferLeadership(int nodeId);
 
   /**
+   * Returns the reachable voters whose state machines can serve; none unless this replica leads.
+   */
+  List<Integer> listServableVoters();
+
+  /**
    * Reports, in the task that opened this replica, that its node provably never had one of this
    * group. Such a replica has forgotten nothing, so it does not wait for members that are down.
    */

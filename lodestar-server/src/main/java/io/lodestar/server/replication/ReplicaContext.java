@@ -96,9 +96,14 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
-  public boolean isReady() {
+  public boolean isDiskHealthy() {
+    return host.getDisk().isHealthy();
+  }
+
+  @Override
+  public boolean canServe() {
     StateMachine machine = replica.getStateMachine();
-    return host.getDisk().isHealthy() && machine.isReady() && !machine.isOutOfSpace();
+    return machine.isReady() && !machine.isOutOfSpace();
   }
 
   /** The controller's entries are small, and no WAL is freed unless it publishes history. */

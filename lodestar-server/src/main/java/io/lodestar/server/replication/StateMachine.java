@@ -78,8 +78,8 @@ public interface StateMachine {
   void installSnapshot(long index, byte[] payload);
 
   /**
-   * Returns false while the state cannot serve requests, such as during an index rebuild. An
-   * unready leader hands over to a ready follower, and an unready learner is not promoted. Call
+   * Returns false while the state cannot serve requests, such as during an index rebuild. The
+   * replica still votes, but hands over leadership, and no live voter is removed meanwhile. Call
    * {@link Replica#onStateMachineChanged} when the value changes.
    */
   default boolean isReady() {

@@ -56,7 +56,13 @@ class NodeTrackerTest {
   void formerLeaderHasGracePeriodOnlyWithQuorumOfLiveProvenDisks() {
     var leader =
         new LeaderReport(
-            GROUP_ID, 5, List.of(1, 2, 3), 1, ControllerRpcs.DropPhase.NONE, BucketLoad.UNKNOWN);
+            GROUP_ID,
+            5,
+            List.of(1, 2, 3),
+            List.of(1, 2, 3),
+            1,
+            ControllerRpcs.DropPhase.NONE,
+            BucketLoad.UNKNOWN);
     reportNode(1, /* diskUnproven= */ false, List.of(leader));
     reportNode(1, /* diskUnproven= */ false, List.of());
     assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(NodeInfo.NO_NODE);
@@ -104,6 +110,7 @@ class NodeTrackerTest {
                 new LeaderReport(
                     GROUP_ID,
                     term,
+                    List.of(nodeId),
                     List.of(nodeId),
                     1,
                     ControllerRpcs.DropPhase.NONE,

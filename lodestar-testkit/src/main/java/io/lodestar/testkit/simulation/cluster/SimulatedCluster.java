@@ -154,6 +154,14 @@ public final class SimulatedCluster {
         .max(Comparator.comparingLong(node -> node.findReplica(groupId).orElseThrow().getTerm()));
   }
 
+  /** Returns the committed voters of {@code groupId} as its leader knows them, or none. */
+  public List<SimulatedNode> listVoters(long groupId) {
+    return findLeader(groupId).flatMap(leader -> leader.findReplica(groupId)).stream()
+        .flatMap(replica -> replica.getCommittedConfiguration().voters().stream())
+        .map(this::getNode)
+        .toList();
+  }
+
   /** Runs until {@code condition} holds. It is tested every 100 ms, so it may be expensive. */
   public void pollUntil(String description, BooleanSupplier condition) {
     long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();

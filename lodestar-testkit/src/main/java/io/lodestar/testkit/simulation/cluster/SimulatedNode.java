@@ -228,6 +228,12 @@ public final class SimulatedNode {
             .findFirst();
   }
 
+  /** Returns whether the node runs and has a complete index of the bucket. */
+  public boolean hasIndex(long groupId) {
+    return listBuckets().stream()
+        .anyMatch(bucket -> bucket.getGroupId() == groupId && bucket.isReady());
+  }
+
   public Optional<ClusterMetadata> findMetadata() {
     return isRunning()
         ? getNode().findContext().map(context -> context.metadata().get())

@@ -73,8 +73,10 @@ public final class RandomRun {
     boolean repeatsKeys = seed % 100 >= 56 && seed % 100 <= 63 && replicaCount == 3;
     boolean fillsDisks = seed % 100 >= 80 && seed % 100 <= 83;
     boolean cutsLinks = seed % 100 >= 64 && seed % 100 <= 71;
+    boolean replacesVoters = seed >= 100 && seed % 100 >= 4 && seed % 100 <= 11;
     boolean losesMajority =
         !movesDuringLoss
+            && !replacesVoters
             && !cutsLinks
             && !fillsDisks
             && !repeatsKeys
@@ -96,6 +98,9 @@ public final class RandomRun {
     if (repeatsKeys) {
       settings.putAll(RepeatedKeys.SETTINGS);
     }
+    if (replacesVoters) {
+      settings.putAll(UnindexedVoters.SETTINGS);
+    }
     if (fillsDisks) {
       settings.putAll(FullDisks.SETTINGS);
       settings.put("index.memory", pick(random, "512KiB", "64MiB"));
@@ -110,11 +115,13 @@ public final class RandomRun {
       settings.put("balance.enabled", "false");
     }
     var shape =
-        new RandomLoad.Shape(
-            random.nextInt(2, 5),
-            pick(random, 1, 4, 16, 200),
-            pick(random, 10, 300, 3000),
-            Duration.ofMillis(pick(random, 20, 60, 200)));
+        replacesVoters
+            ? UnindexedVoters.SHAPE
+            : new RandomLoad.Shape(
+                random.nextInt(2, 5),
+                pick(random, 1, 4, 16, 200),
+                pick(random, 10, 300, 3000),
+                Duration.ofMillis(pick(random, 20, 60, 200)));
     logger.info(
         "Seed {}: {} nodes, {} replicas, {}, {}, {}",
         seed,
@@ -148,6 +155,8 @@ public final class RandomRun {
         new RepeatedKeys(cluster, workload, shape).run();
       } else if (fillsDisks) {
         new FullDisks(cluster).run(workload);
+      } else if (replacesVoters) {
+        UnindexedVoters.replaceNodes(cluster, workload);
       } else if (cutsLinks) {
         new CutLinks(cluster, workload).run(shape);
       }

@@ -60,6 +60,11 @@ class RandomRunTest {
   }
 
   @Test
+  void seedsWithUnindexedVotersKeepThePromises() {
+    LongStream.range(104, 112).parallel().forEach(RandomRunTest::runSeed);
+  }
+
+  @Test
   void seedDeterminesTheRun() {
     for (long seed = 0; seed < 4; seed++) {
       assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
