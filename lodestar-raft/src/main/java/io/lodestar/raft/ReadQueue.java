@@ -109,6 +109,6 @@ final class ReadQueue {
 
   /** A follower that receives or replays a backlog has a busy loop, and answers late. */
   private boolean isResponsive(Progress follower) {
-    return !follower.probing && follower.ready && !state.isCatchingUp(follower);
+    return !follower.probing && follower.readiness == Readiness.READY && !state.isCatchingUp(follower);
   }
 }

@@ -1,5 +1,10 @@
 package io.lodestar.cli.cluster;
 
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
@@ -96,7 +101,15 @@ final class ClusterFixture implements AutoCloseable {
                             table.countBuckets(BucketHealth.HEALTHY) == table.leaders().size()));
   }
 
-  CliRun runCommand(String... arguments) {
+  /** Returns the value of a node's metric that has no labels. */
+double readMetric(int nodeId, String name) {
+ URI uri = URI.create("http://" + processes.getNode(nodeId).getHttpAddress() + "/metrics");
+ try (var input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+  return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith(name + " ")).mapToDouble(line -> Double.parseDouble(line.substring(name.length()))).findFirst().orElseThrow();
+ } catch (IOException e) { throw new UncheckedIOException(e); }
+}
+
+CliRun runCommand(String... arguments) {
     return CliRun.run(
         "",
         Stream.concat(Stream.of(arguments), Stream.of("--server", processes.getServers()))

@@ -1,5 +1,13 @@
 package io.lodestar.cli.cluster;
 
+import io.lodestar.client.WriteResult;
+import io.lodestar.client.Write;
+import io.lodestar.client.Row;
+import java.util.SplittableRandom;
+import java.util.List;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.admin.ClusterStatus;
 import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
 import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
 import static io.lodestar.cli.cluster.ClusterFixture.getNode;
@@ -20,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RebalancingIT {
-  private static final String UNINDEXED_VOTERS = "lodestar_unindexed_voters";
+  
 
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
   Path directory;
@@ -143,14 +151,14 @@ class RebalancingIT {
       Polling.waitUntil(
           "the replacement votes without an index",
           Duration.ofMinutes(1),
-          () -> cluster.readMetric(replacementId, UNINDEXED_VOTERS) == 1);
+          () -> cluster.readMetric(replacementId, "lodestar_replicas_rebuilding") == 1 && cluster.readMetric(replacementId, "lodestar_replicas_nonvoting") == 0);
       cluster.processes.stopNode(cluster.getStatus().tables().getFirst().leaders().getFirst());
 
       stopping.set(true);
       int generation = load.join() + 1;
       writeRows(table, generation);
       assertRows(table, generation);
-      assertThat(cluster.readMetric(replacementId, UNINDEXED_VOTERS)).isOne();
+      assertThat(cluster.readMetric(replacementId, "lodestar_replicas_rebuilding")).isOne();
     }
   }
 

@@ -25,7 +25,7 @@ record ShardSample(
     int replicaCount,
     int leaderlessCount,
     int recoveringCount,
-    int rebuildingCount,
+    int rebuildingCount, int nonvotingCount,
     long walBytes,
     boolean walFull,
     long walStallNanos,

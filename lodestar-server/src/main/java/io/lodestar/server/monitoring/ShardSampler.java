@@ -85,7 +85,7 @@ final class ShardSampler {
         shard.getBuckets().size(),
         countBuckets(bucket -> bucket.getLeaderId() == NodeInfo.NO_NODE),
         countBuckets(bucket -> bucket.getReplica().isRecovering()),
-        countBuckets(bucket -> !bucket.isReady()),
+        countBuckets(bucket -> !bucket.isReady()), countBuckets(bucket -> !bucket.getReplica().isVoter()),
         shard.getWal().getSizeBytes(),
         shard.getWal().isFull(),
         shard.getWal().getStallNanos(),

@@ -339,7 +339,10 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public void clearKnownDataLoss() {
+  public boolean isVoter() { return getCommittedConfiguration().voters().contains(host.getNodeId()); }
+
+@Override
+public void clearKnownDataLoss() {
     raft.clearKnownDataLoss();
   }
 

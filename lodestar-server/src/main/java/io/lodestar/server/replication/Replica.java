@@ -109,6 +109,9 @@ public interface Replica {
    */
   List<Integer> listServableVoters();
 
+/** Returns whether this replica is a voter of its committed configuration. */
+boolean isVoter();
+
   /**
    * Reports, in the task that opened this replica, that its node provably never had one of this
    * group. Such a replica has forgotten nothing, so it does not wait for members that are down.
