@@ -109,6 +109,8 @@ final class ReadQueue {
 
   /** A follower that receives or replays a backlog has a busy loop, and answers late. */
   private boolean isResponsive(Progress follower) {
-    return !follower.probing && follower.readiness == Readiness.READY && !state.isCatchingUp(follower);
+    return !follower.probing
+        && follower.readiness == Readiness.READY
+        && !state.isCatchingUp(follower);
   }
 }

@@ -1,10 +1,5 @@
 package io.lodestar.cli.cluster;
 
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.net.Proxy;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
@@ -23,6 +18,11 @@ import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -102,14 +102,21 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   /** Returns the value of a node's metric that has no labels. */
-double readMetric(int nodeId, String name) {
- URI uri = URI.create("http://" + processes.getNode(nodeId).getHttpAddress() + "/metrics");
- try (var input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
-  return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith(name + " ")).mapToDouble(line -> Double.parseDouble(line.substring(name.length()))).findFirst().orElseThrow();
- } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  double readMetric(int nodeId, String name) {
+    URI uri = URI.create("http://" + processes.getNode(nodeId).getHttpAddress() + "/metrics");
+    try (var input = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(name + " "))
+          .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+          .findFirst()
+          .orElseThrow();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-CliRun runCommand(String... arguments) {
+  CliRun runCommand(String... arguments) {
     return CliRun.run(
         "",
         Stream.concat(Stream.of(arguments), Stream.of("--server", processes.getServers()))

@@ -1,13 +1,5 @@
 package io.lodestar.cli.cluster;
 
-import io.lodestar.client.WriteResult;
-import io.lodestar.client.Write;
-import io.lodestar.client.Row;
-import java.util.SplittableRandom;
-import java.util.List;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.client.TableSpec;
-import io.lodestar.core.admin.ClusterStatus;
 import static io.lodestar.cli.cluster.ClusterFixture.assertRows;
 import static io.lodestar.cli.cluster.ClusterFixture.createSpec;
 import static io.lodestar.cli.cluster.ClusterFixture.getNode;
@@ -15,20 +7,27 @@ import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
+import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RebalancingIT {
-  
 
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
   Path directory;
@@ -151,7 +150,9 @@ class RebalancingIT {
       Polling.waitUntil(
           "the replacement votes without an index",
           Duration.ofMinutes(1),
-          () -> cluster.readMetric(replacementId, "lodestar_replicas_rebuilding") == 1 && cluster.readMetric(replacementId, "lodestar_replicas_nonvoting") == 0);
+          () ->
+              cluster.readMetric(replacementId, "lodestar_replicas_rebuilding") == 1
+                  && cluster.readMetric(replacementId, "lodestar_replicas_nonvoting") == 0);
       cluster.processes.stopNode(cluster.getStatus().tables().getFirst().leaders().getFirst());
 
       stopping.set(true);

@@ -82,7 +82,9 @@ final class NodeMetrics {
     addShardGauge(
         "replicas_rebuilding",
         "Replicas whose index is catching up.",
-        ShardSample::rebuildingCount); addShardGauge("replicas_nonvoting", "Replicas that do not vote yet.", ShardSample::nonvotingCount);
+        ShardSample::rebuildingCount);
+    addShardGauge(
+        "replicas_nonvoting", "Replicas that do not vote yet.", ShardSample::nonvotingCount);
     addShardGauge("wal_bytes", "Size of the WAL.", ShardSample::walBytes);
     addShardGauge(
         "wal_full",

@@ -339,10 +339,12 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public boolean isVoter() { return getCommittedConfiguration().voters().contains(host.getNodeId()); }
+  public boolean isVoter() {
+    return getCommittedConfiguration().voters().contains(host.getNodeId());
+  }
 
-@Override
-public void clearKnownDataLoss() {
+  @Override
+  public void clearKnownDataLoss() {
     raft.clearKnownDataLoss();
   }
 

@@ -109,8 +109,8 @@ public interface Replica {
    */
   List<Integer> listServableVoters();
 
-/** Returns whether this replica is a voter of its committed configuration. */
-boolean isVoter();
+  /** Returns whether this replica is a voter of its committed configuration. */
+  boolean isVoter();
 
   /**
    * Reports, in the task that opened this replica, that its node provably never had one of this

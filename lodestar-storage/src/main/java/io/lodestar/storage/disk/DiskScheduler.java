@@ -8,9 +8,11 @@ import io.lodestar.core.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -119,11 +121,13 @@ public final class DiskScheduler {
   public Executor newBackgroundExecutor(
       String name, int threadCount, IoClass ioClass, DoubleSupplier backlog) {
     Executor threads = environment.newBackgroundExecutor(name, threadCount, backlog);
-    ThreadLocal<Queue> queues = ThreadLocal.withInitial(() -> new Queue(ioClass, backlog));
+    // A ThreadLocal would keep a whole simulation reachable from the thread that ran it.
+    Map<Thread, Queue> queues = Collections.synchronizedMap(new WeakHashMap<>());
     return task ->
         threads.execute(
             () -> {
-              THREAD_QUEUE.set(queues.get());
+              THREAD_QUEUE.set(
+                  queues.computeIfAbsent(Thread.currentThread(), _ -> new Queue(ioClass, backlog)));
               try {
                 task.run();
               } finally {
