@@ -37,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query of {@link PruningTables} fails if it reads a bucket that its filter excludes. */
 class KeyPruningIT {
-  private static final List<KeyCase> CASES = PruningTables.CASES;
 
   private static ProcessCluster cluster;
   private static Lodestar client;
@@ -60,7 +59,7 @@ class KeyPruningIT {
   }
 
   @ParameterizedTest
-  @FieldSource("CASES")
+  @FieldSource("io.lodestar.testkit.process.PruningTables#CASES")
   void scansReadOnlyTheBucketsOfTheirKeys(KeyCase keyCase) throws Exception {
     TableScan scan = client.openTable(keyCase.table()).newScan();
     String list = "k IN (" + formatList(keyCase, KeyPruningIT::quoteText) + ")";
@@ -81,7 +80,7 @@ class KeyPruningIT {
   }
 
   @ParameterizedTest
-  @FieldSource("CASES")
+  @FieldSource("io.lodestar.testkit.process.PruningTables#CASES")
   void sqlReadsOnlyTheBucketsOfItsKeys(KeyCase keyCase) {
     Function<String, String> toLiteral =
         key -> keyCase.type().equals("BYTES") ? "from_base64('" + key + "')" : quoteText(key);

@@ -31,7 +31,6 @@ import org.junit.jupiter.params.provider.FieldSource;
 /** A query of {@link PruningTables} fails if it reads a bucket that its filter excludes. */
 @Timeout(600)
 class KeyPruningIT {
-  private static final List<KeyCase> CASES = PruningTables.CASES;
   private static final String TIME_ZONE = "Asia/Kolkata";
 
   private static TestCluster cluster;
@@ -51,7 +50,7 @@ class KeyPruningIT {
   }
 
   @ParameterizedTest
-  @FieldSource("CASES")
+  @FieldSource("io.lodestar.testkit.process.PruningTables#CASES")
   void readsOnlyTheBucketsOfItsKeys(KeyCase keyCase) throws Exception {
     List<String> literals =
         keyCase.selected().stream().map(key -> formatLiteral(keyCase.type(), key)).toList();

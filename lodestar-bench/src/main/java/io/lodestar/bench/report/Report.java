@@ -42,7 +42,7 @@ public final class Report {
     limits = new LimitEvaluator(run.workload(), run.intervals(), run.windows(), total);
     for (InjectedFault fault : run.faults()) {
       limits.evaluateStall(fault.fault(), findStallMillis(fault.startSecond(), fault.undoSecond()));
-      limits.evaluateCatchUp(fault.fault(), findCatchUpMillis(fault.undoSecond()));
+      limits.evaluateCatchUp(fault.fault(), (double) findCatchUpMillis(fault.undoSecond()));
     }
     double requestStallMillis = findMaxLatencyMillis(run.maxRequestMicros(), 0, Double.MAX_VALUE);
     limits.evaluateRequestStall(requestStallMillis);

@@ -13,6 +13,8 @@ import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.admin.NodeStatus;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.ProcessCluster;
@@ -135,6 +137,24 @@ class NodeLifecycleIT {
     }
   }
 
+  /** That format has no epochs. {@code split} must have no filter. */
+  private static byte[] encodeInFormatVersion1(ScanSplit split) {
+    var output = new ByteWriter();
+    output.writeByte(1);
+    output.writeLong(split.tableUuid().getMostSignificantBits());
+    output.writeLong(split.tableUuid().getLeastSignificantBits());
+    output.writeVarInt(split.columns().size());
+    split.columns().forEach(output::writeVarInt);
+    output.writeVarInt(0);
+    output.writeVarInt(split.ranges().size());
+    for (VersionRange range : split.ranges()) {
+      output.writeVarInt(range.bucket());
+      output.writeVarLong(range.startVersion());
+      output.writeVarLong(range.endOffset());
+    }
+    return output.toByteArray();
+  }
+
   /** The offsets are tiered, so a scan notices the epoch without any leader. */
   private static void assertEarlierEpochIsRefused(ClusterFixture cluster, Table table) {
     Polling.waitUntil(
@@ -146,9 +166,7 @@ class NodeLifecycleIT {
         });
     ScanSplit split = table.newScan().plan().getSplits(1).getFirst();
     assertThat(ScanSplit.fromBytes(split.toBytes()).epochs()).hasSize(6).doesNotContainValue(0);
-    byte[] legacyBytes = split.toBytes();
-    legacyBytes[0] = 1;
-    ScanSplit legacySplit = ScanSplit.fromBytes(legacyBytes);
+    ScanSplit legacySplit = ScanSplit.fromBytes(encodeInFormatVersion1(split));
     TablePosition legacy = legacySplit.getEndOffsets();
 
     String expected = "recovered after the loss of replicas";

@@ -139,7 +139,6 @@ class LargeRowsIT {
 
   /** Runs the tasks in parallel, and fails as soon as a node has exited. */
   private void runPhase(String name, Runnable... tasks) {
-    long t0 = System.nanoTime(); // TMP
     var completion =
         CompletableFuture.allOf(
             Stream.of(tasks)
@@ -149,7 +148,6 @@ class LargeRowsIT {
         name + " ended",
         TIMEOUT,
         () -> completion.isDone() || !cluster.getNodes().stream().allMatch(LocalNode::isRunning));
-    System.err.println("PHASE " + name + " " + (System.nanoTime() - t0) / 1000000); // TMP
     for (LocalNode node : cluster.getNodes()) {
       assertThat(node.isRunning()).as("during %s: %s", name, node.readLogTail()).isTrue();
     }

@@ -66,7 +66,7 @@ public record CreditRequest(
   public ByteWriter encode() {
     var frame = new ByteWriter();
     frame.writeByte(FrameType.CREDIT_REQUEST);
-    frame.writeByte(kind.ordinal());
+    frame.writeByte(kind.getCode());
     frame.writeVarLong(spentBytes);
     frame.writeVarLong(groupId);
     frame.writeVarInt(minBytes);

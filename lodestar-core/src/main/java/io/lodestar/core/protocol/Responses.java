@@ -115,7 +115,7 @@ public final class Responses {
 
   public static void writeCredit(
       ByteWriter frame, RequestKind kind, long limitBytes, long[] fullGroupIds) {
-    writeHeader(frame, CREDIT, kind.ordinal());
+    writeHeader(frame, CREDIT, kind.getCode());
     frame.writeVarLong(limitBytes);
     frame.writeVarInt(fullGroupIds.length);
     for (long groupId : fullGroupIds) {

@@ -40,7 +40,7 @@ final class PendingRun {
     int last = getEndPosition() - 1;
     // A run without writes still follows its header.
     int first = Math.min(position, last);
-    return frame[first]
+    return (long) frame[first]
         + frame[Math.min(first + 64, last)]
         + frame[Math.min(first + 128, last)]
         + frame[Math.min(first + 192, last)];

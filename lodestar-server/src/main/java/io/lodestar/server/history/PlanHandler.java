@@ -30,8 +30,6 @@ import java.util.function.Predicate;
 final class PlanHandler {
   private static final Duration MIN_URL_LIFETIME = Duration.ofSeconds(1);
 
-  private static final Predicate<Head> NEWEST_HEAD = _ -> false;
-
   private final HistoryService service;
 
   PlanHandler(HistoryService service) {
@@ -45,7 +43,7 @@ final class PlanHandler {
             readHistory(
                 table,
                 context,
-                NEWEST_HEAD,
+                /* acceptsRecentHead= */ _ -> false,
                 index ->
                     new HistoryOffsets(
                         index.getHead().earliestOffsets(),
@@ -57,7 +55,7 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
-                NEWEST_HEAD,
+                /* acceptsRecentHead= */ _ -> false,
                 planner -> planner.planChanges(request.ranges(), request.maxSliceCount())));
     server.register(
         HistoryRpcs.PLAN_SCAN,
@@ -86,7 +84,7 @@ final class PlanHandler {
             createPlan(
                 request.table(),
                 context,
-                NEWEST_HEAD,
+                /* acceptsRecentHead= */ _ -> false,
                 planner -> planner.planTime(request.buckets(), request.timestampMicros())));
   }
 

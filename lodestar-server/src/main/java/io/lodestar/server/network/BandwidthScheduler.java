@@ -134,7 +134,7 @@ public final class BandwidthScheduler {
   /** Returns false if no class can yield any more. */
   private boolean lowerLeastUrgentRate(double factor) {
     for (int index = pacingRates.length - 1; index >= 0; index--) {
-      double rate = Math.min(pacingRates[index], maxFlowRates[index]);
+      double rate = Math.min((double) pacingRates[index], maxFlowRates[index]);
       if (rate <= MIN_RATE) {
         continue;
       }
