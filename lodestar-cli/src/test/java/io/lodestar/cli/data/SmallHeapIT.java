@@ -212,7 +212,7 @@ class SmallHeapIT {
   }
 
   @Test
-  void sessionsAboveLimitAreRefusedWhileOpenOnesContinue() {
+  void idempotencyKeysDoNotCountTowardsSessionLimit() {
     Table table = createTable("sessions");
     Write write = Write.upsert(createKey(0, 0));
     table.write(write);
@@ -222,8 +222,7 @@ class SmallHeapIT {
     }
     try (Lodestar late =
         Lodestar.connectToCluster(config.withRequestTimeout(Duration.ofSeconds(5)))) {
-      assertThatThrownBy(() -> late.openTable("sessions").write(write))
-          .hasMessageContaining("100000 sessions");
+      assertThat(late.openTable("sessions").write(write).isApplied()).isTrue();
     }
     assertThat(table.write(write).isApplied()).isTrue();
   }

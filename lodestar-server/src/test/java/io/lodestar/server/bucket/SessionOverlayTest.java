@@ -34,6 +34,22 @@ class SessionOverlayTest {
   }
 
   @Test
+  void sessionsAboveLimitAreRefusedWhileOpenOnesContinue() {
+    for (int id = 1; id < 100_000; id++) {
+      commitWrite(newRun(id, 500, 0, 0));
+    }
+    WriteRun unapplied = newRun(100_000, 500, 0, 0);
+    assertThat(checkRun(unapplied, NOW_MICROS)).isNull();
+    assertThat(sessions.admit(unapplied, entry).nextSequence).isZero();
+
+    RunRefusal refusal = sessions.check(newRun(100_001, 500, 0, 0), NOW_MICROS);
+
+    assertThat(refusal.refusal()).isEqualTo(Refusal.OVERLOADED);
+    assertThat(refusal.message()).contains("100000 sessions");
+    assertThat(checkRun(newRun(1, 500, 1, 1), NOW_MICROS)).isNull();
+  }
+
+  @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
     var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 1, new byte[0], 0, 0);
     var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 1, new byte[0], 0, 0);

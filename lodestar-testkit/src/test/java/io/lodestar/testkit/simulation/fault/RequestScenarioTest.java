@@ -159,21 +159,28 @@ class RequestScenarioTest {
     var scenario = new Scenario(4);
     SimulatedNode leader = scenario.awaitLeader();
     SimulatedNode slowNode = scenario.listFollowers().getFirst();
-    slowNode.getHost().setIoLatency(Duration.ofMillis(200));
     scenario
         .workload
         .addReader(scenario.otherClient, false)
         .setListener(change -> scenario.client.lookup(change.key()));
 
     for (int stock = 1; stock <= 6; stock++) {
+      SimulatedNode target = stock % 2 == 1 ? slowNode : leader;
+      if (target.equals(slowNode)) {
+        // A node accepts no leadership for a while after it has detected that its disk is slow.
+        slowNode.getHost().resetIoLatency();
+        scenario.runMillis(15_000);
+        slowNode.getHost().setIoLatency(Duration.ofMillis(200));
+      }
       scenario.await(scenario.client.write(Scenario.setStock(KEY, stock)));
-      scenario
-          .getReplica(scenario.awaitLeader())
-          .transferLeadership((stock % 2 == 1 ? slowNode : leader).getId());
+      scenario.getReplica(scenario.awaitLeader()).transferLeadership(target.getId());
+      boolean hasTargetLed = false;
       for (int step = 0; step < 100; step++) {
         assertThat(scenario.readStock(scenario.otherClient)).isEqualTo(stock);
+        hasTargetLed |= scenario.getReplica(target).getLeaderId() == target.getId();
         scenario.runMillis(10);
       }
+      assertThat(hasTargetLed).as("%s has led at stock=%s", target, stock).isTrue();
     }
 
     assertThat(scenario.getReplica(leader).getTerm()).isGreaterThan(4);
