@@ -65,7 +65,8 @@ final class BulkLoader extends RowIterator {
               (long) ids.length * row.getLength(),
               bucket.state(),
               /* generation= */ 1,
-              CacheCoverage.PARTIAL);
+              CacheCoverage.PARTIAL,
+              /* stagedRanges= */ null);
       engine.beginCommit(List.of(update), List.of(bucket.partition())).runStep(Long.MAX_VALUE);
     }
   }

@@ -54,14 +54,14 @@ public final class FrameType {
 
   // 64 to 79: index transfer.
 
-  /** Asks a peer for the rows of its index. */
-  public static final int CHECKPOINT_REQUEST = 64;
+  /** Asks a peer for a key range of its index. */
+  public static final int TRANSFER_REQUEST = 64;
 
-  public static final int CHECKPOINT_ROWS = 65;
-  public static final int CHECKPOINT_REFUSAL = 66;
+  public static final int TRANSFER_ROWS = 65;
+  public static final int TRANSFER_REFUSAL = 66;
 
   /** Reports that one frame of rows has been consumed, so that the peer may send another. */
-  public static final int CHECKPOINT_CREDIT = 67;
+  public static final int TRANSFER_CREDIT = 67;
 
   private FrameType() {}
 }

@@ -13,6 +13,7 @@ import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.engine.KeyRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,6 +42,14 @@ public final class Bucket implements StateMachine, Changelog {
     @Override
     public void onStateDurable(byte[] durableState) {
       flushedIndex = LogState.readPosition(new ByteReader(durableState)).index();
+      rows.discardObsoleteStagingArea();
+    }
+
+    @Override
+    public boolean tryRepairRange(KeyRange range, Throwable cause) {
+      LOG.error(
+          "The index of bucket {} is damaged in {}: {}", Bucket.this, range, cause.toString());
+      return rows.tryRepairRange(range);
     }
 
     @Override

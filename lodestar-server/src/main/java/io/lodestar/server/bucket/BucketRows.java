@@ -7,6 +7,10 @@ import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.StagingArea;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +19,14 @@ import org.jspecify.annotations.Nullable;
  * gap.
  */
 final class BucketRows {
+  /** More damage than this is unlikely to be confined to a few blocks, so the index is replaced. */
+  private static final int MAX_REPAIR_COUNT = 32;
+
+  private static final double MAX_REPAIRED_FRACTION = 0.5;
+
   private final class Recovery implements IndexTarget {
+    private boolean isInstalling;
+
     @Override
     public Changelog getChangelog() {
       return changelog;
@@ -41,7 +52,7 @@ final class BucketRows {
     @Override
     public BucketIndex beginCheckpoint() {
       checkState(isActive(), "the recovery has ended");
-      index.clear();
+      clearIndex();
       indexedOffset = INCOMPLETE;
       return index;
     }
@@ -53,12 +64,59 @@ final class BucketRows {
       index.markStateChanged();
       updateReadiness();
     }
+
+    @Override
+    public StagingArea getStagingArea() {
+      return index.getStagingArea();
+    }
+
+    @Override
+    public void discardStagingArea() {
+      index.discardStagingArea();
+    }
+
+    @Override
+    public void installSnapshot(long minOffset, Runnable onDone) {
+      Runnable onInstalled = beginInstallation(onDone);
+      clearIndex();
+      indexedOffset = minOffset;
+      index.installSnapshot(onInstalled);
+    }
+
+    @Override
+    public @Nullable KeyRange findDamagedRange() {
+      return damagedRanges.isEmpty() ? null : damagedRanges.getFirst();
+    }
+
+    @Override
+    public void repairRange(KeyRange range, Runnable onDone) {
+      Runnable onInstalled = beginInstallation(onDone);
+      index.repairRanges(
+          () -> {
+            if (isActive()) {
+              damagedRanges.remove(range);
+            }
+            onInstalled.run();
+          });
+    }
+
+    private Runnable beginInstallation(Runnable onDone) {
+      checkState(isActive() && !isInstalling, "the recovery has ended or is installing ranges");
+      isInstalling = true;
+      return () -> {
+        isInstalling = false;
+        updateReadiness();
+        onDone.run();
+      };
+    }
   }
 
   private final BucketContext context;
   private final BucketIndex index;
   private final Changelog changelog;
   private final Runnable readinessListener;
+  private final List<KeyRange> damagedRanges = new ArrayList<>();
+  private int repairCount;
   private long indexedOffset;
   private boolean ready;
   private boolean closed;
@@ -111,10 +169,36 @@ final class BucketRows {
 
   /** Discards every row, after which they are recovered. */
   void clear() {
-    index.clear();
+    clearIndex();
     indexedOffset = 0;
     recovery = null;
     updateReadiness();
+  }
+
+  /**
+   * Ends the readiness until {@code range} is repaired. Returns false if all rows should be
+   * replaced instead.
+   */
+  boolean tryRepairRange(KeyRange range) {
+    if (range.subtractAll(damagedRanges).isEmpty()) {
+      return true;
+    }
+    if (closed
+        || indexedOffset == IndexTarget.INCOMPLETE
+        || range.getFraction() > MAX_REPAIRED_FRACTION
+        || ++repairCount > MAX_REPAIR_COUNT) {
+      return false;
+    }
+    damagedRanges.add(range);
+    updateReadiness();
+    return true;
+  }
+
+  /** Deletes what an unfinished copy has left, if another source has completed the index. */
+  void discardObsoleteStagingArea() {
+    if (ready && indexedOffset > 0) {
+      index.discardStagingArea();
+    }
   }
 
   /** Ends the readiness and any recovery permanently. */
@@ -130,7 +214,8 @@ final class BucketRows {
       return;
     }
     long endOffset = changelog.getEndOffset();
-    if (indexedOffset >= endOffset) {
+    boolean isIntact = damagedRanges.isEmpty() && (recovery == null || !recovery.isInstalling);
+    if (isIntact && indexedOffset >= endOffset) {
       recovery = null;
     } else if (recovery == null) {
       Recovery started = new Recovery();
@@ -144,10 +229,16 @@ final class BucketRows {
                 }
               });
     }
-    if (ready != (indexedOffset == endOffset)) {
+    if (ready != (isIntact && indexedOffset == endOffset)) {
       ready = !ready;
       readinessListener.run();
     }
+  }
+
+  private void clearIndex() {
+    index.clear();
+    damagedRanges.clear();
+    repairCount = 0;
   }
 
   private void writeChanges(ChangeBatch batch) {

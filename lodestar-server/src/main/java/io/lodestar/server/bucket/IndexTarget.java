@@ -2,6 +2,9 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.StagingArea;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to bring a replica's index up to the end of its log. Used on the shard's loop. Once
@@ -19,10 +22,7 @@ public interface IndexTarget {
    */
   boolean isActive();
 
-  /**
-   * Returns the offset below which the index reflects every change and no other, or {@link
-   * #INCOMPLETE}.
-   */
+  /** Returns the offset from which a replay makes the index exact, or {@link #INCOMPLETE}. */
   long getIndexedOffset();
 
   /**
@@ -38,4 +38,24 @@ public interface IndexTarget {
 
   /** Declares that the index now holds exactly the rows as of the exclusive {@code endOffset}. */
   void finishCheckpoint(long endOffset);
+
+  StagingArea getStagingArea();
+
+  void discardStagingArea();
+
+  /**
+   * Atomically replaces all rows with the staged ranges. Each is a snapshot at an offset from
+   * {@code minOffset} to the log's end, and the indexed offset becomes {@code minOffset}. Until
+   * {@code onDone} runs, only getters may be called.
+   */
+  void installSnapshot(long minOffset, Runnable onDone);
+
+  /** Returns a range that must be repaired before the index is ready, or null. */
+  @Nullable KeyRange findDamagedRange();
+
+  /**
+   * Like {@link #installSnapshot}, for staged ranges that cover the damaged {@code range} and are
+   * not older than the indexed offset.
+   */
+  void repairRange(KeyRange range, Runnable onDone);
 }

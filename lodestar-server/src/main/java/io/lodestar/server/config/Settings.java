@@ -290,7 +290,14 @@ public final class Settings {
           "index.rebuild-rate",
           ofSize("64KiB"),
           "256MiB",
-          "The bytes per second with which a node fills its indexes, and with which it sends them to peers.");
+          "The bytes per second with which a node inserts rows and changes into indexes that it rebuilds. If set, it also limits copies from and to peers, which otherwise take what the disk and the network leave.");
+
+  public static final Setting<Integer> PEER_COPY_ROWS =
+      define(
+          "index.peer-copy-rows",
+          ofInteger(0, Integer.MAX_VALUE),
+          "100000",
+          "An index is copied from peers if its rebuild would read at least this many rows from cold history.");
 
   // Audit
 

@@ -8,6 +8,7 @@ import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
+import io.lodestar.server.rebuild.TransferService;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.server.stream.ReaderRegistry;
 import io.lodestar.server.stream.StreamService;
@@ -26,6 +27,7 @@ final class Services {
   private final StreamService streams;
   private final HistoryService history;
   private final TieringService tiering;
+  private final TransferService transfers;
   private final Executor rebuildExecutor;
   private final Executor auditExecutor;
   private final Disk disk;
@@ -49,6 +51,7 @@ final class Services {
     controller.addModule(new ReaderRegistry());
     tiering = new TieringService(node, history);
     tiering.start();
+    transfers = new TransferService(node.diskScheduler(), bandwidthScheduler);
     rebuildExecutor =
         node.diskScheduler()
             .newBackgroundExecutor(
@@ -76,7 +79,8 @@ final class Services {
         new RebuildService(
             node,
             storage.index(),
-            new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()));
+            new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()),
+            transfers);
     var shard =
         new Shard(
             storage.loop(),
@@ -94,7 +98,7 @@ final class Services {
     new ClockChecker(shard, new ColdHistory(history.getReader(), auditExecutor, storage.loop()))
         .scheduleCheck();
     streams.attachShard(shard);
-    rebuilds.attachShard(shard, bandwidthScheduler);
+    rebuilds.attachShard(shard);
     var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
     AuditService.attachShard(node, shard, auditHistory);
     var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);

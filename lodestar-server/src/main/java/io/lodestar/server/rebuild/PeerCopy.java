@@ -7,123 +7,217 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.StagingArea;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies the rows of a bucket from its peers, in sort-key order. After a failure it resumes at the
- * next sort key, with any peer and from a new snapshot. The copy then mixes several offsets, which
- * replaying the changes from the lowest of them repairs, because a change holds the whole row.
+ * One attempt to stage the missing parts of a key range, from all peers at once, and to install
+ * them. Each part is a snapshot of one peer at one offset. A replay from the lowest offset then
+ * makes the index exact, because a change holds the whole row.
  */
 final class PeerCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerCopy.class);
   private static final long LOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A restart repeats a part per peer, and each part is a file and a step of every lookup. */
+  private static final int MAX_PART_COUNT = 32;
+
+  private static final double MIN_PART_LENGTH = 16 << 10;
 
   private final RebuildContext context;
   private final IndexTarget target;
   private final Changelog changelog;
-  private final int epoch;
+  private final LogIdentity log;
+  private final KeyRange range;
+  private final boolean isUrgent;
+  private final StagingArea area;
+  private final List<KeyRange> activeParts = new ArrayList<>();
+  private final CompletableFuture<Empty> allStaged = new CompletableFuture<>();
+  private Throwable failure =
+      new RpcException(RpcError.UNAVAILABLE, "no other replica has an index");
+  private int activePeerCount;
 
-  /** Null until the first rows arrive, so that a refusal leaves the old index intact. */
-  private @Nullable BucketIndex index;
-
-  private long nextSortKey = Long.MIN_VALUE;
-  private long minEndOffset = Long.MAX_VALUE;
-  private long maxEndOffset;
-  private boolean hasAllRows;
-
-  PeerCopy(RebuildContext context, IndexTarget target) {
+  /** {@code range} is {@link KeyRange#ALL} or the target's damaged range. */
+  PeerCopy(RebuildContext context, IndexTarget target, KeyRange range, boolean isUrgent) {
     this.context = context;
     this.target = target;
+    this.range = range;
+    this.isUrgent = isUrgent;
     changelog = target.getChangelog();
-    epoch = changelog.getEpoch().number();
-  }
-
-  /** Returns whether part of the rows are in the index and {@link #copyRows} can add the others. */
-  boolean canResume() {
-    return index != null && epoch == changelog.getEpoch().number();
-  }
-
-  /** Tries each peer once. Peers whose index has more than {@code maxRowCount} rows refuse. */
-  CompletableFuture<Empty> copyRows(long maxRowCount) {
-    CompletableFuture<Empty> copy =
-        hasAllRows
-            ? completedFuture(Empty.INSTANCE)
-            : CompletableFuture.failedFuture(
-                new RpcException(RpcError.UNAVAILABLE, "the bucket has no other replica"));
-    for (NodeInfo peer : context.listPeers(changelog.getGroupId())) {
-      copy = copy.exceptionallyCompose(_ -> copyFromPeer(peer, maxRowCount));
+    log = LogIdentity.of(changelog);
+    if (isRepair() || !isFromLog(target.getStagingArea())) {
+      target.discardStagingArea();
     }
-    return copy.thenCompose(_ -> finishCheckpoint());
+    area = target.getStagingArea();
   }
 
-  private CompletableFuture<Empty> copyFromPeer(NodeInfo peer, long maxRowCount) {
-    var client =
-        new CheckpointClient(
-            context.node().environment().getNetwork(),
-            context.loop(),
-            peer,
-            createRequest(maxRowCount));
-    return Futures.repeatWhile(
-            context.loop(),
-            () -> target.isActive() && !hasAllRows,
-            () ->
-                client
-                    .fetchRows()
-                    .thenCompose(
-                        rows -> {
-                          storeRows(rows);
-                          return context.awaitCapacity(rows.rows().getLength());
-                        }))
-        .whenComplete((_, _) -> client.close());
+  /** Returns the fraction of the bucket that is staged. */
+  static double getStagedFraction(IndexTarget target) {
+    return target.getStagingArea().listRanges().stream()
+        .mapToDouble(staged -> staged.range().getFraction())
+        .sum();
   }
 
-  private CheckpointFrames.Request createRequest(long maxRowCount) {
-    return new CheckpointFrames.Request(
-        changelog.getGroupId(),
-        epoch,
-        changelog.getHotStartOffset(),
-        index == null ? maxRowCount : Long.MAX_VALUE,
-        nextSortKey);
-  }
-
-  private void storeRows(CheckpointFrames.Rows rows) {
-    if (!target.isActive()) {
-      return;
+  /** Stages the range, from the peers whose indexes have at most {@code maxRowCount} rows. */
+  CompletableFuture<Empty> stageParts(long maxRowCount) {
+    if (!area.listRanges().isEmpty()) {
+      LOG.info(
+          "The copy of bucket {} resumes at {}%",
+          changelog, Math.round(100 * getStagedFraction(target)));
     }
-    if (index == null) {
-      index = target.beginCheckpoint();
+    List<NodeInfo> peers = context.listPeers(log.groupId());
+    activePeerCount = peers.size();
+    checkCompletion();
+    for (NodeInfo peer : peers) {
+      context
+          .describeIndex(peer, log)
+          .thenCompose(
+              size ->
+                  size.rowCount() <= maxRowCount
+                      ? copyFromPeer(peer, size)
+                      : completedFuture(Empty.INSTANCE))
+          .whenComplete(
+              (_, peerFailure) -> {
+                // A busy peer is worth waiting for, whatever is wrong with the others.
+                if (peerFailure != null && !(failure instanceof TransferFrames.PeerBusyException)) {
+                  failure = FutureFailures.unwrapFailure(peerFailure);
+                }
+                activePeerCount--;
+                checkCompletion();
+              });
     }
-    minEndOffset = Math.min(minEndOffset, rows.endOffset());
-    maxEndOffset = Math.max(maxEndOffset, rows.endOffset());
-    index.putAll(rows.rows());
-    nextSortKey = rows.nextSortKey();
-    hasAllRows = rows.isLast();
+    return allStaged;
   }
 
   /**
-   * The index is ready when the replay reaches the log's end, so that must cover every snapshot.
+   * The index is ready when the replay reaches the log's end, so this first waits until that covers
+   * every snapshot.
    */
-  private CompletableFuture<Empty> finishCheckpoint() {
+  CompletableFuture<Empty> installParts() {
+    LongSummaryStatistics offsets =
+        area.listRanges().stream()
+            .map(RangeTag::decode)
+            .mapToLong(RangeTag::endOffset)
+            .summaryStatistics();
     return Futures.pollUntil(
             context.loop(),
             LOG_TIMEOUT_NANOS,
-            () -> !target.isActive() || changelog.getEndOffset() >= maxEndOffset)
-        .thenApply(
+            () -> !isNeeded() || changelog.getEndOffset() >= offsets.getMax())
+        .thenCompose(
             _ -> {
-              if (target.isActive()) {
-                checkState(
-                    changelog.getEndOffset() >= maxEndOffset,
-                    "the log has not reached the peer's offset %s",
-                    maxEndOffset);
-                checkState(canResume(), "epoch %s ended during the copy", epoch);
-                target.finishCheckpoint(minEndOffset);
+              checkState(
+                  isNeeded() && isFromLog(area),
+                  "the rebuild or epoch %s ended during the copy",
+                  log.epoch());
+              checkState(
+                  changelog.getEndOffset() >= offsets.getMax(),
+                  "the log has not reached the peer's offset %s",
+                  offsets.getMax());
+              var installed = new CompletableFuture<Empty>();
+              if (isRepair()) {
+                target.repairRange(range, () -> installed.complete(Empty.INSTANCE));
+              } else {
+                target.installSnapshot(offsets.getMin(), () -> installed.complete(Empty.INSTANCE));
               }
-              return Empty.INSTANCE;
+              return installed;
             });
+  }
+
+  private boolean isRepair() {
+    return !range.equals(KeyRange.ALL);
+  }
+
+  private boolean isNeeded() {
+    return target.isActive() && log.equals(LogIdentity.of(changelog));
+  }
+
+  private boolean isFromLog(StagingArea candidate) {
+    return candidate.listRanges().stream()
+        .allMatch(staged -> RangeTag.decode(staged).log().equals(log));
+  }
+
+  /** Returns the ranges that are neither staged nor being copied. */
+  private List<KeyRange> listMissingRanges() {
+    List<KeyRange> covered = new ArrayList<>(activeParts);
+    area.listRanges().forEach(staged -> covered.add(staged.range()));
+    return range.subtractAll(covered);
+  }
+
+  /** Success does not wait for a peer that is unreachable. */
+  private void checkCompletion() {
+    if (activeParts.isEmpty() && listMissingRanges().isEmpty()) {
+      allStaged.complete(Empty.INSTANCE);
+    } else if (activePeerCount == 0) {
+      allStaged.completeExceptionally(failure);
+    }
+  }
+
+  private CompletableFuture<Empty> copyFromPeer(NodeInfo peer, TransferFrames.IndexSize size) {
+    var client =
+        new TransferClient(
+            context.node().environment().getNetwork(), context.loop(), peer, log.groupId());
+    return Futures.repeatWhile(
+            context.loop(),
+            () -> !allStaged.isDone() && isNeeded() && !listMissingRanges().isEmpty(),
+            () -> copyNextPart(client, size))
+        .whenComplete((_, _) -> client.close());
+  }
+
+  private CompletableFuture<Empty> copyNextPart(
+      TransferClient client, TransferFrames.IndexSize size) {
+    List<KeyRange> missingRanges = listMissingRanges();
+    if (missingRanges.isEmpty()) {
+      // A writer of an earlier recovery has just committed the last one.
+      return completedFuture(Empty.INSTANCE);
+    }
+    int partCount =
+        isRepair()
+            ? 1
+            : Math.clamp(
+                (long) Math.cbrt((double) size.byteCount() / MIN_PART_LENGTH), 2, MAX_PART_COUNT);
+    KeyRange part = missingRanges.getFirst().getFirstPart(partCount);
+    long minEndOffset = isRepair() ? target.getIndexedOffset() : changelog.getHotStartOffset();
+    var request = new TransferFrames.Request(log, minEndOffset, isUrgent, part);
+    StagingArea.RangeWriter writer =
+        area.openWriter(
+            (long) Math.ceil(part.getFraction() * (double) size.rowCount()),
+            (long) (part.getFraction() * (double) size.byteCount()));
+    activeParts.add(part);
+    return context
+        .transfers()
+        .runWriter(
+            queue ->
+                new RangeDownload(context, request, writer, queue)
+                    .downloadRows(client, this::isNeeded))
+        .whenComplete(
+            (_, _) -> {
+              activeParts.remove(part);
+              deleteOldIndex();
+            });
+  }
+
+  /**
+   * Frees the old index's space, but only once a peer has delivered, so that a refusal leaves it
+   * intact.
+   */
+  private void deleteOldIndex() {
+    if (!isRepair()
+        && isNeeded()
+        && target.getIndexedOffset() != IndexTarget.INCOMPLETE
+        && !area.listRanges().isEmpty()) {
+      BucketIndex unused = target.beginCheckpoint();
+    }
   }
 }

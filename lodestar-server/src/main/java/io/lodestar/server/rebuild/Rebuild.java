@@ -4,25 +4,31 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.config.Settings;
+import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.engine.KeyRange;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings one index up to its log's end. If the hot log no longer has the missing changes, it takes
- * the cheapest of replaying cold changes, copying the rows from history and copying a peer's.
+ * Repairs one index and brings it up to its log's end. If the hot log no longer has the missing
+ * changes, it takes the cheapest of replaying cold changes, copying the rows from history and
+ * copying a peer's.
  */
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
-
-  /** Less history than this is read without asking a peer. */
-  private static final long MIN_PEER_ROW_COUNT = 100_000;
 
   /** A row from history is decompressed and assembled, which costs at least this many raw rows. */
   private static final int HISTORY_COST_FACTOR = 2;
@@ -30,13 +36,27 @@ final class Rebuild {
   /** After this many failed attempts with one source, the other gets its turn. */
   private static final int MAX_SOURCE_FAILURE_COUNT = 3;
 
+  /** The retries then last about 20 s, in which a peer can restart. */
+  private static final int MAX_RESUME_FAILURE_COUNT = 7;
+
+  private static final long BUSY_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CENSUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A replay completes an index, so it precedes every load. */
+  private static final int REPLAY_RANK = -1;
+
   private static final long PLAN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_TAIL_LENGTH = 4 << 20;
 
   private final RebuildContext context;
   private final IndexTarget target;
   private final Changelog changelog;
-  private PeerCopy peerCopy;
+
+  /** The peers' ready indexes at the last count, which is this rebuild's rank in the queues. */
+  private volatile int peerIndexCount;
+
+  private boolean isLoading;
+  private boolean isCountingIndexes;
   private int failureCount;
   private String source = "the hot log";
 
@@ -50,7 +70,7 @@ final class Rebuild {
     this.context = context;
     this.target = target;
     changelog = target.getChangelog();
-    peerCopy = new PeerCopy(context, target);
+    peerIndexCount = context.listPeers(changelog.getGroupId()).size();
   }
 
   IndexTarget getTarget() {
@@ -61,7 +81,7 @@ final class Rebuild {
     return failureCount;
   }
 
-  boolean isBehindHotLog() {
+  private boolean isBehindHotLog() {
     return target.getIndexedOffset() < changelog.getHotStartOffset();
   }
 
@@ -75,79 +95,210 @@ final class Rebuild {
     }
   }
 
-  /** Makes one attempt. If it succeeds, the target is no longer active. */
+  /**
+   * Makes one attempt. If it succeeds, the index is ready or has one damaged range fewer, or new
+   * damage was found.
+   */
   CompletableFuture<Empty> runAttempt() {
-    long startNanos = context.loop().getNanoTime();
-    boolean isBulk = isBehindHotLog();
-    return (isBulk ? loadRows() : completedFuture(Empty.INSTANCE))
-        .thenCompose(_ -> replayChanges())
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                failureCount++;
-              } else if (isBulk) {
-                LOG.info(
-                    "The index of bucket {} was filled from {} in {} ms",
-                    changelog,
-                    source,
-                    TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - startNanos));
-              }
+    KeyRange damagedRange = target.findDamagedRange();
+    CompletableFuture<Empty> attempt;
+    if (damagedRange != null) {
+      attempt =
+          submitStep(context.hotReplays(), () -> REPLAY_RANK, () -> repairRange(damagedRange));
+    } else {
+      attempt = isBehindHotLog() ? fillIndex() : submitReplay();
+    }
+    return attempt.whenComplete(
+        (_, failure) -> failureCount = failure == null ? 0 : failureCount + 1);
+  }
+
+  private CompletableFuture<Empty> repairRange(KeyRange range) {
+    if (failureCount >= MAX_SOURCE_FAILURE_COUNT) {
+      LOG.error("No peer can repair the index of bucket {}, so it will be rebuilt", changelog);
+      target.discardStagingArea();
+      BucketIndex unused = target.beginCheckpoint();
+      return completedFuture(Empty.INSTANCE);
+    }
+    var copy = new PeerCopy(context, target, range, /* isUrgent= */ true);
+    return copy.stageParts(Long.MAX_VALUE)
+        .thenCompose(_ -> copy.installParts())
+        .thenApply(
+            result -> {
+              LOG.info("The index of bucket {} was repaired from a peer in {}", changelog, range);
+              return result;
             });
+  }
+
+  private CompletableFuture<Empty> fillIndex() {
+    long startNanos = context.loop().getNanoTime();
+    isLoading = true;
+    if (!isCountingIndexes) {
+      countPeerIndexes();
+    }
+    return loadRows()
+        .whenComplete((_, _) -> isLoading = false)
+        .thenCompose(_ -> submitReplay())
+        .thenApply(
+            result -> {
+              LOG.info(
+                  "The index of bucket {} was filled from {} in {} ms",
+                  changelog,
+                  source,
+                  TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - startNanos));
+              return result;
+            });
+  }
+
+  /** Repeats during a load, because another node may fail while this rebuild waits. */
+  private void countPeerIndexes() {
+    isCountingIndexes = isLoading && target.isActive();
+    if (isCountingIndexes) {
+      LogIdentity log = LogIdentity.of(changelog);
+      Futures.collectSuccessful(
+              context.listPeers(log.groupId()).stream()
+                  .map(peer -> context.describeIndex(peer, log))
+                  .toList())
+          .thenAccept(sizes -> peerIndexCount = sizes.size());
+      context.loop().schedule(CENSUS_INTERVAL_NANOS, this::countPeerIndexes);
+    }
   }
 
   /** Replaces the rows, unless a replay is cheaper. */
   private CompletableFuture<Empty> loadRows() {
-    if (!peerCopy.canResume() || target.getIndexedOffset() != IndexTarget.INCOMPLETE) {
-      peerCopy = new PeerCopy(context, target);
-    }
     // An old index or a partial copy is given up only after its source has failed repeatedly.
-    boolean hasProgress = target.getIndexedOffset() > 0 || peerCopy.canResume();
-    int attemptsPerSwitch = hasProgress ? MAX_SOURCE_FAILURE_COUNT + 1 : 2;
-    boolean switchesSource = (failureCount + 1) % attemptsPerSwitch == 0;
-    boolean prefersPeers = peerCopy.canResume();
-    if (switchesSource ? !prefersPeers : prefersPeers) {
-      return copyFromPeers(Long.MAX_VALUE);
+    boolean prefersPeers = hasStagedRanges();
+    int maxFailureCount =
+        prefersPeers
+            ? MAX_RESUME_FAILURE_COUNT
+            : target.getIndexedOffset() > 0 ? MAX_SOURCE_FAILURE_COUNT : 1;
+    boolean switchesSource = (failureCount + 1) % (maxFailureCount + 1) == 0;
+    if (switchesSource != prefersPeers) {
+      return copyFromPeers(Long.MAX_VALUE, /* mayOverflow= */ false);
     }
-    HistoryCopy historyCopy = new HistoryCopy(context, target);
-    return Futures.withTimeout(context.loop(), PLAN_TIMEOUT_NANOS, historyCopy.createPlan())
+    if (prefersPeers) {
+      return loadFromHistory();
+    }
+    int minPeerRowCount = context.node().config().get(Settings.PEER_COPY_ROWS);
+    return loadFromHistoryIfBelow(minPeerRowCount)
         .thenCompose(
-            plan ->
-                plan.rowCount() < MIN_PEER_ROW_COUNT || peerCopy.canResume()
-                    ? loadFromHistory(historyCopy, plan)
-                    : copyFromPeers(plan.rowCount() * HISTORY_COST_FACTOR)
-                        .exceptionallyCompose(
-                            failure ->
-                                peerCopy.canResume() || !isUnchanged(plan)
-                                    ? CompletableFuture.failedFuture(failure)
-                                    : loadFromHistory(historyCopy, plan)));
+            plan -> {
+              if (plan.rowCount() < minPeerRowCount) {
+                return completedFuture(Empty.INSTANCE);
+              }
+              return copyFromPeers(
+                      plan.copiesRows() ? Long.MAX_VALUE : plan.rowCount() * HISTORY_COST_FACTOR,
+                      /* mayOverflow= */ true)
+                  .exceptionallyCompose(
+                      failure ->
+                          hasStagedRanges()
+                              ? CompletableFuture.failedFuture(failure)
+                              : loadFromHistory());
+            });
   }
 
-  /** Returns false if a failed copy has emptied the index that {@code plan} would have kept. */
-  private boolean isUnchanged(HistoryCopy.Plan plan) {
+  private boolean hasStagedRanges() {
+    return target.isActive() && PeerCopy.getStagedFraction(target) > 0;
+  }
+
+  /**
+   * Waits for busy peers without a slot, unless {@code mayOverflow} lets it use cold history
+   * instead.
+   */
+  private CompletableFuture<Empty> copyFromPeers(long maxRowCount, boolean mayOverflow) {
+    boolean[] isPending = {true};
+    return Futures.repeatWhile(
+        context.loop(),
+        () -> isPending[0],
+        () -> {
+          isPending[0] = false;
+          return submitStep(
+                  context.transfers().getCopies(),
+                  () -> peerIndexCount,
+                  () -> stageRows(maxRowCount))
+              .thenCompose(PeerCopy::installParts)
+              .exceptionallyCompose(
+                  failure -> {
+                    if (!(FutureFailures.unwrapFailure(failure)
+                        instanceof TransferFrames.PeerBusyException)) {
+                      return CompletableFuture.failedFuture(failure);
+                    }
+                    if (mayOverflow
+                        && !hasStagedRanges()
+                        && context.transfers().tryStartOverflowLoad()) {
+                      return loadFromHistory()
+                          .whenComplete((_, _) -> context.transfers().endOverflowLoad());
+                    }
+                    isPending[0] = true;
+                    return Futures.sleep(context.loop(), BUSY_RETRY_DELAY_NANOS);
+                  });
+        });
+  }
+
+  private CompletableFuture<PeerCopy> stageRows(long maxRowCount) {
+    source = "peers";
+    var copy = new PeerCopy(context, target, KeyRange.ALL, /* isUrgent= */ peerIndexCount <= 1);
+    double initialFraction = PeerCopy.getStagedFraction(target);
+    return copy.stageParts(maxRowCount)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && target.isActive()
+                  && PeerCopy.getStagedFraction(target) > initialFraction) {
+                failureCount = 0;
+              }
+            })
+        .thenApply(_ -> copy);
+  }
+
+  private CompletableFuture<Empty> loadFromHistory() {
+    return loadFromHistoryIfBelow(Long.MAX_VALUE).thenApply(_ -> Empty.INSTANCE);
+  }
+
+  /** Returns a new plan, after executing it if it reads fewer than {@code rowCountLimit} rows. */
+  private CompletableFuture<HistoryCopy.Plan> loadFromHistoryIfBelow(long rowCountLimit) {
+    return submitStep(
+        context.historyLoads(),
+        () -> peerIndexCount,
+        () -> {
+          source = "cold history";
+          var copy = new HistoryCopy(context, target);
+          return Futures.withTimeout(context.loop(), PLAN_TIMEOUT_NANOS, copy.createPlan())
+              .thenCompose(
+                  plan ->
+                      plan.copiesRows() && plan.rowCount() < rowCountLimit
+                          ? copy.copyRows(plan).thenApply(_ -> plan)
+                          : completedFuture(plan));
+        });
+  }
+
+  /** Runs {@code step} in a slot of {@code queue}, or fails if the target is inactive by then. */
+  private <T> CompletableFuture<T> submitStep(
+      SlotQueue queue, IntSupplier rank, Supplier<CompletableFuture<T>> step) {
+    return queue.submitTask(
+        context.loop(),
+        rank,
+        () ->
+            target.isActive()
+                ? step.get()
+                : CompletableFuture.failedFuture(
+                    new RpcException(RpcError.UNAVAILABLE, "the rebuild has ended")));
+  }
+
+  private CompletableFuture<Empty> submitReplay() {
     return target.isActive()
-        && (plan.copiesRows() || target.getIndexedOffset() != IndexTarget.INCOMPLETE);
-  }
-
-  private CompletableFuture<Empty> copyFromPeers(long maxRowCount) {
-    source = "a peer";
-    return peerCopy.copyRows(maxRowCount);
-  }
-
-  private CompletableFuture<Empty> loadFromHistory(HistoryCopy historyCopy, HistoryCopy.Plan plan) {
-    source = "cold history";
-    peerCopy = new PeerCopy(context, target);
-    return plan.copiesRows() ? historyCopy.copyRows(plan) : completedFuture(Empty.INSTANCE);
+        ? submitStep(
+            isBehindHotLog() ? context.historyLoads() : context.hotReplays(),
+            () -> REPLAY_RANK,
+            this::replayChanges)
+        : completedFuture(Empty.INSTANCE);
   }
 
   private CompletableFuture<Empty> replayChanges() {
-    if (!target.isActive()) {
-      return completedFuture(Empty.INSTANCE);
-    }
     ChangeFeed feed = new ChangeFeed(changelog, context.history(), target.getIndexedOffset());
     isReplaying = true;
     return Futures.repeatWhile(
             context.loop(),
-            target::isActive,
+            () -> target.isActive() && target.findDamagedRange() == null,
             () ->
                 feed.readBatches()
                     .thenCompose(

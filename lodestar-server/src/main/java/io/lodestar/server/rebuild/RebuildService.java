@@ -2,6 +2,7 @@ package io.lodestar.server.rebuild;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Changelog;
@@ -9,47 +10,56 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.ShardIndex;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the rebuilds of one shard, a few at a time and at a limited rate, and serves its peers'. */
+/** Runs the rebuilds of one shard, a few at a time, and serves its peers'. */
 public final class RebuildService implements IndexRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildService.class);
   private static final int MAX_HOT_REPLAY_COUNT = 8;
-  private static final int MAX_BULK_LOAD_COUNT = 3;
+  private static final int MAX_HISTORY_LOAD_COUNT = 3;
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
 
   private final RebuildContext context;
-  private final long bytesPerSecond;
+  private final long copyBytesPerSecond;
   private final Long2ObjectOpenHashMap<Rebuild> rebuilds = new Long2ObjectOpenHashMap<>();
 
-  /** Short replays do not wait behind loads that take minutes. */
-  private final AttemptQueue hotReplays = new AttemptQueue(MAX_HOT_REPLAY_COUNT);
-
-  private final AttemptQueue bulkLoads = new AttemptQueue(MAX_BULK_LOAD_COUNT);
-
   /** Runs on the loop of {@code history}, which is the shard's. */
-  public RebuildService(NodeContext node, ShardIndex index, ColdHistory history) {
+  public RebuildService(
+      NodeContext node, ShardIndex index, ColdHistory history, TransferService transfers) {
     EventLoop loop = history.loop();
-    bytesPerSecond = node.config().get(Settings.REBUILD_RATE) / node.self().shardCount();
-    context = new RebuildContext(node, loop, index, history, new Throttle(loop, bytesPerSecond));
+    long bytesPerSecond = node.config().get(Settings.REBUILD_RATE) / node.self().shardCount();
+    copyBytesPerSecond =
+        node.config().isExplicit(Settings.REBUILD_RATE) ? bytesPerSecond : Long.MAX_VALUE;
+    context =
+        new RebuildContext(
+            node,
+            loop,
+            index,
+            history,
+            new RpcClient(node.environment().getNetwork(), loop),
+            transfers,
+            new Throttle(loop, bytesPerSecond),
+            new Throttle(loop, copyBytesPerSecond),
+            new SlotQueue(MAX_HISTORY_LOAD_COUNT),
+            new SlotQueue(MAX_HOT_REPLAY_COUNT));
   }
 
-  public void attachShard(Shard shard, BandwidthScheduler bandwidthScheduler) {
-    shard.addFrameHandler(
-        new CheckpointServer(
-            shard, new Throttle(context.loop(), bytesPerSecond), bandwidthScheduler),
-        FrameType.CHECKPOINT_REQUEST,
-        FrameType.CHECKPOINT_CREDIT);
+  public void attachShard(Shard shard) {
+    var server =
+        new TransferServer(
+            shard, new Throttle(context.loop(), copyBytesPerSecond), context.transfers());
+    shard
+        .getRpcServer()
+        .register(TransferFrames.DESCRIBE_INDEX, (log, _) -> server.describeIndex(log));
+    shard.addFrameHandler(server, FrameType.TRANSFER_REQUEST, FrameType.TRANSFER_CREDIT);
     shard.addChangelogListener(
         new ChangelogListener() {
           @Override
@@ -71,9 +81,9 @@ public final class RebuildService implements IndexRecovery {
 
   private void enqueueAttempt(Rebuild rebuild) {
     if (rebuild.getTarget().isActive()) {
-      AttemptQueue queue = rebuild.isBehindHotLog() ? bulkLoads : hotReplays;
-      queue.waiting.add(rebuild);
-      queue.startAttempts();
+      rebuild
+          .runAttempt()
+          .whenCompleteAsync((_, failure) -> onAttemptEnded(rebuild, failure), context.loop());
     } else {
       rebuilds.remove(rebuild.getTarget().getChangelog().getGroupId(), rebuild);
     }
@@ -92,34 +102,5 @@ public final class RebuildService implements IndexRecovery {
         TimeUnit.NANOSECONDS.toMillis(delayNanos),
         RpcException.from(failure).getMessage());
     context.loop().schedule(delayNanos, () -> enqueueAttempt(rebuild));
-  }
-
-  private final class AttemptQueue {
-    private final ArrayDeque<Rebuild> waiting = new ArrayDeque<>();
-    private int freeSlotCount;
-
-    AttemptQueue(int slotCount) {
-      freeSlotCount = slotCount;
-    }
-
-    void startAttempts() {
-      while (freeSlotCount > 0 && !waiting.isEmpty()) {
-        Rebuild rebuild = waiting.removeFirst();
-        if (!rebuild.getTarget().isActive()) {
-          enqueueAttempt(rebuild);
-          continue;
-        }
-        freeSlotCount--;
-        rebuild
-            .runAttempt()
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  freeSlotCount++;
-                  onAttemptEnded(rebuild, failure);
-                  startAttempts();
-                },
-                context.loop());
-      }
-    }
   }
 }

@@ -1,5 +1,7 @@
 package io.lodestar.storage.index;
 
+import io.lodestar.storage.index.engine.KeyRange;
+import io.lodestar.storage.index.engine.StagingArea;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,15 @@ public interface BucketIndex {
      * are ignored.
      */
     void onCorruption(Throwable cause);
+
+    /**
+     * Reports that the stored rows of {@code range} are damaged, and that all pending reads fail.
+     * If this returns true, the index keeps its rows, and the listener must call {@link
+     * #repairRanges} before it trusts a read again. Otherwise {@link #onCorruption} follows.
+     */
+    default boolean tryRepairRange(KeyRange range, Throwable cause) {
+      return false;
+    }
   }
 
   /** Receives the result of {@link #read}. */
@@ -121,7 +132,30 @@ public interface BucketIndex {
    * Opens a snapshot of the rows whose {@link IndexRow#getSortKey} is at least {@code
    * startSortKey}. {@link Long#MIN_VALUE} selects all rows.
    */
-  IndexCursor openSnapshot(long startSortKey);
+  default IndexCursor openSnapshot(long startSortKey) {
+    return openSnapshot(new KeyRange(startSortKey, Long.MAX_VALUE));
+  }
+
+  IndexCursor openSnapshot(KeyRange range);
+
+  /** Returns the bucket's staging area, which outlives {@link #clear} and restarts. */
+  StagingArea getStagingArea();
+
+  void discardStagingArea();
+
+  /**
+   * Replaces all rows with the staged ranges, which cover all keys, atomically with the next
+   * captured state. Until {@code onDone} runs, nothing may be put, and the results of reads are
+   * undefined. {@link #clear} cancels it, but not the callback.
+   */
+  void installSnapshot(Runnable onDone);
+
+  /**
+   * Like {@link #installSnapshot}, but replaces only the stored rows of the staged ranges. Cached
+   * rows stay, so the ranges must be at least as new as the index, and the caller must then put
+   * every change in between.
+   */
+  void repairRanges(Runnable onDone);
 
   /** Includes this bucket in the next flush even if no row changed, because its state did. */
   void markStateChanged();

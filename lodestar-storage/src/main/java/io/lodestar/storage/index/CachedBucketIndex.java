@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
+import io.lodestar.storage.index.engine.StagingArea;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -57,6 +60,17 @@ final class CachedBucketIndex implements BucketIndex {
   /** Why the index is unusable: it is corrupt or dropped. */
   private @Nullable Throwable failure;
 
+  /** An increment voids the reads and cursors in progress. */
+  private long invalidationCount;
+
+  private @Nullable StagingArea stagingArea;
+
+  /** The area that the next flush installs. */
+  private @Nullable StagingArea sealedArea;
+
+  /** Whether the area that is being installed replaces all rows. */
+  private boolean isInstallingSnapshot;
+
   CachedBucketIndex(
       CachedShardIndex shard,
       long groupId,
@@ -78,6 +92,14 @@ final class CachedBucketIndex implements BucketIndex {
 
   long getFlushCount() {
     return flushCount;
+  }
+
+  long getInvalidationCount() {
+    return invalidationCount;
+  }
+
+  void setStagingArea(StagingArea recovered) {
+    stagingArea = recovered;
   }
 
   /** Opens a snapshot of the engine's rows alone, some of which dirty rows supersede. */
@@ -240,8 +262,48 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
-  public IndexCursor openSnapshot(long startSortKey) {
-    return openCursor(startSortKey, Long.MAX_VALUE, NO_BYTES);
+  public IndexCursor openSnapshot(KeyRange range) {
+    return openCursor(range.min(), range.max(), NO_BYTES);
+  }
+
+  @Override
+  public StagingArea getStagingArea() {
+    if (stagingArea == null) {
+      stagingArea = shard.createStagingArea(groupId);
+    }
+    return stagingArea;
+  }
+
+  @Override
+  public void discardStagingArea() {
+    if (stagingArea != null) {
+      stagingArea.discard();
+      stagingArea = null;
+    }
+  }
+
+  @Override
+  public void installSnapshot(Runnable onDone) {
+    List<KeyRange> missingRanges =
+        KeyRange.ALL.subtractAll(
+            getStagingArea().listRanges().stream().map(StagingArea.StagedRange::range).toList());
+    checkState(missingRanges.isEmpty(), "the snapshot lacks %s", missingRanges);
+    clear();
+    // Otherwise the flush would take the empty cache for all rows.
+    owner.residency = RecordOwner.Residency.PARTIAL;
+    isInstallingSnapshot = true;
+    repairRanges(onDone);
+  }
+
+  @Override
+  public void repairRanges(Runnable onDone) {
+    checkState(sealedArea == null, "groupId=%s is already installing ranges", groupId);
+    checkState(!getStagingArea().listRanges().isEmpty(), "groupId=%s has no staged range", groupId);
+    sealedArea = getStagingArea();
+    sealedArea.seal();
+    stagingArea = null;
+    isStateChanged = true;
+    shard.flush(onDone);
   }
 
   @Override
@@ -273,6 +335,8 @@ final class CachedBucketIndex implements BucketIndex {
     DirtyRows.Snapshot rows = owner.dirtyRows.freeze(cache.getLog());
     flushingRows = rows;
     owner.dirtyRows = new DirtyRows(cache.getLog());
+    StagingArea stagedRanges = sealedArea;
+    sealedArea = null;
     return new IndexEngine.Update(
         partition,
         () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
@@ -280,7 +344,8 @@ final class CachedBucketIndex implements BucketIndex {
         rows.length(),
         state,
         cache.getLog().getActiveGeneration(),
-        cache.getCoverage(owner));
+        cache.getCoverage(owner),
+        stagedRanges);
   }
 
   /** Records that {@code update} is durable. Must precede the eviction of its rows. */
@@ -289,6 +354,17 @@ final class CachedBucketIndex implements BucketIndex {
       flushingRows = null;
       flushCount++;
       durableState = update.state();
+      if (isInstallingSnapshot && update.stagedRanges() != null) {
+        isInstallingSnapshot = false;
+        batch.drain();
+        checkState(
+            owner.dirtyRows.getCount() == 0, "groupId=%s had puts during an installation", groupId);
+        // A preload may have cached the absence of a row that exists now.
+        cache.unregisterOwner(owner);
+        owner = cache.registerOwner(RecordOwner.Residency.LOADING);
+        invalidateReads();
+        shard.warmCache(this);
+      }
     }
   }
 
@@ -298,9 +374,17 @@ final class CachedBucketIndex implements BucketIndex {
     }
   }
 
-  /** Discards the rows and tells the listener, unless {@code source} is already discarded. */
+  /**
+   * Has the listener repair the damage, or else discards the rows, unless {@code source} is already
+   * discarded.
+   */
   void reportCorruption(IndexEngine.Partition source, Throwable cause) {
     if (source.equals(partition) && failure == null) {
+      invalidateReads();
+      KeyRange range = cause instanceof CorruptIndexException damage ? damage.getRange() : null;
+      if (range != null && listener != null && listener.tryRepairRange(range, cause)) {
+        return;
+      }
       shard.logCorruption(groupId, cause);
       discardRows(cause);
       shard.requestFlush();
@@ -311,18 +395,24 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   void drop() {
+    discardStagingArea();
     discardRows(new IllegalStateException("bucket " + GroupIds.format(groupId) + " was dropped"));
     cache.unregisterOwner(owner);
     listener = null;
   }
 
-  /** Returns why results that were read from {@code source} are void, or null if they are valid. */
-  @Nullable Throwable findFailure(IndexEngine.Partition source) {
-    if (failure != null || source.equals(partition)) {
+  /** Returns why the results of a read are void, or null if they are valid. */
+  @Nullable Throwable findFailure(long invalidationCountAtStart) {
+    if (failure != null || invalidationCountAtStart == invalidationCount) {
       return failure;
     }
     return new IllegalStateException(
-        "the index of bucket " + GroupIds.format(groupId) + " was cleared");
+        "the index of bucket " + GroupIds.format(groupId) + " was cleared or is damaged");
+  }
+
+  private void invalidateReads() {
+    invalidationCount++;
+    preloads.clear();
   }
 
   private void discardRows(@Nullable Throwable newFailure) {
@@ -330,7 +420,12 @@ final class CachedBucketIndex implements BucketIndex {
     cache.unregisterOwner(owner);
     owner = cache.registerOwner(RecordOwner.Residency.RESIDENT);
     partition = shard.replacePartition(groupId, partition);
-    preloads.clear();
+    invalidateReads();
+    if (sealedArea != null) {
+      sealedArea.discard();
+      sealedArea = null;
+    }
+    isInstallingSnapshot = false;
     flushingRows = null;
     durableState = null;
     failure = newFailure;
@@ -370,6 +465,7 @@ final class CachedBucketIndex implements BucketIndex {
     private static final long NOT_READ = -1;
 
     private final IndexEngine.Partition source = partition;
+    private final long invalidationCountAtStart = invalidationCount;
     private final byte[] key;
     private final long sortKey;
     private final ReadQueue queue;
@@ -406,7 +502,7 @@ final class CachedBucketIndex implements BucketIndex {
     @Override
     public void complete() {
       IOException error = lookup.getFailure();
-      if (error != null) {
+      if (error != null && findFailure(invalidationCountAtStart) == null) {
         reportCorruption(source, error);
       }
       ReadCallback receiver = callback;
@@ -414,7 +510,7 @@ final class CachedBucketIndex implements BucketIndex {
         preloads.remove(sortKey, this);
         receiver = IGNORING_CALLBACK;
       }
-      Throwable cause = findFailure(source);
+      Throwable cause = findFailure(invalidationCountAtStart);
       if (cause != null) {
         receiver.onFailure(cause);
         return;

@@ -7,6 +7,7 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
+import io.lodestar.storage.index.engine.StagingArea;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +56,8 @@ final class CachedShardIndex implements ShardIndex {
 
   private final long flushStepLength;
 
-  /** Null if the stored rows are too many to be worth loading. */
-  private final @Nullable CacheWarmer warmer;
+  private final CacheWarmer warmer;
+  private final boolean warmsRecoveredBuckets;
 
   private final Map<Long, CachedBucketIndex> buckets = new TreeMap<>();
   private final List<IndexEngine.Partition> droppedPartitions = new ArrayList<>();
@@ -114,11 +115,12 @@ final class CachedShardIndex implements ShardIndex {
                 stored.state(),
                 RecordOwner.Residency.LOADING));
       }
+      engine
+          .takeRecoveredStagingAreas()
+          .forEach((groupId, area) -> getOrCreateBucket(groupId).setStagingArea(area));
     }
-    warmer =
-        engine.getStatistics().diskBytes() <= 2 * memory.getCacheBytes()
-            ? new CacheWarmer(cache, batch)
-            : null;
+    warmer = new CacheWarmer(cache, batch);
+    warmsRecoveredBuckets = engine.getStatistics().diskBytes() <= 2 * memory.getCacheBytes();
   }
 
   @Override
@@ -128,18 +130,9 @@ final class CachedShardIndex implements ShardIndex {
 
   @Override
   public BucketIndex openBucket(long groupId, BucketIndex.Listener listener) {
-    CachedBucketIndex bucket =
-        buckets.computeIfAbsent(
-            groupId,
-            _ ->
-                new CachedBucketIndex(
-                    this,
-                    groupId,
-                    engine.createPartition(groupId),
-                    null,
-                    RecordOwner.Residency.RESIDENT));
+    CachedBucketIndex bucket = getOrCreateBucket(groupId);
     bucket.open(listener);
-    if (warmer == null) {
+    if (!warmsRecoveredBuckets) {
       bucket.getOwner().finishLoading(false);
     } else if (!bucket.getOwner().isResident()) {
       warmer.addBucket(bucket);
@@ -262,6 +255,31 @@ final class CachedShardIndex implements ShardIndex {
       isFlushRequested = true;
       executeOnLoop(this::startFlushIfRequested);
     }
+  }
+
+  StagingArea createStagingArea(long groupId) {
+    return engine.createStagingArea(groupId);
+  }
+
+  /** Loads the rows of a snapshot that {@code bucket} has installed, if they may fit. */
+  void warmCache(CachedBucketIndex bucket) {
+    if (cache.hasSpareCapacity() && bucket.getDiskBytes() < memory.getCacheBytes()) {
+      warmer.addBucket(bucket);
+    } else {
+      bucket.getOwner().finishLoading(false);
+    }
+  }
+
+  private CachedBucketIndex getOrCreateBucket(long groupId) {
+    return buckets.computeIfAbsent(
+        groupId,
+        _ ->
+            new CachedBucketIndex(
+                this,
+                groupId,
+                engine.createPartition(groupId),
+                null,
+                RecordOwner.Residency.RESIDENT));
   }
 
   private Runnable skipIfClosed(Runnable task) {

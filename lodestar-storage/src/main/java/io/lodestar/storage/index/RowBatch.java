@@ -1,6 +1,7 @@
 package io.lodestar.storage.index;
 
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.storage.index.engine.RowIterator;
 import io.lodestar.storage.index.engine.RowLayout;
 
 /**
@@ -29,6 +30,18 @@ public final class RowBatch {
 
   public int getLength() {
     return length;
+  }
+
+  /** Returns the remaining rows, which must be sorted. */
+  public RowIterator iterateRows() {
+    IndexRow row = new IndexRow();
+    return new RowIterator() {
+      @Override
+      public boolean advance() {
+        setRow(RowBatch.this.array, position);
+        return readRow(row);
+      }
+    };
   }
 
   /**

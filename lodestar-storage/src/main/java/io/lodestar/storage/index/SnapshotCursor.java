@@ -32,6 +32,7 @@ final class SnapshotCursor implements IndexCursor {
   private final CachedShardIndex shard;
   private final CachedBucketIndex bucket;
   private final IndexEngine.Partition partition;
+  private final long invalidationCountAtStart;
   private final long minSortKey;
   private final long maxSortKey;
   private final byte[] prefix;
@@ -60,6 +61,7 @@ final class SnapshotCursor implements IndexCursor {
     this.maxSortKey = maxSortKey;
     this.prefix = prefix;
     partition = bucket.getPartition();
+    invalidationCountAtStart = bucket.getInvalidationCount();
     rows = partition.openIterator(minSortKey, maxSortKey);
   }
 
@@ -145,7 +147,7 @@ final class SnapshotCursor implements IndexCursor {
   }
 
   private void startRead() {
-    if (bucket.findFailure(partition) != null) {
+    if (bucket.findFailure(invalidationCountAtStart) != null) {
       runTask(() -> () -> deliverBatch(new ByteWriter(0)));
       return;
     }
@@ -197,7 +199,7 @@ final class SnapshotCursor implements IndexCursor {
     }
     Callback receiver = requireNonNull(callback);
     callback = null;
-    Throwable failure = bucket.findFailure(partition);
+    Throwable failure = bucket.findFailure(invalidationCountAtStart);
     if (failure == null) {
       receiver.onBatch(new RowBatch(output.getArray(), 0, output.getLength()), !hasPendingRow);
     } else {

@@ -2,11 +2,16 @@ package io.lodestar.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
+import io.lodestar.storage.index.engine.StagingArea;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +49,9 @@ final class ModelBucket implements BucketIndex.Listener {
   Throwable corruption;
   int pendingReadCount;
   int failedReadCount;
+
+  /** Null unless the test repairs ranges. */
+  List<KeyRange> damagedRanges;
 
   /** The rows at each call of {@link #captureState}. A state is an index into this list. */
   private final List<Map<RowKey, Row>> capturedRows = new ArrayList<>();
@@ -99,6 +107,38 @@ final class ModelBucket implements BucketIndex.Listener {
   @Override
   public void onCorruption(Throwable cause) {
     corruption = cause;
+  }
+
+  @Override
+  public boolean tryRepairRange(KeyRange range, Throwable cause) {
+    if (damagedRanges == null) {
+      return false;
+    }
+    corruption = cause;
+    damagedRanges.add(range);
+    return true;
+  }
+
+  /** Stages those of {@code source} that are in {@code range}, as a peer's snapshot would. */
+  void stageRange(KeyRange range, Map<RowKey, Row> source) throws IOException {
+    ByteWriter output = new ByteWriter();
+    source.keySet().stream()
+        .filter(key -> range.contains(getSortKey(key)))
+        .sorted(Comparator.comparingLong(ModelBucket::getSortKey))
+        .forEach(
+            key -> {
+              Row row = source.get(key);
+              int offset = output.reserve(RowLayout.HEADER_LENGTH);
+              RowLayout.writeHeader(
+                  output.getArray(), offset, getSortKey(key), row.version(), 8, row.length());
+              output.writeBytes(key.encode());
+              output.writeBytes(row.encodeValue());
+            });
+    try (StagingArea.RangeWriter writer =
+        index.getStagingArea().openWriter(source.size(), output.getLength())) {
+      writer.appendRows(new RowBatch(output.getArray(), 0, output.getLength()).iterateRows());
+      writer.commit(range, new byte[] {7});
+    }
   }
 
   void putRow(RowKey key, int valueLength) {
@@ -182,7 +222,7 @@ final class ModelBucket implements BucketIndex.Listener {
     return RowLayout.computeSortKey(key.encode(), 0, 8, key.hashBucketKey());
   }
 
-  private void clearModel() {
+  void clearModel() {
     rows = new HashMap<>();
     corruption = null;
     lastClearCapture = capturedRows.size();

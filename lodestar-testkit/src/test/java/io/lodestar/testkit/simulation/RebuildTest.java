@@ -2,8 +2,13 @@ package io.lodestar.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.storage.index.IndexCursor;
+import io.lodestar.storage.index.RowBatch;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
@@ -12,9 +17,16 @@ import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Rebuilds an index from each source while hot keys take updates, and compares it with the replay.
  */
 final class RebuildTest {
+  private static final Map<String, String> PEER_COPY_SETTINGS = Map.of("index.peer-copy-rows", "0");
+
   private static final int LARGE_ROW_COUNT = 400;
 
   private Simulation simulation;
@@ -29,6 +43,9 @@ final class RebuildTest {
   private Workload workload;
   private RandomLoad load;
   private SimulatedNode follower;
+
+  /** The rows of one shop have adjacent sort keys. */
+  private int shopCount = 5;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
@@ -69,7 +86,6 @@ final class RebuildTest {
       simulation.getNetwork().resetConnections(follower.getHostName(), 1.0);
     }
     assertThat(resetCount).isGreaterThan(1);
-    cluster.getBlobs().setFaultInjector((_, _) -> false);
     verifyRebuild();
   }
 
@@ -89,11 +105,159 @@ final class RebuildTest {
     verifyRebuild();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void resumesCopyAfterPowerLossesOfReceiver(long seed) {
+    startPeerCopy(seed);
+    // The copy takes 12 s at the configured rate.
+    int restartCount = 0;
+    for (; !hasCopiedIndex(); restartCount++) {
+      assertThat(restartCount).as("restarts before the index is ready").isLessThan(8);
+      follower.cutPower(false);
+      follower.start();
+      simulation.runFor(Duration.ofSeconds(8));
+    }
+    assertThat(restartCount).isGreaterThan(1);
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsStagedRangesWhileSourcesRestart(long seed) {
+    startPeerCopy(seed);
+    simulation.runFor(Duration.ofSeconds(6));
+    List<SimulatedNode> sources =
+        cluster.getNodes().stream().filter(node -> !node.equals(follower)).toList();
+    sources.forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(hasCopiedIndex()).isFalse();
+    List<Path> stagedFiles = listLargeRunFiles(follower);
+    assertThat(stagedFiles).isNotEmpty();
+
+    sources.forEach(SimulatedNode::start);
+    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+    assertThat(listLargeRunFiles(follower)).containsAll(stagedFiles);
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void resurrectsNoRowThatWasDeletedBetweenRanges(long seed) {
+    startPeerCopy(seed);
+    simulation.runFor(Duration.ofSeconds(7));
+    follower.kill();
+    Path firstRange = listLargeRunFiles(follower).getFirst();
+
+    // The sources merge the rows and their tombstones away, and cut the deletes from their logs.
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    writeLargeRows(item -> item % 2 == 0 ? Operation.Kind.DELETE : Operation.Kind.UPSERT);
+    long deleteEndOffset =
+        getBucket(cluster.findLeader(workload.getGroupId(0)).orElseThrow()).getEndOffset();
+    for (int round = 0; round < 3; round++) {
+      writeLargeRows(item -> item % 2 == 0 ? Operation.Kind.DELETE : Operation.Kind.UPSERT);
+    }
+    waitUntilHotLogStartsAfter(deleteEndOffset);
+
+    follower.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(listLargeRunFiles(follower)).contains(firstRange);
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void completesCopyFromSourceWithDamagedBlock(long seed) throws IOException {
+    startPeerCopy(seed);
+    damageLargestRun(cluster.getNode(follower.getId() % 3 + 1));
+    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void copiesOnlyKeyRangeOfDamagedBlock(long seed) throws IOException {
+    shopCount = LARGE_ROW_COUNT;
+    startCluster(seed);
+    SimulatedNode leader = cluster.findLeader(workload.getGroupId(0)).orElseThrow();
+    Path damagedFile = damageLargestRun(leader);
+    var failure = new CompletableFuture<Throwable>();
+    try (IndexCursor cursor = getBucket(leader).getReadyIndex().openSnapshot(KeyRange.ALL)) {
+      cursor.readBatch(
+          Integer.MAX_VALUE,
+          new IndexCursor.Callback() {
+            @Override
+            public void onBatch(RowBatch rows, boolean isLast) {
+              throw new AssertionError("the damage was not found");
+            }
+
+            @Override
+            public void onFailure(Throwable cause) {
+              failure.complete(cause);
+            }
+          });
+      simulation.runUntil("the scan fails", SimulatedCluster.TIMEOUT, failure::isDone);
+    }
+    assertThat(getBucket(leader).isReady()).isFalse();
+
+    // A whole copy takes 12 s at the configured rate.
+    simulation.runUntil(
+        "the range is repaired", Duration.ofSeconds(2), () -> getBucket(leader).isReady());
+    assertThat(listLargeRunFiles(leader)).contains(damagedFile);
+    leader.cutPower(false);
+    leader.start();
+    verifyRebuild();
+  }
+
+  /** Empties the follower's disk, and fails the blob store so that only peers can supply rows. */
+  private void startPeerCopy(long seed) {
+    shopCount = LARGE_ROW_COUNT;
+    startCluster(seed, PEER_COPY_SETTINGS);
+    follower.replaceDisk(new MemoryDisk());
+    follower.start();
+    cluster.pollUntil("the copy starts", () -> !listLargeRunFiles(follower).isEmpty());
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+  }
+
+  private boolean hasCopiedIndex() {
+    return !follower.listBuckets().isEmpty()
+        && getBucket(follower).isReady()
+        && getBucket(follower).getEndOffset() > LARGE_ROW_COUNT;
+  }
+
+  @CanIgnoreReturnValue
+  private static Path damageLargestRun(SimulatedNode node) throws IOException {
+    Path file =
+        Collections.max(
+            listLargeRunFiles(node), Comparator.comparingLong(each -> getFileSize(node, each)));
+    node.getDisk().flipBit(file, 8 * 1000);
+    return file;
+  }
+
+  private static List<Path> listLargeRunFiles(SimulatedNode node) {
+    return node.getDisk().listAllFiles().stream()
+        .filter(file -> file.toString().endsWith(".run") && getFileSize(node, file) > 100_000)
+        .sorted()
+        .toList();
+  }
+
+  private static long getFileSize(SimulatedNode node, Path path) {
+    try (DiskFile file = node.getDisk().openFile(path)) {
+      return file.getSize();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void startCluster(long seed) {
+    startCluster(seed, Map.of());
+  }
+
+  private void startCluster(long seed, Map<String, String> overrides) {
+    Map<String, String> settings =
+        new TreeMap<>(Map.of("wal.retained-size", "0", "index.rebuild-rate", "256KiB"));
+    settings.putAll(overrides);
     simulation = new Simulation(seed);
-    cluster =
-        new SimulatedCluster(
-            simulation, 3, Map.of("wal.retained-size", "0", "index.rebuild-rate", "256KiB"));
+    cluster = new SimulatedCluster(simulation, 3, settings);
     workload = Workload.createOnHealthyCluster(cluster, 1, 3);
     load = new RandomLoad(simulation, workload, RandomLoad.Shape.DEFAULT);
     writeLargeRows();
@@ -103,11 +267,18 @@ final class RebuildTest {
   }
 
   private void writeLargeRows() {
+    writeLargeRows(_ -> Operation.Kind.UPSERT);
+  }
+
+  private void writeLargeRows(IntFunction<Operation.Kind> kinds) {
     RecordingClient client = workload.addClient(SimulatedCluster.TIMEOUT);
     for (int item = 0; item < LARGE_ROW_COUNT; item++) {
       client.write(
           new Operation(
-              Operation.Kind.UPSERT, new ItemKey(1000 + item % 5, item), item, "x".repeat(8000)));
+              kinds.apply(item),
+              new ItemKey(1000 + item % shopCount, item),
+              item,
+              "x".repeat(8000)));
     }
     cluster.pollUntil("the large rows are written", () -> client.getPendingCount() == 0);
   }
@@ -122,6 +293,7 @@ final class RebuildTest {
   }
 
   private void verifyRebuild() {
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
     simulation.runFor(Duration.ofSeconds(2));
     cluster.awaitHealthy();
     load.stop();

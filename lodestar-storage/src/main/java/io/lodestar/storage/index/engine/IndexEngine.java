@@ -3,9 +3,11 @@ package io.lodestar.storage.index.engine;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The durable, sorted storage of one shard's rows, in {@link RowLayout}. Thread-safe. */
 public interface IndexEngine extends AutoCloseable {
@@ -45,6 +47,7 @@ public interface IndexEngine extends AutoCloseable {
    * Sorted rows and tombstones, at most as many and as long as stated, and the state after them.
    *
    * @param generation positive, and higher than that of every earlier commit since the restart
+   * @param stagedRanges a sealed area whose ranges replace the stored ones, below {@code rows}
    */
   record Update(
       Partition partition,
@@ -53,7 +56,8 @@ public interface IndexEngine extends AutoCloseable {
       long length,
       byte[] state,
       long generation,
-      CacheCoverage coverage) {}
+      CacheCoverage coverage,
+      @Nullable StagingArea stagedRanges) {}
 
   /** A commit that advances in steps, on one thread at a time. */
   interface Commit {
@@ -80,6 +84,12 @@ public interface IndexEngine extends AutoCloseable {
 
   /** Returns an empty partition, which its first commit creates on disk. Does not block. */
   Partition createPartition(long groupId);
+
+  /** Returns, once and by group id, the staging areas that {@link #recoverBuckets} has found. */
+  Map<Long, StagingArea> takeRecoveredStagingAreas();
+
+  /** Returns an empty area. Does not block. */
+  StagingArea createStagingArea(long groupId);
 
   /**
    * Returns a commit that atomically and durably applies {@code updates} and deletes {@code

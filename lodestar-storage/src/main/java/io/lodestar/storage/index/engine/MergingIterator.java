@@ -9,6 +9,7 @@ public final class MergingIterator extends RowIterator {
   private static final int NOT_STARTED = -1;
 
   private final List<RowIterator> allSources;
+  private final Runnable onClose;
 
   /** The first {@code sourceCount} elements are the sources that have rows left, newest first. */
   private final RowIterator[] sources;
@@ -19,6 +20,11 @@ public final class MergingIterator extends RowIterator {
 
   /** Takes ownership of {@code newestFirst}. */
   public MergingIterator(List<RowIterator> newestFirst) {
+    this(newestFirst, () -> {});
+  }
+
+  public MergingIterator(List<RowIterator> newestFirst, Runnable onClose) {
+    this.onClose = onClose;
     allSources = newestFirst;
     sources = newestFirst.toArray(RowIterator[]::new);
     sortKeys = new long[sources.length];
@@ -62,6 +68,7 @@ public final class MergingIterator extends RowIterator {
   @Override
   public void close() {
     allSources.forEach(RowIterator::close);
+    onClose.run();
   }
 
   /** Advances a source, or removes it and returns false if it is exhausted. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.KeyRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,19 @@ final class BlockIndex {
 
   long getLastSortKey(int page) {
     return lastSortKeys[page];
+  }
+
+  /**
+   * Returns the keys whose search may read one of the blocks from {@code firstBlock} to {@code
+   * lastBlock}.
+   */
+  KeyRange getKeyRange(int pageNumber, BlockPage page, int firstBlock, int lastBlock) {
+    long pageStart = pageNumber == 0 ? Long.MIN_VALUE : lastSortKeys[pageNumber - 1] + 1;
+    return new KeyRange(
+        firstBlock == 0 ? pageStart : page.getMinSortKey(firstBlock),
+        lastBlock == page.getBlockCount() - 1
+            ? lastSortKeys[pageNumber]
+            : page.getMaxSortKey(lastBlock));
   }
 
   boolean isResident(int page) {

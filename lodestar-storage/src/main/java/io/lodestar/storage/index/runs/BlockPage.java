@@ -45,6 +45,12 @@ abstract sealed class BlockPage {
   /** Returns the last such block, which is the first or the one after it. */
   abstract int findLastBlock(long sortKey);
 
+  /** Returns the lowest key whose search may read {@code block}, which is not the first. */
+  abstract long getMinSortKey(int block);
+
+  /** Returns the highest key whose search may read {@code block}, which is not the last. */
+  abstract long getMaxSortKey(int block);
+
   /** Returns the position after the checksum of {@code block}. */
   abstract long getBlockEnd(int block);
 
@@ -84,6 +90,16 @@ abstract sealed class BlockPage {
     @Override
     int findLastBlock(long sortKey) {
       return findFirstBlock(sortKey);
+    }
+
+    @Override
+    long getMinSortKey(int block) {
+      return lastSortKeys[block - 1] + 1;
+    }
+
+    @Override
+    long getMaxSortKey(int block) {
+      return lastSortKeys[block];
     }
 
     @Override
@@ -140,6 +156,16 @@ abstract sealed class BlockPage {
     int findLastBlock(long sortKey) {
       int index = searchOffset(sortKey);
       return index >= 0 ? Math.min(index + 1, lengths.length - 1) : -index - 1;
+    }
+
+    @Override
+    long getMinSortKey(int block) {
+      return firstSortKey + ((long) keyOffsets[block - 1] << shift);
+    }
+
+    @Override
+    long getMaxSortKey(int block) {
+      return firstSortKey + ((keyOffsets[block] + 1L) << shift) - 1;
     }
 
     @Override

@@ -77,7 +77,7 @@ final class FilterCache {
   /** Returns the filter size for a new run, or zero if such a filter would not be kept. */
   int getFilterWordCount(RunPartition partition, long rowCount) {
     List<Run> runs = partition.getRuns();
-    long baseRowCount = runs.isEmpty() ? 0 : runs.getLast().getDescriptor().rowCount();
+    long baseRowCount = partition.isStaged() ? 0 : RunLists.countRows(RunLists.getBase(runs));
     int bitsPerKey = 2 * rowCount > baseRowCount ? 10 : 16 * rowCount > baseRowCount ? 16 : 24;
     long maxWordCount = Math.min(memory.getLimitBytes() / Long.BYTES, 1 << 30);
     long wordCount = Math.min(Math.ceilDiv(rowCount * bitsPerKey, Long.SIZE), maxWordCount);
@@ -94,9 +94,10 @@ final class FilterCache {
     List<Plan> plans = new ArrayList<>();
     for (RunPartition partition : partitions) {
       List<Run> runs = partition.getRuns();
+      int baseStart = RunLists.findBaseStart(runs);
       for (int i = 0; i < runs.size(); i++) {
         if (runs.get(i).getDescriptor().filterWordCount() > 0) {
-          plans.add(new Plan(partition, runs.get(i), i == runs.size() - 1));
+          plans.add(new Plan(partition, runs.get(i), i >= baseStart));
         }
       }
     }

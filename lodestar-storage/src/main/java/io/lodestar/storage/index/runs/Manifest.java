@@ -18,7 +18,10 @@ final class Manifest {
   private static final int MAGIC = 0x5844494c;
 
   /** Also the version of the run files. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** A bucket has at most one partition that serves reads, and one staging area. */
+  record PartitionId(long groupId, boolean isStaged) {}
 
   private Manifest() {}
 
@@ -30,6 +33,7 @@ final class Manifest {
     runsByPartition.forEach(
         (partition, runs) -> {
           output.writeLong(partition.getGroupId());
+          output.writeBoolean(partition.isStaged());
           output.writeVarInt(runs.size());
           runs.forEach(run -> run.getDescriptor().writeTo(output));
         });
@@ -37,8 +41,9 @@ final class Manifest {
     return output.toByteArray();
   }
 
-  /** Returns the runs by group id. Throws a plain {@link IOException} for an unknown version. */
-  static Map<Long, List<RunDescriptor>> decode(Path path, byte[] content) throws IOException {
+  /** Returns the runs by partition. Throws a plain {@link IOException} for an unknown version. */
+  static Map<PartitionId, List<RunDescriptor>> decode(Path path, byte[] content)
+      throws IOException {
     int length = content.length - Integer.BYTES;
     if (length < 2 * Integer.BYTES
         || Bytes.getInt(content, 0) != MAGIC
@@ -55,14 +60,15 @@ final class Manifest {
               + ", but this release reads 1 to "
               + FORMAT_VERSION);
     }
-    Map<Long, List<RunDescriptor>> runsByGroupId = new LinkedHashMap<>();
+    Map<PartitionId, List<RunDescriptor>> runsByPartition = new LinkedHashMap<>();
     for (int bucketCount = input.readCount(); bucketCount > 0; bucketCount--) {
       List<RunDescriptor> runs = new ArrayList<>();
-      runsByGroupId.put(input.readLong(), runs);
+      runsByPartition.put(
+          new PartitionId(input.readLong(), version >= 3 && input.readBoolean()), runs);
       for (int runCount = input.readCount(); runCount > 0; runCount--) {
         runs.add(RunDescriptor.readFrom(input, version));
       }
     }
-    return runsByGroupId;
+    return runsByPartition;
   }
 }

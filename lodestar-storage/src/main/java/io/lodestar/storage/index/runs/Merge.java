@@ -43,7 +43,8 @@ final class Merge implements AutoCloseable {
     }
     for (long length = 0; length < stepLength; length += rows.getLength()) {
       if (!rows.advance()) {
-        writer.endRun(inputs.getFirst().readState(), inputs.getFirst().getGeneration());
+        writer.endRun(
+            inputs.getFirst().readState(), inputs.getFirst().getGeneration(), /* range= */ null);
         return true;
       }
       if (!includesBase || !rows.isTombstone()) {
@@ -84,10 +85,10 @@ final class Merge implements AutoCloseable {
   }
 
   private long estimateRowCount() {
-    long rowCount = inputs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
+    long rowCount = RunLists.countRows(inputs);
     // Assume that half of the newer rows replace a row of the base.
     return includesBase
-        ? (rowCount + inputs.getLast().getDescriptor().rowCount() + 1) / 2
+        ? (rowCount + RunLists.countRows(RunLists.getBase(inputs)) + 1) / 2
         : rowCount;
   }
 }

@@ -47,19 +47,26 @@ final class MergePolicy {
       idleCount++;
     }
     CacheCoverage coverage = partition.coverage;
-    long dataLength = newestFirst.stream().mapToLong(run -> run.getDescriptor().dataLength()).sum();
-    if (idleCount == newestFirst.size()
-        && idleCount >= 2
-        && dataLength >= MIN_TIER_LENGTH
-        && (coverage.isPartial()
-            ? hasOutgrownBase(partition.getGroupId(), newestFirst)
-            : (long) (dataLength / maxAmplification) > coverage.liveLength())) {
-      return newestFirst;
+    long dataLength = RunLists.getDataLength(newestFirst);
+    int depth = RunLists.getDepth(newestFirst);
+    if (idleCount == newestFirst.size() && depth >= 2) {
+      boolean hasExcessData =
+          dataLength >= MIN_TIER_LENGTH
+              && (coverage.isPartial()
+                  ? hasOutgrownBase(partition.getGroupId(), newestFirst)
+                  : (long) (dataLength / maxAmplification) > coverage.liveLength());
+      // The range run of a repair divides the tiers, and only a merge of all runs removes it.
+      boolean hasDividedTiers =
+          depth > MAX_CACHED_RUN_COUNT
+              && !RunLists.listRanges(newestFirst.subList(0, depth - 1)).isEmpty();
+      if (hasExcessData || hasDividedTiers) {
+        return newestFirst;
+      }
     }
     // Tiny runs cost more in the manifest than in a merge.
     boolean mergesTiers =
         coverage.isPartial()
-            || newestFirst.size() > Math.min(MAX_CACHED_RUN_COUNT, dataLength / MIN_TIER_LENGTH);
+            || depth > Math.min(MAX_CACHED_RUN_COUNT, dataLength / MIN_TIER_LENGTH);
     List<Run> idleRuns = newestFirst.subList(0, idleCount);
     for (int start = 0; mergesTiers && start + TIER_RUN_COUNT <= idleCount; start++) {
       int end = findTierEnd(idleRuns, start);
@@ -69,7 +76,8 @@ final class MergePolicy {
     }
     for (Run run : idleRuns) {
       RunFile file = run.getFile();
-      if (file.getLength() > MIN_SPARSE_FILE_LENGTH
+      if (run.getRange() == null
+          && file.getLength() > MIN_SPARSE_FILE_LENGTH
           && 4 * file.getLiveLength() < file.getLength()) {
         return List.of(run);
       }
@@ -84,16 +92,17 @@ final class MergePolicy {
    * @param spaceBacklog counts only for a cached bucket; a half-full disk is normal for the others
    */
   static double computeBacklog(RunPartition partition, List<Run> newestFirst, double spaceBacklog) {
-    if (newestFirst.isEmpty()) {
+    int depth = RunLists.getDepth(newestFirst);
+    if (depth == 0) {
       return 0;
     }
     if (!partition.coverage.isPartial()) {
-      return Math.max(spaceBacklog, (double) newestFirst.size() / MAX_CACHED_RUN_COUNT - 1);
+      return Math.max(spaceBacklog, (double) depth / MAX_CACHED_RUN_COUNT - 1);
     }
-    long baseLength = newestFirst.getLast().getDescriptor().getTotalLength();
+    long baseLength = Merge.getLength(RunLists.getBase(newestFirst));
     double maxNewerLength = Math.max(MIN_TIER_LENGTH, getGrowth(baseLength) * baseLength);
     return Math.max(
-        (double) (newestFirst.size() - TIER_RUN_COUNT) / (MAX_CACHED_RUN_COUNT - TIER_RUN_COUNT),
+        (double) (depth - TIER_RUN_COUNT) / (MAX_CACHED_RUN_COUNT - TIER_RUN_COUNT),
         (double) (Merge.getLength(newestFirst) - baseLength) / maxNewerLength - 1);
   }
 
@@ -103,25 +112,25 @@ final class MergePolicy {
 
   private static boolean hasOutgrownBase(long groupId, List<Run> newestFirst) {
 
-    RunDescriptor base = newestFirst.getLast().getDescriptor();
-    long newerLength = 0;
-    long newerRowCount = 0;
-    for (Run run : newestFirst.subList(0, newestFirst.size() - 1)) {
-      newerLength += run.getDescriptor().dataLength();
-      newerRowCount += run.getDescriptor().rowCount();
-    }
+    List<Run> base = RunLists.getBase(newestFirst);
+    List<Run> newerRuns = newestFirst.subList(0, newestFirst.size() - base.size());
+    long baseLength = RunLists.getDataLength(base);
+    long baseFileId = base.getLast().getDescriptor().fileId();
 
     // Buckets grow at the same rate. The jitter keeps them from all merging after the same flush.
-    double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + base.fileId()) & 0xff) / 255;
-    double growth = jitter * getGrowth(base.dataLength());
+    double jitter = 0.6 + 0.6 * (HashCommon.murmurHash3(groupId + baseFileId) & 0xff) / 255;
+    double growth = jitter * getGrowth(baseLength);
     // Tombstones are short, so the row count is what reveals mass deletion.
-    return newerLength >= growth * base.dataLength() || newerRowCount >= growth * base.rowCount();
+    return RunLists.getDataLength(newerRuns) >= growth * baseLength
+        || RunLists.countRows(newerRuns) >= growth * RunLists.countRows(base);
   }
 
   private static int findTierEnd(List<Run> runs, int start) {
     long maxLength = Math.max(runs.get(start).getDescriptor().dataLength(), MIN_TIER_LENGTH);
-    int end = start + 1;
-    while (end < runs.size() && runs.get(end).getDescriptor().dataLength() <= 2 * maxLength) {
+    int end = start;
+    while (end < runs.size()
+        && runs.get(end).getRange() == null
+        && runs.get(end).getDescriptor().dataLength() <= 2 * maxLength) {
       end++;
     }
     return end;

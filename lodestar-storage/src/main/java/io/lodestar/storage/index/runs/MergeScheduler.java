@@ -4,6 +4,7 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowIterator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -99,7 +100,8 @@ final class MergeScheduler {
     // The partitions with the most runs are the ones that slow reads and stall writes.
     List<Map.Entry<RunPartition, List<Run>>> candidates = new ArrayList<>();
     catalog.getPartitions().forEach(each -> candidates.add(Map.entry(each, each.getRuns())));
-    candidates.sort(Comparator.comparingInt(candidate -> -candidate.getValue().size()));
+    candidates.removeIf(candidate -> candidate.getKey().isStaged());
+    candidates.sort(Comparator.comparingInt(candidate -> -RunLists.getDepth(candidate.getValue())));
     try {
       // Half of the free space stays for the WAL and for flushes.
       long availableBytes = directory.getFreeBytes() / 2;
@@ -137,7 +139,9 @@ final class MergeScheduler {
           || jobLength + length > availableBytes) {
         continue;
       }
-      RowIterator rows = RunPartition.tryOpenIterator(inputs, Long.MIN_VALUE, Long.MAX_VALUE);
+      RowIterator rows =
+          RunLists.tryOpenIterator(
+              runs.subList(0, runs.indexOf(inputs.getFirst())), inputs, KeyRange.ALL);
       if (rows != null) {
         merges.add(new Merge(partition, inputs, rows, inputs.getLast().equals(runs.getLast())));
         jobLength += length;

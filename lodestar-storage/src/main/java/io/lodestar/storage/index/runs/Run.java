@@ -1,6 +1,7 @@
 package io.lodestar.storage.index.runs;
 
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.KeyRange;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,10 @@ final class Run {
   private volatile @Nullable BloomFilter filter;
 
   /** That of the newest flush whose rows the run holds, or 0 if that preceded the restart. */
-  private final long generation;
+  private volatile long generation;
+
+  /** A copy of the descriptor's, which saves each probe a memory access. */
+  private final @Nullable KeyRange range;
 
   /** Whether a merge has claimed the run. Confined to the merge executor. */
   boolean isMerging;
@@ -36,6 +40,7 @@ final class Run {
     this.file = file;
     this.generation = generation;
     this.descriptor = descriptor;
+    range = descriptor.range();
     this.blockIndex = blockIndex;
     this.filter = filter;
     file.addRun(descriptor);
@@ -72,6 +77,19 @@ final class Run {
     return generation;
   }
 
+  void setGeneration(long newGeneration) {
+    generation = newGeneration;
+  }
+
+  /** Returns null unless this is a range run; see {@link RunLists}. */
+  @Nullable KeyRange getRange() {
+    return range;
+  }
+
+  boolean hidesOlderRuns(long sortKey) {
+    return range != null && range.contains(sortKey);
+  }
+
   /** Adds a reference, unless the run is already deleted. */
   boolean tryRetain() {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
@@ -83,7 +101,10 @@ final class Run {
     }
   }
 
-  boolean mayContain(long filterHash) {
+  boolean mayContain(long sortKey, long filterHash) {
+    if (range != null && !range.contains(sortKey)) {
+      return false;
+    }
     BloomFilter current = filter;
     return current == null ? descriptor.blockCount() > 0 : current.mayContainHash(filterHash);
   }

@@ -38,19 +38,20 @@ final class RunCatalog {
     return partitions;
   }
 
-  /** Returns the largest number of runs in one partition. */
+  /** Returns the largest {@link RunLists#getDepth} of a partition. */
   int getMaxRunCount() {
     return maxRunCount;
   }
 
-  Map<Long, List<RunDescriptor>> readManifest() throws IOException {
+  Map<Manifest.PartitionId, List<RunDescriptor>> readManifest() throws IOException {
     Path path = directory.resolve(MANIFEST_NAME);
     return disk.exists(path) ? Manifest.decode(path, disk.readFile(path)) : Map.of();
   }
 
   void setPartitions(List<RunPartition> newPartitions) {
     partitions = List.copyOf(newPartitions);
-    maxRunCount = newPartitions.stream().mapToInt(each -> each.getRuns().size()).max().orElse(0);
+    maxRunCount =
+        newPartitions.stream().mapToInt(each -> RunLists.getDepth(each.getRuns())).max().orElse(0);
   }
 
   /**
@@ -64,6 +65,7 @@ final class RunCatalog {
         Map<RunPartition, List<Run>> runsByPartition = new LinkedHashMap<>();
         partitions.forEach(each -> runsByPartition.put(each, new ArrayList<>(each.getRuns())));
         edit.applyTo(runsByPartition);
+        runsByPartition.keySet().removeIf(each -> each.isDiscarded);
         writeManifest(Manifest.encode(runsByPartition), obsoleteRuns);
         for (RunPartition partition : partitions) {
           obsoleteRuns.addAll(partition.getRuns());

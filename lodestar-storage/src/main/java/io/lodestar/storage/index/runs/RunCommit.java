@@ -1,6 +1,7 @@
 package io.lodestar.storage.index.runs;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.RowIterator;
@@ -77,7 +78,7 @@ final class RunCommit implements IndexEngine.Commit {
         }
       }
       closeRows();
-      writer.endRun(update.state(), update.generation());
+      writer.endRun(update.state(), update.generation(), /* range= */ null);
     }
     return true;
   }
@@ -114,6 +115,7 @@ final class RunCommit implements IndexEngine.Commit {
       Map<RunPartition, List<Run>> runsByPartition, IndexEngine.Update update, Run run) {
     RunPartition partition = (RunPartition) update.partition();
     partition.coverage = update.coverage();
+    partition.isCorrupt = false;
     List<Run> runs = runsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
     long newestGeneration = runs.isEmpty() ? Long.MIN_VALUE : runs.getFirst().getGeneration();
     checkState(
@@ -122,6 +124,12 @@ final class RunCommit implements IndexEngine.Commit {
         run.getGeneration(),
         newestGeneration);
     runs.removeIf(old -> old.getGeneration() <= update.coverage().supersededGeneration());
+    if (update.stagedRanges() instanceof RunStagingArea area) {
+      List<Run> stagedRuns = requireNonNull(runsByPartition.remove(area.getPartition()));
+      // They must not be superseded before the runs that they hide.
+      stagedRuns.forEach(staged -> staged.setGeneration(run.getGeneration()));
+      runs.addAll(0, stagedRuns);
+    }
     runs.addFirst(run);
   }
 }

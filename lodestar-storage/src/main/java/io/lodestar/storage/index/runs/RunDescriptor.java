@@ -2,6 +2,8 @@ package io.lodestar.storage.index.runs;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.storage.index.engine.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The location of a run, as the manifest stores it. A run consists of row blocks, the block index,
@@ -10,6 +12,7 @@ import io.lodestar.core.bytes.ByteWriter;
  * @param dataLength the length of the row blocks with their checksums and padding
  * @param filterWordCount zero if the run has no filter
  * @param maxPaddingLength a block starts at the next page if at most this many bytes are skipped
+ * @param range not null for a range run; see {@link RunLists}
  */
 record RunDescriptor(
     long fileId,
@@ -19,7 +22,8 @@ record RunDescriptor(
     int blockCount,
     int filterWordCount,
     int stateLength,
-    int maxPaddingLength) {
+    int maxPaddingLength,
+    @Nullable KeyRange range) {
 
   static final int PAGE_LENGTH = 4096;
 
@@ -58,6 +62,10 @@ record RunDescriptor(
     output.writeVarInt(filterWordCount);
     output.writeVarInt(stateLength);
     output.writeVarInt(maxPaddingLength);
+    output.writeBoolean(range != null);
+    if (range != null) {
+      range.write(output);
+    }
   }
 
   static RunDescriptor readFrom(ByteReader input, int formatVersion) {
@@ -69,7 +77,8 @@ record RunDescriptor(
         input.readVarInt(),
         input.readVarInt(),
         input.readVarInt(),
-        formatVersion == 1 ? 0 : input.readVarInt());
+        formatVersion == 1 ? 0 : input.readVarInt(),
+        formatVersion >= 3 && input.readBoolean() ? KeyRange.read(input) : null);
   }
 
   private static long getSectionLength(int wordCount) {

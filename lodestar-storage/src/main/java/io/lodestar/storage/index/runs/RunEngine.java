@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.runs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.storage.disk.Disk;
@@ -8,12 +10,15 @@ import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLookup;
+import io.lodestar.storage.index.engine.StagingArea;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -44,6 +49,8 @@ public final class RunEngine implements IndexEngine {
   private final BlockIndexCache blockIndexes;
   private final FilterCache filters;
   private final MergeScheduler merges;
+  private final RunStagingArea.Context stagingContext;
+  private final Map<Long, StagingArea> recoveredStagingAreas = new TreeMap<>();
   private final LongAdder blockReadCount = new LongAdder();
   private final LongAdder flushedBytes = new LongAdder();
 
@@ -56,16 +63,15 @@ public final class RunEngine implements IndexEngine {
     disk = scheduler.getDisk();
     runDisk = usesDirectIo ? disk.withDirectIo() : disk;
     this.path = path;
-    directory =
-        new RunDirectory(
-            runDisk,
-            path,
-            environment.newBackgroundExecutor("index-delete", 1),
-            scheduler.getDeleter());
+    Executor deletionExecutor = environment.newBackgroundExecutor("index-delete", 1);
+    directory = new RunDirectory(runDisk, path, deletionExecutor, scheduler.getDeleter());
     catalog = new RunCatalog(environment, disk, path);
     blockIndexes = new BlockIndexCache(memory.getBlockIndexes());
     filters = new FilterCache(memory.getFilters());
     merges = new MergeScheduler(scheduler, directory, catalog, blockIndexes, filters);
+    stagingContext =
+        new RunStagingArea.Context(
+            directory, catalog, blockIndexes, filters, deletionExecutor, merges::schedulePlanning);
   }
 
   @Override
@@ -73,7 +79,7 @@ public final class RunEngine implements IndexEngine {
     disk.createDirectories(path);
     // After a process crash, the manifest's name may be visible without being durable.
     disk.syncDirectory(path);
-    Map<Long, List<RunDescriptor>> manifest = Map.of();
+    Map<Manifest.PartitionId, List<RunDescriptor>> manifest = Map.of();
     boolean isDamaged = false;
     try {
       manifest = catalog.readManifest();
@@ -82,18 +88,20 @@ public final class RunEngine implements IndexEngine {
       isDamaged = true;
     }
     List<StoredBucket> buckets = new ArrayList<>();
-    for (Map.Entry<Long, List<RunDescriptor>> entry : manifest.entrySet()) {
+    List<RunPartition> partitions = new ArrayList<>();
+    for (Map.Entry<Manifest.PartitionId, List<RunDescriptor>> entry : manifest.entrySet()) {
       try {
-        buckets.add(recoverBucket(entry.getKey(), entry.getValue()));
+        partitions.add(recoverPartition(entry.getKey(), entry.getValue(), buckets));
       } catch (CorruptIndexException e) {
         LOG.error(
-            "Discarding the index of bucket {}: {}",
-            GroupIds.format(entry.getKey()),
+            "Discarding the {} of bucket {}: {}",
+            entry.getKey().isStaged() ? "staged ranges" : "index",
+            GroupIds.format(entry.getKey().groupId()),
             e.getMessage());
         isDamaged = true;
       }
     }
-    catalog.setPartitions(buckets.stream().map(each -> (RunPartition) each.partition()).toList());
+    catalog.setPartitions(partitions);
     directory.endRecovery();
     if (isDamaged) {
       // File ids may be reused after the next restart, so the manifest must forget the lost runs.
@@ -105,7 +113,20 @@ public final class RunEngine implements IndexEngine {
 
   @Override
   public Partition createPartition(long groupId) {
-    return new RunPartition(groupId);
+    return new RunPartition(groupId, /* isStaged= */ false);
+  }
+
+  @Override
+  public Map<Long, StagingArea> takeRecoveredStagingAreas() {
+    Map<Long, StagingArea> areas = new TreeMap<>(recoveredStagingAreas);
+    recoveredStagingAreas.clear();
+    return areas;
+  }
+
+  @Override
+  public StagingArea createStagingArea(long groupId) {
+    return new RunStagingArea(
+        stagingContext, new RunPartition(groupId, /* isStaged= */ true), List.of());
   }
 
   @Override
@@ -172,16 +193,28 @@ public final class RunEngine implements IndexEngine {
     directory.close();
   }
 
-  private StoredBucket recoverBucket(long groupId, List<RunDescriptor> descriptors)
+  /** Opens a partition, and adds it to the staging areas or to {@code buckets}. */
+  private RunPartition recoverPartition(
+      Manifest.PartitionId id, List<RunDescriptor> descriptors, List<StoredBucket> buckets)
       throws IOException {
     List<Run> runs = new ArrayList<>();
     try {
       for (RunDescriptor descriptor : descriptors) {
         runs.add(blockIndexes.openRun(directory.openFile(descriptor.fileId()), descriptor));
       }
-      RunPartition partition = new RunPartition(groupId);
+      RunPartition partition = new RunPartition(id.groupId(), id.isStaged());
       partition.setRuns(runs);
-      return new StoredBucket(groupId, partition, runs.getFirst().readState());
+      if (id.isStaged()) {
+        List<StagingArea.StagedRange> ranges = new ArrayList<>();
+        for (Run run : runs) {
+          ranges.add(new StagingArea.StagedRange(requireNonNull(run.getRange()), run.readState()));
+        }
+        recoveredStagingAreas.put(
+            id.groupId(), new RunStagingArea(stagingContext, partition, ranges));
+      } else {
+        buckets.add(new StoredBucket(id.groupId(), partition, runs.getFirst().readState()));
+      }
+      return partition;
     } catch (CorruptIndexException e) {
       runs.forEach(Run::release);
       throw e;

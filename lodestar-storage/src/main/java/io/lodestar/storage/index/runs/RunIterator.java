@@ -17,6 +17,7 @@ final class RunIterator extends RowIterator {
 
   private int nextPage;
   private @Nullable BlockPage page;
+  private int pageNumber;
 
   /** The exclusive end of the page's blocks that the range touches. */
   private int endBlock;
@@ -28,7 +29,7 @@ final class RunIterator extends RowIterator {
   private int rowOffset;
   private int blockEndOffset;
 
-  /** Takes over one reference to {@code run}. */
+  /** The caller retains {@code run}. */
   RunIterator(Run run, long minSortKey, long maxSortKey) {
     this.run = run;
     this.minSortKey = minSortKey;
@@ -52,9 +53,8 @@ final class RunIterator extends RowIterator {
     return false;
   }
 
-  @Override
-  public void close() {
-    run.release();
+  long getMinSortKey() {
+    return minSortKey;
   }
 
   private boolean enterNextBlock() throws CorruptIndexException {
@@ -69,7 +69,11 @@ final class RunIterator extends RowIterator {
     int length = (int) (blocks.getBlockEnd(nextBlock++) - position) - RunFile.CHECKSUM_LENGTH;
     rowOffset = (int) (position - bufferPosition);
     blockEndOffset = rowOffset + length;
-    run.getFile().verifySection(position, buffer, rowOffset, length);
+    try {
+      run.getFile().verifySection(position, buffer, rowOffset, length);
+    } catch (CorruptIndexException e) {
+      throw confineFailure(e, nextBlock - 1, nextBlock - 1);
+    }
     return true;
   }
 
@@ -79,6 +83,7 @@ final class RunIterator extends RowIterator {
       return false;
     }
     page = index.loadPage(nextPage);
+    pageNumber = nextPage;
     boolean isLast = maxSortKey <= index.getLastSortKey(nextPage);
     nextBlock = page.findFirstBlock(minSortKey);
     bufferedEndBlock = nextBlock;
@@ -98,6 +103,17 @@ final class RunIterator extends RowIterator {
     if (buffer.length < length) {
       buffer = new byte[bufferedEndBlock < endBlock ? Math.max(length, MAX_READ_LENGTH) : length];
     }
-    run.getFile().read(bufferPosition, buffer, length);
+    try {
+      run.getFile().read(bufferPosition, buffer, length);
+    } catch (CorruptIndexException e) {
+      throw confineFailure(e, nextBlock, bufferedEndBlock - 1);
+    }
+  }
+
+  private CorruptIndexException confineFailure(
+      CorruptIndexException failure, int firstBlock, int lastBlock) {
+    return new CorruptIndexException(
+        failure,
+        run.getBlockIndex().getKeyRange(pageNumber, requireNonNull(page), firstBlock, lastBlock));
   }
 }

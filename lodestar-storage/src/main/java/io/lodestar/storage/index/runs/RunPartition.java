@@ -3,12 +3,11 @@ package io.lodestar.storage.index.runs;
 import io.lodestar.storage.index.engine.CacheCoverage;
 import io.lodestar.storage.index.engine.CorruptIndexException;
 import io.lodestar.storage.index.engine.IndexEngine;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.MergingIterator;
 import io.lodestar.storage.index.engine.RowIterator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The runs of one bucket. Readers use them without a lock. */
 final class RunPartition implements IndexEngine.Partition {
@@ -19,6 +18,7 @@ final class RunPartition implements IndexEngine.Partition {
   }
 
   private final long groupId;
+  private final boolean isStaged;
 
   /** Newest first. Replaced under the {@link RunCatalog}'s lock, before any old run is released. */
   private volatile List<Run> runs = List.of();
@@ -26,11 +26,20 @@ final class RunPartition implements IndexEngine.Partition {
   /** As of the last flush. Merges that only lookups need wait for the first one after a restart. */
   volatile CacheCoverage coverage = CacheCoverage.LOADING;
 
-  /** Excludes the partition from merges. Confined to the merge executor. */
-  boolean isCorrupt;
+  /** Excludes the partition from merges until its next flush, which may have repaired it. */
+  volatile boolean isCorrupt;
 
-  RunPartition(long groupId) {
+  /** Makes the next manifest omit the partition. */
+  volatile boolean isDiscarded;
+
+  RunPartition(long groupId, boolean isStaged) {
     this.groupId = groupId;
+    this.isStaged = isStaged;
+  }
+
+  /** Returns whether the runs are those of a {@link RunStagingArea}. */
+  boolean isStaged() {
+    return isStaged;
   }
 
   long getGroupId() {
@@ -65,7 +74,7 @@ final class RunPartition implements IndexEngine.Partition {
 
   @Override
   public long estimateRowCount() {
-    return runs.stream().mapToLong(run -> run.getDescriptor().rowCount()).sum();
+    return RunLists.countRows(runs);
   }
 
   @Override
@@ -73,13 +82,13 @@ final class RunPartition implements IndexEngine.Partition {
     long filterHash = BloomFilter.hashSortKey(sortKey);
     List<Run> currentRuns = runs;
     // Most keys that miss the cache are in the oldest run.
-    if (!currentRuns.isEmpty() && currentRuns.getLast().mayContain(filterHash)) {
+    if (!currentRuns.isEmpty() && currentRuns.getLast().mayContain(sortKey, filterHash)) {
       return true;
     }
     boolean mayContain = false;
     // No early exit: without a branch on each probe, their cache misses overlap.
     for (int i = 0; i < currentRuns.size() - 1; i++) {
-      mayContain |= currentRuns.get(i).mayContain(filterHash);
+      mayContain |= currentRuns.get(i).mayContain(sortKey, filterHash);
     }
     return mayContain;
   }
@@ -97,25 +106,15 @@ final class RunPartition implements IndexEngine.Partition {
 
   @Override
   public RowIterator openIterator(long minSortKey, long maxSortKey) {
+    if (minSortKey > maxSortKey) {
+      return new MergingIterator(List.of());
+    }
     while (true) {
-      RowIterator iterator = tryOpenIterator(runs, minSortKey, maxSortKey);
+      RowIterator iterator =
+          RunLists.tryOpenIterator(List.of(), runs, new KeyRange(minSortKey, maxSortKey));
       if (iterator != null) {
         return iterator;
       }
     }
-  }
-
-  /** Returns the merged rows of {@code newestFirst}, or null if one of the runs is deleted. */
-  static @Nullable RowIterator tryOpenIterator(
-      List<Run> newestFirst, long minSortKey, long maxSortKey) {
-    List<RowIterator> sources = new ArrayList<>(newestFirst.size());
-    for (Run run : newestFirst) {
-      if (!run.tryRetain()) {
-        sources.forEach(RowIterator::close);
-        return null;
-      }
-      sources.add(new RunIterator(run, minSortKey, maxSortKey));
-    }
-    return new MergingIterator(sources);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.FileRead;
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,6 +39,7 @@ final class RunSearch {
   /** Not null while the search has retained the current run. */
   private @Nullable BlockPage page;
 
+  private int pageNumber;
   private int block;
   private int lastBlock;
   private long blockStart;
@@ -127,10 +129,15 @@ final class RunSearch {
   /** Retains the next run that may have the key, and finds its blocks. */
   private boolean enterNextRun() throws CorruptIndexException {
     for (; runIndex < runs.size(); runIndex++) {
+      if (runIndex > 0 && runs.get(runIndex - 1).hidesOlderRuns(lookup.getSortKey())) {
+        return false;
+      }
       Run run = runs.get(runIndex);
       BlockIndex blocks = run.getBlockIndex();
-      int pageNumber =
-          run.mayContain(filterHash) ? blocks.findPage(lookup.getSortKey()) : blocks.getPageCount();
+      pageNumber =
+          run.mayContain(lookup.getSortKey(), filterHash)
+              ? blocks.findPage(lookup.getSortKey())
+              : blocks.getPageCount();
       if (pageNumber == blocks.getPageCount()) {
         continue;
       }
@@ -169,7 +176,11 @@ final class RunSearch {
       }
       return lookup.getRow() != null;
     } catch (CorruptIndexException e) {
-      lookup.setFailure(e);
+      KeyRange range =
+          runs.get(runIndex)
+              .getBlockIndex()
+              .getKeyRange(pageNumber, requireNonNull(page), block, block);
+      lookup.setFailure(new CorruptIndexException(e, range));
       leaveRun();
       return true;
     } finally {

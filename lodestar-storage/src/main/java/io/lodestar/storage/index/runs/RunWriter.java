@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -117,7 +118,7 @@ final class RunWriter implements AutoCloseable {
     }
   }
 
-  void endRun(byte[] state, long generation) throws IOException {
+  void endRun(byte[] state, long generation, @Nullable KeyRange range) throws IOException {
     if (rowCount > 0) {
       endBlock();
     }
@@ -139,7 +140,8 @@ final class RunWriter implements AutoCloseable {
             blockEnds.size(),
             filterWords.length,
             state.length,
-            MAX_PADDING_LENGTH);
+            MAX_PADDING_LENGTH,
+            range);
     BlockIndex blockIndex =
         BlockIndex.create(runFile, descriptor, lastSortKeys.elements(), blockEnds.elements());
     runs.add(new Run(runFile, descriptor, generation, blockIndex, filter));

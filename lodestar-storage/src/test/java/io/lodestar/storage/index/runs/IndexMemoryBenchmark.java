@@ -126,7 +126,8 @@ final class IndexMemoryBenchmark {
         (long) rowCount * ROW_LENGTH,
         new byte[1],
         generation,
-        CacheCoverage.PARTIAL);
+        CacheCoverage.PARTIAL,
+        /* stagedRanges= */ null);
   }
 
   private RowIterator generateRows(int bucket, PrimitiveIterator.OfInt ids) {

@@ -88,6 +88,9 @@ public final class RandomRun {
       settings.put("audit.interval", AuditChecker.INTERVAL);
       settings.put("audit.rate", seed % 3 == 1 ? "256KiB" : "64MiB");
     }
+    if (seed % 4 != 0) {
+      settings.put("index.peer-copy-rows", "0");
+    }
     if (cutsLinks) {
       // At three rows per file, the heaviest load can exceed the throughput of tiering.
       settings.replace("tiering.size", "4KiB", "32KiB");

@@ -8,31 +8,49 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
 import io.lodestar.storage.index.RowBatch;
+import io.lodestar.storage.index.engine.KeyRange;
 
-/** The frames with which a replica copies the rows of a peer's index. */
-final class CheckpointFrames {
+/** The messages with which a replica copies key ranges of a peer's index. */
+final class TransferFrames {
   /** How many frames of rows may be on their way, so that reading, sending and storing overlap. */
   static final int WINDOW_SIZE = 4;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Fails unless the peer has a ready index of that log. */
+  static final RpcMethod<LogIdentity, IndexSize> DESCRIBE_INDEX =
+      RpcMethod.of("index.describe", LogIdentity.class, IndexSize.class, Permission.NODE);
+
+  /** Estimates that include replaced rows. */
+  record IndexSize(long rowCount, long byteCount) {}
+
+  /** The peer has an index, but is at its limit of transfers. */
+  static final class PeerBusyException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    PeerBusyException(String message) {
+      super(message);
+    }
+  }
 
   /**
-   * Asks for the rows of a bucket from a sort key on.
+   * Asks for a snapshot of {@code range}.
    *
    * @param minEndOffset the offset that the peer's index must have reached
-   * @param maxRowCount the index size above which the requester prefers cold history
+   * @param isUrgent whether the request may use the capacity that the peer reserves
    */
-  record Request(long groupId, int epoch, long minEndOffset, long maxRowCount, long startSortKey) {
+  record Request(LogIdentity log, long minEndOffset, boolean isUrgent, KeyRange range) {
     ByteWriter encode() {
       ByteWriter frame = new ByteWriter();
-      frame.writeByte(FrameType.CHECKPOINT_REQUEST);
+      frame.writeByte(FrameType.TRANSFER_REQUEST);
       frame.writeByte(FORMAT_VERSION);
-      frame.writeLong(groupId);
-      frame.writeVarInt(epoch);
+      log.write(frame);
       frame.writeVarLong(minEndOffset);
-      frame.writeVarLong(maxRowCount);
-      frame.writeLong(startSortKey);
+      frame.writeBoolean(isUrgent);
+      range.write(frame);
       return frame;
     }
 
@@ -41,14 +59,10 @@ final class CheckpointFrames {
       int version = input.readByte();
       if (version != FORMAT_VERSION) {
         throw new MalformedDataException(
-            "checkpoint format version " + version + " differs from " + FORMAT_VERSION);
+            "transfer format version " + version + " differs from " + FORMAT_VERSION);
       }
       return new Request(
-          input.readLong(),
-          input.readVarInt(),
-          input.readVarLong(),
-          input.readVarLong(),
-          input.readLong());
+          LogIdentity.read(input), input.readVarLong(), input.readBoolean(), KeyRange.read(input));
     }
   }
 
@@ -58,7 +72,7 @@ final class CheckpointFrames {
   record Rows(long endOffset, boolean isLast, long nextSortKey, RowBatch rows) {
     ByteWriter encode() {
       ByteWriter frame = new ByteWriter(rows.getLength() + 32);
-      frame.writeByte(FrameType.CHECKPOINT_ROWS);
+      frame.writeByte(FrameType.TRANSFER_ROWS);
       frame.writeVarLong(endOffset);
       frame.writeBoolean(isLast);
       frame.writeLong(nextSortKey);
@@ -68,27 +82,30 @@ final class CheckpointFrames {
     }
   }
 
-  private CheckpointFrames() {}
+  private TransferFrames() {}
 
-  static ByteWriter encodeRefusal(String reason) {
+  static ByteWriter encodeRefusal(String reason, boolean isBusy) {
     ByteWriter frame = new ByteWriter();
-    frame.writeByte(FrameType.CHECKPOINT_REFUSAL);
+    frame.writeByte(FrameType.TRANSFER_REFUSAL);
     frame.writeString(reason);
+    frame.writeBoolean(isBusy);
     return frame;
   }
 
-  /** Returns the rows of a response, or throws {@link RpcException} for a refusal. */
+  /** Returns the rows of a response, or throws for a refusal. */
   static Rows decodeResponse(byte[] frame) {
-    if (frame[0] == FrameType.CHECKPOINT_REFUSAL) {
-      throw new RpcException(
-          RpcError.UNAVAILABLE, new ByteReader(frame, 1, frame.length - 1).readString());
+    if (frame[0] == FrameType.TRANSFER_REFUSAL) {
+      ByteReader input = new ByteReader(frame, 1, frame.length - 1);
+      String reason = input.readString();
+      throw input.readBoolean()
+          ? new PeerBusyException(reason)
+          : new RpcException(RpcError.UNAVAILABLE, reason);
     }
     int length = frame.length - Integer.BYTES;
-    if (frame[0] != FrameType.CHECKPOINT_ROWS
+    if (frame[0] != FrameType.TRANSFER_ROWS
         || length < 1
         || Bytes.getInt(frame, length) != Checksums.computeCrc32c(frame, 0, length)) {
-      throw new MalformedDataException(
-          "checksum mismatch in a checkpoint frame of type " + frame[0]);
+      throw new MalformedDataException("checksum mismatch in a transfer frame of type " + frame[0]);
     }
     ByteReader input = new ByteReader(frame, 1, length - 1);
     return new Rows(

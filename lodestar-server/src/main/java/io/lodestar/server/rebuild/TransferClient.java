@@ -16,9 +16,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to a peer's {@link CheckpointServer}, from which one caller takes the rows in order.
+ * A connection to a peer's {@link TransferServer}, from which one caller takes one range after
+ * another.
  */
-final class CheckpointClient implements ConnectionListener, AutoCloseable {
+final class TransferClient implements ConnectionListener, AutoCloseable {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final EventLoop loop;
@@ -28,19 +29,22 @@ final class CheckpointClient implements ConnectionListener, AutoCloseable {
   private boolean hasFetched;
   private @Nullable RpcException closeCause;
 
-  CheckpointClient(
-      Network network, EventLoop loop, NodeInfo peer, CheckpointFrames.Request request) {
+  TransferClient(Network network, EventLoop loop, NodeInfo peer, long groupId) {
     this.loop = loop;
     connection =
-        network.connect(
-            loop, peer.address(), GroupIds.getShard(request.groupId(), peer.shardCount()), this);
+        network.connect(loop, peer.address(), GroupIds.getShard(groupId, peer.shardCount()), this);
+  }
+
+  /** Starts a range, after the last rows of the previous one. */
+  void requestRange(TransferFrames.Request request) {
+    hasFetched = false;
     connection.send(request.encode());
   }
 
   /** Returns the next rows, which implies that the previous ones were consumed. */
-  CompletableFuture<CheckpointFrames.Rows> fetchRows() {
+  CompletableFuture<TransferFrames.Rows> fetchRows() {
     if (hasFetched) {
-      connection.send(new byte[] {FrameType.CHECKPOINT_CREDIT}, 0, 1);
+      connection.send(new byte[] {FrameType.TRANSFER_CREDIT}, 0, 1);
     }
     hasFetched = true;
     response = new CompletableFuture<>();
@@ -50,7 +54,7 @@ final class CheckpointClient implements ConnectionListener, AutoCloseable {
       response.completeExceptionally(closeCause);
     }
     return Futures.withTimeout(loop, TIMEOUT_NANOS, response)
-        .thenApply(CheckpointFrames::decodeResponse);
+        .thenApply(TransferFrames::decodeResponse);
   }
 
   @Override

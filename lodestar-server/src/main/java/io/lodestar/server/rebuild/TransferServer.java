@@ -1,0 +1,219 @@
+package io.lodestar.server.rebuild;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.network.PacedFlow;
+import io.lodestar.server.network.TrafficClass;
+import io.lodestar.server.shard.FrameHandler;
+import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.IndexCursor;
+import io.lodestar.storage.index.IndexRow;
+import io.lodestar.storage.index.RowBatch;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves snapshots of a shard's indexes to peers. A connection reads one snapshot at a time. */
+final class TransferServer implements FrameHandler {
+  /** Covers the delay with which a follower applies what its leader has applied. */
+  private static final long OFFSET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int BATCH_LENGTH = 256 << 10;
+
+  /** A snapshot pins files, so it must not outlive a peer that has gone silent. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Shard shard;
+  private final Throttle throttle;
+  private final TransferService service;
+  private final Map<Connection, Transfer> transfers = new LinkedHashMap<>();
+
+  TransferServer(Shard shard, Throttle throttle, TransferService service) {
+    this.service = service;
+    this.shard = shard;
+    this.throttle = throttle;
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (!connection.getCaller().isNode()) {
+      refuse(connection, "only nodes may copy an index");
+      return;
+    }
+    Transfer transfer = transfers.get(connection);
+    if (frame[0] == FrameType.TRANSFER_REQUEST) {
+      TransferFrames.Request request = TransferFrames.Request.decode(frame);
+      if (transfer == null) {
+        if (!service.tryAddReceiver(request.isUrgent())) {
+          connection.send(
+              TransferFrames.encodeRefusal(
+                  "the peer is at its limit of transfers", /* isBusy= */ true));
+          connection.close();
+          return;
+        }
+        transfer = new Transfer(connection);
+        transfers.put(connection, transfer);
+      }
+      transfer.startRange(request);
+    } else if (transfer != null) {
+      transfer.creditCount = Math.min(transfer.creditCount + 1, TransferFrames.WINDOW_SIZE);
+      transfer.readNextBatch();
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    Transfer transfer = transfers.remove(connection);
+    if (transfer != null) {
+      transfer.idleTimer.cancel();
+      transfer.closeCursor();
+      service.removeReceiver();
+    }
+  }
+
+  CompletableFuture<TransferFrames.IndexSize> describeIndex(LogIdentity log) {
+    BucketIndex index = findReadyIndex(log);
+    return index == null
+        ? CompletableFuture.failedFuture(
+            new RpcException(
+                RpcError.UNAVAILABLE, "the peer has no ready index in epoch " + log.epoch()))
+        : completedFuture(
+            new TransferFrames.IndexSize(index.estimateRowCount(), index.getDiskBytes()));
+  }
+
+  private @Nullable BucketIndex findReadyIndex(LogIdentity log) {
+    Bucket bucket = shard.findBucket(log.groupId());
+    return bucket != null && LogIdentity.of(bucket).equals(log) ? bucket.getReadyIndex() : null;
+  }
+
+  private long getEndOffset(LogIdentity log) {
+    return requireNonNull(shard.findBucket(log.groupId())).getEndOffset();
+  }
+
+  private void refuse(Connection connection, String reason) {
+    onClose(connection);
+    connection.send(TransferFrames.encodeRefusal(reason, /* isBusy= */ false));
+    connection.close();
+  }
+
+  /** The ranges that one connection receives. */
+  private final class Transfer implements IndexCursor.Callback {
+    private final Connection connection;
+    private final PacedFlow flow;
+    private EventLoop.Timer idleTimer = () -> {};
+    private boolean hasRequest;
+    private @Nullable IndexCursor cursor;
+    private long endOffset;
+    private int creditCount;
+    private boolean isReading;
+
+    Transfer(Connection connection) {
+      this.connection = connection;
+      flow =
+          new PacedFlow(
+              service.getBandwidthScheduler(),
+              shard.getLoop(),
+              connection,
+              () -> TrafficClass.TRANSFER);
+    }
+
+    void startRange(TransferFrames.Request request) {
+      if (hasRequest) {
+        refuse(connection, "the previous range is still being sent");
+        return;
+      }
+      hasRequest = true;
+      restartIdleTimer();
+      Futures.pollUntil(
+              shard.getLoop(),
+              OFFSET_TIMEOUT_NANOS,
+              () ->
+                  findReadyIndex(request.log()) == null
+                      || getEndOffset(request.log()) >= request.minEndOffset())
+          .thenRun(() -> openCursor(request));
+    }
+
+    private void openCursor(TransferFrames.Request request) {
+      BucketIndex index = findReadyIndex(request.log());
+      if (index == null || getEndOffset(request.log()) < request.minEndOffset()) {
+        refuse(
+            connection,
+            "the peer has no ready index at offset "
+                + request.minEndOffset()
+                + " of epoch "
+                + request.log().epoch());
+      } else if (equals(transfers.get(connection))) {
+        cursor = index.openSnapshot(request.range());
+        endOffset = getEndOffset(request.log());
+        creditCount = TransferFrames.WINDOW_SIZE;
+        readNextBatch();
+      }
+    }
+
+    void closeCursor() {
+      hasRequest = false;
+      if (cursor != null) {
+        cursor.close();
+        cursor = null;
+      }
+    }
+
+    void readNextBatch() {
+      if (cursor != null && !isReading && creditCount > 0) {
+        creditCount--;
+        isReading = true;
+        cursor.readBatch(BATCH_LENGTH, this);
+        restartIdleTimer();
+      }
+    }
+
+    private void restartIdleTimer() {
+      idleTimer.cancel();
+      idleTimer =
+          shard
+              .getLoop()
+              .schedule(IDLE_TIMEOUT_NANOS, () -> refuse(connection, "the transfer timed out"));
+    }
+
+    @Override
+    public void onBatch(RowBatch rows, boolean isLast) {
+      IndexRow row = new IndexRow();
+      long nextSortKey = 0;
+      while (rows.readRow(row)) {
+        // Rows follow a batch that is not the last, so this overflows only where it is unused.
+        nextSortKey = row.getSortKey() + 1;
+      }
+      ByteWriter frame = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows).encode();
+      throttle
+          .acquireBytes(frame.getLength())
+          .thenRun(
+              () -> {
+                isReading = false;
+                flow.startSampling();
+                connection.send(frame);
+                if (isLast) {
+                  closeCursor();
+                } else {
+                  readNextBatch();
+                }
+              });
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      refuse(connection, "the peer cannot read its index: " + cause.getMessage());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.lodestar.server.rebuild;
+
+import com.google.common.primitives.Ints;
+import io.lodestar.server.network.BandwidthScheduler;
+import io.lodestar.storage.disk.DiskScheduler;
+import io.lodestar.storage.disk.IoClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Bounds the copies of indexes that a node's shards receive and send. Thread-safe. See
+ * journal/index-transfer.md.
+ */
+public final class TransferService {
+  /** More copies at once would only delay the first to finish. */
+  private static final int MAX_COPY_COUNT = 4;
+
+  /** Urgent requests may take as many again. */
+  private static final int MAX_RECEIVER_COUNT = 8;
+
+  /** Each takes its share of the device's time. */
+  private static final int WRITE_QUEUE_COUNT = 2;
+
+  private final BandwidthScheduler bandwidthScheduler;
+  private final SlotQueue copies = new SlotQueue(MAX_COPY_COUNT);
+  private final List<Executor> writeQueues = new ArrayList<>();
+  private final int[] writerCounts = new int[WRITE_QUEUE_COUNT];
+  private int receiverCount;
+  private boolean hasOverflowLoad;
+
+  public TransferService(DiskScheduler diskScheduler, BandwidthScheduler bandwidthScheduler) {
+    this.bandwidthScheduler = bandwidthScheduler;
+    for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
+      writeQueues.add(
+          diskScheduler.newBackgroundQueue(
+              "index-receive", IoClass.TRANSFER, () -> IoClass.TRANSFER_BACKLOG));
+    }
+  }
+
+  BandwidthScheduler getBandwidthScheduler() {
+    return bandwidthScheduler;
+  }
+
+  SlotQueue getCopies() {
+    return copies;
+  }
+
+  /** Runs {@code writer} with the disk queue that has the fewest writers. */
+  <T> CompletableFuture<T> runWriter(Function<Executor, CompletableFuture<T>> writer) {
+    int queueIndex = addWriter();
+    return writer
+        .apply(writeQueues.get(queueIndex))
+        .whenComplete((_, _) -> removeWriter(queueIndex));
+  }
+
+  synchronized boolean tryAddReceiver(boolean isUrgent) {
+    boolean hasCapacity = receiverCount < (isUrgent ? 2 : 1) * MAX_RECEIVER_COUNT;
+    receiverCount += hasCapacity ? 1 : 0;
+    return hasCapacity;
+  }
+
+  synchronized void removeReceiver() {
+    receiverCount--;
+  }
+
+  /**
+   * Lets one bucket at a time, whose peers are busy, load from cold history, which costs this node
+   * more.
+   */
+  synchronized boolean tryStartOverflowLoad() {
+    boolean wasIdle = !hasOverflowLoad;
+    hasOverflowLoad = true;
+    return wasIdle;
+  }
+
+  synchronized void endOverflowLoad() {
+    hasOverflowLoad = false;
+  }
+
+  private synchronized int addWriter() {
+    int queueIndex = Ints.indexOf(writerCounts, Ints.min(writerCounts));
+    writerCounts[queueIndex]++;
+    return queueIndex;
+  }
+
+  private synchronized void removeWriter(int queueIndex) {
+    writerCounts[queueIndex]--;
+  }
+}
