@@ -9,6 +9,11 @@
   <artifactId>lodestar-testkit</artifactId>
   <description>The deterministic simulator and process clusters with faults.</description>
 
+  <properties>
+    <!-- A larger machine runs more simulations at once, and each keeps its disks on the heap. -->
+    <test.heap.options>-XX:MaxRAMPercentage=40 -XX:ErgoHeapSizeLimit=8g</test.heap.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
