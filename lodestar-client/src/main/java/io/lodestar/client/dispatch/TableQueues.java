@@ -1,6 +1,7 @@
 package io.lodestar.client.dispatch;
 
 import io.lodestar.client.routing.TableContext;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,12 @@ final class TableQueues {
   /** Adds a request to its bucket's queue, and returns that queue. */
   BucketQueue add(Request request) {
     if (request instanceof WriteRequest write) {
-      WriteQueue queue = write.idempotencyKey == null ? writeQueues[write.bucket] : null;
+      WriteQueue queue =
+          write.idempotencyKey == null ? writeQueues[write.bucket % GroupIds.LOG_COUNT] : null;
       if (queue == null) {
         queue = dispatcher.newWriteQueue(write);
         if (!queue.idempotent) {
-          writeQueues[write.bucket] = queue;
+          writeQueues[write.bucket % GroupIds.LOG_COUNT] = queue;
         }
       }
       queue.add(write);

@@ -9,6 +9,7 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
@@ -68,12 +69,14 @@ public final class WriteRequest extends Request {
     batch.retain();
   }
 
-  /** Appends the operation with its length. */
+  /** Appends the operation with its length and its bucket's index in the shared log. */
   void encode(ByteWriter frame) {
+    frame.writeVarInt(getPrefixedLength());
+    frame.writeVarInt(bucket / GroupIds.LOG_COUNT);
     if (batch != null) {
-      frame.writeSizedBytes(batch.getArray(), offset, length);
+      frame.writeBytes(batch.getArray(), offset, length);
     } else {
-      frame.writeSizedBytes(requireNonNull(operation, "the write has been released"));
+      frame.writeBytes(requireNonNull(operation, "the write has been released"));
     }
   }
 
@@ -97,7 +100,11 @@ public final class WriteRequest extends Request {
 
   /** Returns the bytes that this write adds to a run. */
   int getEncodedLength() {
-    return Bytes.getVarIntLength(length) + length;
+    return Bytes.getVarIntLength(getPrefixedLength()) + getPrefixedLength();
+  }
+
+  private int getPrefixedLength() {
+    return Bytes.getVarIntLength(bucket / GroupIds.LOG_COUNT) + length;
   }
 
   void complete(WriteStatus status, long offset, String error) {

@@ -107,6 +107,16 @@ public final class Bucket implements StateMachine, Changelog {
     storeKeys();
     flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
+    adoptLogStart();
+    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
+    lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
+    lagMeter = new HistoryLagMeter(context, this);
+    adoptLoggedSchema();
+    rows.updateReadiness();
+    adoptLoggedFence();
+  }
+
+  void adoptLogStart() {
     Snapshot logStart = replica.getLogStart();
     if (logStart.index() > 0) {
       // The log may have been cut after the flush.
@@ -115,12 +125,10 @@ public final class Bucket implements StateMachine, Changelog {
         hotLog.getIndex().setStart(start);
       }
     }
-    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
-    lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
-    lagMeter = new HistoryLagMeter(context, this);
-    adoptLoggedSchema();
-    rows.updateReadiness();
-    adoptLoggedFence();
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
   }
 
   public Replica getReplica() {
@@ -184,7 +192,7 @@ public final class Bucket implements StateMachine, Changelog {
     } else if (!table.schema().hasPrefix(run.schemaId())) {
       responder.refuseRun(run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
-      leader.submit(responder, run);
+      ((LogMember) replica).getLog().submitWrites(responder, run);
     }
   }
 

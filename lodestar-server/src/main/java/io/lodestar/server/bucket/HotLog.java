@@ -46,7 +46,7 @@ final class HotLog {
   }
 
   long estimateIndexBytes() {
-    return MEMORY_BYTES_PER_ENTRY * (replica.getLastIndex() - replica.getLogStartIndex())
+    return MEMORY_BYTES_PER_ENTRY * replica.getEntryCount()
         + (long) MEMORY_BYTES_PER_SAMPLE * index.getSampleCount();
   }
 
