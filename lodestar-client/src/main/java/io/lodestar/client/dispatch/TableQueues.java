@@ -1,7 +1,6 @@
 package io.lodestar.client.dispatch;
 
 import io.lodestar.client.routing.TableContext;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +28,11 @@ final class TableQueues {
   /** Adds a request to its bucket's queue, and returns that queue. */
   BucketQueue add(Request request) {
     if (request instanceof WriteRequest write) {
-      WriteQueue queue =
-          write.idempotencyKey == null ? writeQueues[write.bucket % GroupIds.LOG_COUNT] : null;
+      WriteQueue queue = write.idempotencyKey == null ? writeQueues[write.bucket] : null;
       if (queue == null) {
         queue = dispatcher.newWriteQueue(write);
         if (!queue.idempotent) {
-          writeQueues[write.bucket % GroupIds.LOG_COUNT] = queue;
+          writeQueues[write.bucket] = queue;
         }
       }
       queue.add(write);

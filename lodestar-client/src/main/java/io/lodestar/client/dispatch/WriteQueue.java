@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
@@ -63,7 +62,7 @@ final class WriteQueue extends BucketQueue {
   private int stalledTickCount;
 
   WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
-    super(dispatcher, first.table, first.bucket % GroupIds.LOG_COUNT);
+    super(dispatcher, first.table, first.bucket);
     this.id = id;
     String key = first.idempotencyKey;
     idempotent = key != null;

@@ -9,7 +9,6 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
@@ -69,14 +68,12 @@ public final class WriteRequest extends Request {
     batch.retain();
   }
 
-  /** Appends the operation with its length and its bucket's index in the shared log. */
+  /** Appends the operation with its length. */
   void encode(ByteWriter frame) {
-    frame.writeVarInt(getPrefixedLength());
-    frame.writeVarInt(bucket / GroupIds.LOG_COUNT);
     if (batch != null) {
-      frame.writeBytes(batch.getArray(), offset, length);
+      frame.writeSizedBytes(batch.getArray(), offset, length);
     } else {
-      frame.writeBytes(requireNonNull(operation, "the write has been released"));
+      frame.writeSizedBytes(requireNonNull(operation, "the write has been released"));
     }
   }
 
@@ -100,11 +97,7 @@ public final class WriteRequest extends Request {
 
   /** Returns the bytes that this write adds to a run. */
   int getEncodedLength() {
-    return Bytes.getVarIntLength(getPrefixedLength()) + getPrefixedLength();
-  }
-
-  private int getPrefixedLength() {
-    return Bytes.getVarIntLength(bucket / GroupIds.LOG_COUNT) + length;
+    return Bytes.getVarIntLength(length) + length;
   }
 
   void complete(WriteStatus status, long offset, String error) {

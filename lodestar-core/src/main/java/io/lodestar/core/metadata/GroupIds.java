@@ -5,15 +5,7 @@ public final class GroupIds {
   /** The controller's group. Table ids start at 1. */
   public static final long CONTROLLER = 0;
 
-  /** The shared logs of a table: one per leader shard of 3 nodes with 2 shards each. */
-  public static final int LOG_COUNT = 6;
-
   private GroupIds() {}
-
-  /** Returns the id of the shared log of a bucket, which is that of the log's first bucket. */
-  public static long getLogId(long groupId) {
-    return of(getTableId(groupId), getBucket(groupId) % LOG_COUNT);
-  }
 
   public static long of(int tableId, int bucket) {
     return ((long) tableId << 32) | bucket;

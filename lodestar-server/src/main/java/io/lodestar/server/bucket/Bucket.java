@@ -107,16 +107,6 @@ public final class Bucket implements StateMachine, Changelog {
     storeKeys();
     flushedIndex = state.getPosition().index();
     hotLog = new HotLog(bucket, replica, state, stored.hotLogIndex());
-    adoptLogStart();
-    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
-    lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
-    lagMeter = new HistoryLagMeter(context, this);
-    adoptLoggedSchema();
-    rows.updateReadiness();
-    adoptLoggedFence();
-  }
-
-  void adoptLogStart() {
     Snapshot logStart = replica.getLogStart();
     if (logStart.index() > 0) {
       // The log may have been cut after the flush.
@@ -125,10 +115,12 @@ public final class Bucket implements StateMachine, Changelog {
         hotLog.getIndex().setStart(start);
       }
     }
-  }
-
-  @Nullable Leader getLeader() {
-    return leader;
+    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
+    lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
+    lagMeter = new HistoryLagMeter(context, this);
+    adoptLoggedSchema();
+    rows.updateReadiness();
+    adoptLoggedFence();
   }
 
   public Replica getReplica() {
@@ -192,7 +184,7 @@ public final class Bucket implements StateMachine, Changelog {
     } else if (!table.schema().hasPrefix(run.schemaId())) {
       responder.refuseRun(run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
-      ((LogMember) replica).getLog().submitWrites(responder, run);
+      leader.submit(responder, run);
     }
   }
 

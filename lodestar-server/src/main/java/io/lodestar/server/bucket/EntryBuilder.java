@@ -5,7 +5,6 @@ import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Schema;
-import org.jspecify.annotations.Nullable;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
 final class EntryBuilder {
@@ -19,7 +18,6 @@ final class EntryBuilder {
   private int sessionEnd;
   private long timestampMicros;
   private long checksum;
-  private SharedLeader.@Nullable Write resultTarget;
 
   EntryBuilder(LogPosition position) {
     this(position, new ByteWriter(), new ByteWriter());
@@ -103,18 +101,7 @@ final class EntryBuilder {
     records.writeLong(maxStamp);
   }
 
-  /** Makes {@link #addResult} store into {@code write} instead of adding a record. */
-  void setResultTarget(SharedLeader.Write write) {
-    resultTarget = write;
-  }
-
   void addResult(WriteStatus status, long offset, String error) {
-    if (resultTarget != null) {
-      resultTarget.status = status;
-      resultTarget.changeOffset = offset;
-      resultTarget.error = error;
-      return;
-    }
     records.writeByte(Entries.RESULT);
     records.writeByte(status.getCode());
     if (status == WriteStatus.APPLIED) {

@@ -46,7 +46,7 @@ final class HotLog {
   }
 
   long estimateIndexBytes() {
-    return MEMORY_BYTES_PER_ENTRY * replica.getEntryCount()
+    return MEMORY_BYTES_PER_ENTRY * (replica.getLastIndex() - replica.getLogStartIndex())
         + (long) MEMORY_BYTES_PER_SAMPLE * index.getSampleCount();
   }
 

@@ -29,15 +29,6 @@ final class KeyAnnouncer {
     return count;
   }
 
-  void announceWrite(Schema schema, SharedLeader.Write write, BucketIndex index) {
-    operation.wrap(write.frame, write.offset, write.length);
-    try {
-      announceKey(schema, index);
-    } catch (MalformedDataException e) {
-      // Evaluation rejects the write.
-    }
-  }
-
   private void announceKey(Schema schema, BucketIndex index) {
     if (operation.readByte() == OperationWriter.BATCH) {
       return;

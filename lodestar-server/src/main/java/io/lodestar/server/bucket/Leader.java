@@ -45,7 +45,6 @@ final class Leader implements Proposer.RunListener {
   private final EvaluationWorkspace workspace;
   private final Replica replica;
   private final LogState state;
-  private final BucketRows rows;
   private final EntryBuilder entry;
   private final Timestamper timestamper;
   private final Proposer proposer;
@@ -63,7 +62,6 @@ final class Leader implements Proposer.RunListener {
   /** Set from the scheduling of a key expiry until its entry is applied. */
   private EventLoop.@Nullable Timer keyExpiryTimer;
 
-  private boolean awaitsRow;
   private boolean closed;
 
   Leader(
@@ -76,11 +74,9 @@ final class Leader implements Proposer.RunListener {
     this.context = context;
     this.replica = replica;
     this.state = state;
-    this.rows = rows;
     workspace = context.workspace();
     var overlay = new Overlay();
-    SharedLeader shared = requireNonNull(((LogMember) replica).getLog().getLeader());
-    entry = new EntryBuilder(state.getPosition(), shared.changes, shared.records);
+    entry = new EntryBuilder(state.getPosition(), workspace.changes, workspace.records);
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay, this);
     sessions =
@@ -159,46 +155,8 @@ final class Leader implements Proposer.RunListener {
     return hasMore;
   }
 
-  /** Starts to load the rows of a list of writes into the CPU cache, and returns its length. */
-  int announceWrites(SharedLeader.@Nullable Write first) {
-    int count = 0;
-    for (SharedLeader.Write write = first; write != null; write = write.next) {
-      workspace.announcer.announceWrite(evaluator.getSchema(), write, rows.getIndex());
-      count++;
-    }
-    return count;
-  }
-
-  /** Starts the disk reads of a list of writes. */
-  void startReads(SharedLeader.@Nullable Write first) {
-    loader.setPrefetching(true);
-    for (SharedLeader.Write write = first; write != null && !loader.isFull(); write = write.next) {
-      evaluator.prefetch(target, write.frame, write.offset, write.length);
-    }
-    loader.setPrefetching(false);
-    loader.releaseInput();
-  }
-
-  /** Evaluates and proposes a list of writes, or returns the first one that waits for a row. */
-  SharedLeader.@Nullable Write sealSection(SharedLeader.@Nullable Write first) {
-    for (SharedLeader.Write write = first; write != null; write = write.next) {
-      entry.setResultTarget(write);
-      awaitsRow = !evaluator.evaluate(target, write.frame, write.offset, write.length);
-      if (awaitsRow) {
-        return write;
-      }
-    }
-    loader.discardLoadedRows();
-    loader.releaseInput();
-    proposer.seal(List.of());
-    return null;
-  }
-
   /** Reports that something for which the queued runs may have waited is available. */
   void resume() {
-    if (awaitsRow) {
-      replica.requestSeal();
-    }
     if (!queue.isEmpty()) {
       queue.startReads(evaluator, target);
       proposer.requestSeal();

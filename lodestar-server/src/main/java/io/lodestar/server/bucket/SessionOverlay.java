@@ -155,15 +155,6 @@ final class SessionOverlay {
     }
   }
 
-  /** Logs the record that the results from {@code firstSequence} on follow. */
-  void startResults(WriteRun run, ActiveSession active, long firstSequence, EntryBuilder entry) {
-    if (active.committed != null) {
-      entry.continueSession(run, firstSequence);
-    } else {
-      entry.startSession(run, firstSequence);
-    }
-  }
-
   /** Writes the committed results of an admitted run whose entries are applied, and releases it. */
   void answerRun(WriteRun run, ActiveSession active, Responder responder) {
     if (run.hasIdempotencyKey()) {

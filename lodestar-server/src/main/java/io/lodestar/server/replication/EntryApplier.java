@@ -40,7 +40,7 @@ final class EntryApplier {
   }
 
   /** Applies entries while {@code canApply} holds, and returns true if it stopped only to yield. */
-  boolean applyBatch(BooleanSupplier canApply, StateMachine machine, CommandConsumer consumer) {
+  boolean applyBatch(BooleanSupplier canApply, CommandConsumer consumer) {
     long byteCount = 0;
     while (raft.getAppliedIndex() < raft.getApplicableIndex() && canApply.getAsBoolean()) {
       if (byteCount >= BATCH_BYTES) {
@@ -52,10 +52,6 @@ final class EntryApplier {
         loadEntries(index, canApply);
         break;
       }
-      if (log.getType(index) == Entry.COMMAND && machine.applyPart(index, payload)) {
-        return true;
-      }
-      loadedEntries.poll();
       raft.onApplied(index);
       if (log.getType(index) == Entry.COMMAND) {
         consumer.accept(index, payload);
@@ -81,7 +77,7 @@ final class EntryApplier {
   }
 
   private byte @Nullable [] findPayload(long index) {
-    WalEntry loaded = loadedEntries.peek();
+    WalEntry loaded = loadedEntries.poll();
     if (loaded != null) {
       if (loaded.index() == index) {
         return loaded.payload();

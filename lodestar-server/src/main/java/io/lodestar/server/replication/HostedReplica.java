@@ -128,7 +128,7 @@ final class HostedReplica implements Replica {
     }
     if (!applies) {
       requestApplying();
-    } else if (applier.applyBatch(canApply, machine, commandConsumer)) {
+    } else if (applier.applyBatch(canApply, commandConsumer)) {
       host.scheduleApplying(this);
     }
     Configuration configuration = raft.getCommittedConfiguration();
@@ -290,11 +290,6 @@ final class HostedReplica implements Replica {
           callback.accept(
               entries.isEmpty() ? null : new CommandBatch(commands, fromIndex + entries.size()));
         });
-  }
-
-  @Override
-  public void readRanges(long[] indexes, long[] ranges, Consumer<byte[][]> callback) {
-    log.readRanges(indexes, ranges, callback);
   }
 
   @Override

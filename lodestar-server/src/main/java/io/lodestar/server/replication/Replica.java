@@ -22,16 +22,6 @@ public interface Replica {
 
   long getGroupId();
 
-  /** Returns the number of entries in the log. */
-  default long getEntryCount() {
-    return getLastIndex() - getLogStartIndex();
-  }
-
-  /** Reads {@code offset << 32 | length} of the payload at each index, without verifying it. */
-  default void readRanges(long[] indexes, long[] ranges, Consumer<byte[][]> callback) {
-    throw new UnsupportedOperationException("this replica cannot read parts of entries");
-  }
-
   /** Returns true between {@link StateMachine#onLeadershipGained} and its loss. */
   boolean isLeader();
 

@@ -17,7 +17,7 @@ final class RoundRunner {
   private static final int BATCH_WRITE_COUNT = 32;
 
   /** A hot group waits for the next round after this many entries, so that others get a turn. */
-  private static final int MAX_VISIT_COUNT = 256;
+  private static final int MAX_VISIT_COUNT = 32;
 
   /** A longer round releases its entries in parts, so that replication overlaps evaluation. */
   private static final long MAX_HOLD_NANOS = 4_000_000;
@@ -82,13 +82,7 @@ final class RoundRunner {
   void startIfDue() {
     if (isDue()) {
       remainingCount = waiting.size();
-      int bucketCount = 0;
-      for (int index = 0; index < remainingCount; index++) {
-        HostedReplica leader = waiting.removeFirst();
-        bucketCount += leader.getStateMachine().countWaitingBuckets();
-        waiting.add(leader);
-      }
-      pacer.recordRound(bucketCount, roundTripNanos.getAsLong());
+      pacer.recordRound(remainingCount, roundTripNanos.getAsLong());
       holdStartNanos = loop.getNanoTime();
       task.runSlice();
     }

@@ -102,14 +102,4 @@ public interface StateMachine {
   default boolean isDropped() {
     return false;
   }
-
-  /** Applies a part of a large entry. It is called until it returns false, then {@link #apply}. */
-  default boolean applyPart(long index, byte[] payload) {
-    return false;
-  }
-
-  /** Returns the number of buckets with waiting writes, which sets the pause after a round. */
-  default int countWaitingBuckets() {
-    return 1;
-  }
 }

@@ -3,7 +3,6 @@ package io.lodestar.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.memory.MemoryAccount;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.index.ShardIndex;
@@ -73,8 +72,7 @@ final class LogRetention {
       return;
     }
     long maxIndex =
-        requireNonNull(wal.getGroup(GroupIds.getLogId(bucket.getGroupId())))
-            .getLastExpiredIndex(getRetainedBytes());
+        requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(getRetainedBytes());
     // After a reboot, the index can be ahead of what is known to be committed.
     maxIndex = Math.min(maxIndex, bucket.getReplica().getCommitIndex());
     if (!isShortOfSpace()) {

@@ -27,8 +27,8 @@ import io.lodestar.server.bucket.EvaluationMemory;
 import io.lodestar.server.bucket.EvaluationWorkspace;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.bucket.IndexRecovery;
+import io.lodestar.server.bucket.KeyStore;
 import io.lodestar.server.bucket.RequestMetrics;
-import io.lodestar.server.bucket.SharedLog;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
@@ -295,20 +295,19 @@ public final class Shard {
       Placement placement = RaftPlacements.convert(table.buckets().get(number));
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
+        discardIfKeysAreLost(groupId);
         // Once the metadata is current, a stored group that is not open is a tombstone.
         boolean isEmpty = wal.getGroup(groupId) == null || isMetadataCurrent();
-        List<Bucket> members =
+        bucket =
             host.openReplica(
-                    groupId, placement, replica -> new SharedLog(context, table.info(), replica))
-                .listBuckets();
-        bucket = members.getFirst();
+                groupId,
+                placement,
+                replica -> new Bucket(context, table.info(), GroupIds.getBucket(groupId), replica));
         if (isEmpty) {
           classifyEmptyReplica(bucket, placement);
         }
-        for (Bucket member : members) {
-          buckets.put(member.getGroupId(), member);
-          listeners.onOpen(member);
-        }
+        buckets.put(groupId, bucket);
+        listeners.onOpen(bucket);
       } else {
         bucket.updateTable(table.info());
         bucket.getReplica().setPlacement(placement);
@@ -316,6 +315,15 @@ public final class Shard {
       if (table.isDropped()) {
         bucket.markDropped();
       }
+    }
+  }
+
+  /** As after damage to its log, the replica is then rebuilt from its peers. */
+  private void discardIfKeysAreLost(long groupId) {
+    if (!new KeyStore(context, groupId).hasBlocks(host.readStoredLogStart(groupId))) {
+      LOG.error(
+          "Bucket {} has lost idempotency keys and will be rebuilt", GroupIds.format(groupId));
+      host.deleteGroup(groupId);
     }
   }
 

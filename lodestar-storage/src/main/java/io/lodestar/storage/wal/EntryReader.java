@@ -78,52 +78,6 @@ final class EntryReader {
             });
   }
 
-  /** See {@link GroupLog#readRanges}. */
-  void readRanges(EntryIndex entries, long[] indexes, long[] ranges, Consumer<byte[][]> callback) {
-    byte[][] results = new byte[indexes.length][];
-    int[] fileOffsets = new int[indexes.length];
-    List<Segment> segments = new ArrayList<>();
-    for (int i = 0; i < indexes.length; i++) {
-      int offset = (int) (ranges[i] >>> 32);
-      byte[] payload = entries.getPayload(indexes[i]);
-      if (payload != null) {
-        results[i] = Arrays.copyOfRange(payload, offset, offset + (int) ranges[i]);
-      } else {
-        long position = entries.getPosition(indexes[i]);
-        fileOffsets[i] = Segment.getOffset(position) + RecordFormat.INDEXED_HEADER_SIZE + offset;
-        segments.add(Objects.requireNonNull(log.getSegment(position)));
-        segments.getLast().readerCount++;
-      }
-    }
-    Runnable completion =
-        () -> {
-          segments.forEach(segment -> segment.readerCount--);
-          callback.accept(results);
-        };
-    if (segments.isEmpty()) {
-      loop.execute(completion);
-      return;
-    }
-    executor.execute(
-        () -> {
-          try {
-            int segmentIndex = 0;
-            for (int i = 0; i < results.length; i++) {
-              if (fileOffsets[i] > 0) {
-                results[i] = new byte[(int) ranges[i]];
-                segments
-                    .get(segmentIndex++)
-                    .getFile()
-                    .read(fileOffsets[i], results[i], 0, results[i].length);
-              }
-            }
-            loop.execute(completion);
-          } catch (IOException | RuntimeException e) {
-            failureHandler.accept("the WAL could not be read", e);
-          }
-        });
-  }
-
   private final class Read {
     final long groupId;
     final long fromIndex;

@@ -84,7 +84,4 @@ public interface GroupLog {
 
   /** Returns the size of the entries that {@link #readEntries} would read with these arguments. */
   long countReadBytes(long fromIndex, long toIndex, int maxBytes);
-
-  /** Reads {@code offset << 32 | length} of the payload at each index, without verifying it. */
-  void readRanges(long[] indexes, long[] ranges, Consumer<byte[][]> callback);
 }

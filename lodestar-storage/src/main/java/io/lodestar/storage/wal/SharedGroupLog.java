@@ -161,11 +161,6 @@ final class SharedGroupLog implements GroupLog {
     return byteCount;
   }
 
-  @Override
-  public void readRanges(long[] indexes, long[] ranges, Consumer<byte[][]> callback) {
-    reader.readRanges(entries, indexes, ranges, callback);
-  }
-
   private int countReadEntries(long fromIndex, long toIndex, int maxBytes) {
     int count = 0;
     long byteCount = 0;
