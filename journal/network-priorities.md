@@ -42,3 +42,15 @@ The rebuild's `Throttle` stays. It bounds disk reads and index writes, also of r
 
 The first version failed because a backlogged connection accepts nothing for seconds, which looked like a class that needs no limit. The third took too long to
 find out that 3% of loss was not its own doing.
+
+Further tuning gained nothing, and was not committed: a threshold of 40 ms that late commits halve, slower growth while commits are late, and three late commits in a row as the signal. Seeds 1 to 6:
+
+| Version | Link of 4.5 MB/s: worst write in the first 10 s; in the next 20 s | Link of 16 MB/s: current after |
+|---|---|---|
+| Kept | 0.75 to 0.94 s; 0.19 to 0.22 s | 19 to 37 s |
+| Tuned | 0.70 to 0.88 s; 0.19 to 0.21 s | 20 to 36 s |
+
+## On a real kernel
+
+[One run](../docs/performance.md#a-hot-bucket-on-3-nodes) of `9388ef5` behind a token bucket, without packet loss. Write p99 per 5 s alternated between 47 to 95 ms and 450 to 860 ms once it had settled, and the link
+carried 1.0 GB where 1.6 GB would have fitted. The rate probably oscillates, because it grows until the queue is 50 ms long and then falls too far; it was not traced.

@@ -1,0 +1,45 @@
+# Latency through faults and steps
+
+All runs had a 32-core VM to themselves, on a host with other tenants. Its 24 GB of free disk allowed 4 million keys instead of 20 million. None had a violation or a failed request.
+The fault runs use `workloads/node-loss.yaml` with `--cores 20-31,0-19 --keys 4000000 --set history.plan-lifetime=1m` and their own `faults`.
+
+| Run | Commit | Heap | Other settings | Stolen CPU time |
+|---|---|---|---|---|
+| 1 | `9a9dd65` | 10 GiB | Blob store on tmpfs; a profiler | 3.2% |
+| 2 | `3dbc699` | 8 GiB | `wal.retained-size=2GiB`, `balance.leader-delay=3s`, `balance.leader-ramp=0`, to fit six faults | 1.7% |
+
+## Readers stalled a second longer than writes
+
+In the simulator, where encoding takes no time, readers follow a failover at once. In run 1 they did not. The threads' `schedstat`, sampled each second, and the code gave these causes:
+
+| Cause | Change |
+|---|---|
+| After silence, a second of writes commits in one burst, just before the readers time out. That gap exceeded the 4 MiB that a publication adds for a reader. | 8 MiB, and a timeout that is 0.1 s shorter |
+| A subscriber with one bucket waiting for a publication read all others from the log. | The limit counts bytes, so buckets join as their elections end. |
+| Each publication encoded the same gap again for the readers that had just arrived. | Its blocks are cached. |
+| The catch-up thread had a tenth of the weight. It ran for 4% of a second and waited for 48%. | Live readers have a thread of the whole weight, and backfills keep the other. |
+| From the fourth attempt on, a reader waited 50 ms. | The delay grows by 3 ms per attempt. |
+| The optimizing compiler took up to 0.8 of a survivor's two shared cores, and the stream loop waited longer than it ran. | Its threads get a third of the weight (`3dbc699`). |
+
+The first five are `7aa0f32`. None was measured alone, and the last [had gained nothing](warm-up.md) for a restarted node at half the rate.
+
+| Stall of requests; of readers, ms | Run 1 | Run 2 |
+|---|---|---|
+| SIGSTOP | 1,295; 2,347 | 1,285; 1,394. 1,133; 1,305. 1,184; 1,388 |
+| SIGKILL | 185; 368 | 151; 222. 186; 248. 295; 382 |
+
+In the last kill the connections were reset after 160 ms instead of about 100, during merges and deletions that had made the shared device's flushes seven times slower.
+
+## The leadership ramp is needed
+
+Run 2 had none. Each restarted node's two shared cores were then saturated for 20 s, mostly by the compiler and the warming of the row cache. Write p99 was 20 to 98 ms per 5 s, and lookup p99 up to 9 ms.
+
+## Steps
+
+The first attempt ran the three step workloads at once, to save time, and [all missed](../docs/performance.md#steps-in-the-load). Their bursts coincide. The device's mean write time rose from 0.2 ms to between 2 and 5 ms,
+at 140 to 480 MB/s, and the host stole up to 13% of the CPU time. Requests stalled outside the bursts too. One at a time, on `3dbc699`, with at most 0.3% stolen, all passed.
+The runs do not tell the shared device from the busy host.
+
+## The heap
+
+`LargeRowsIT` with `-DlargeRows.fullSize=true` passes with the changes above: 700 rows of 1 MB on 300 buckets, and 3,500 of 200 kB on 2,048, in 512 MiB.
