@@ -37,7 +37,10 @@ The audit found all but the last; those fixes were made together, so their singl
 | WAL entry locations; sessions | The WAL's size; a count per bucket | Counted once a second |
 | Stream catch-up | One entry of each of 64 buckets: 160 MB in the second dump | Buckets with large entries take turns |
 
-Still outside the budget: the open files of tiering and compaction, one block per input of a merge, the index and filter of a run that is being written,
+`LargeRowsIT` later ran a heap of 256 MiB out of memory in every run. Two dumps showed 46 MB of rows that a base task sorted by bucket, and 39 MB of
+changes that a compaction did. That buffer was 64 MiB on any heap, and is now at most 1/32 of it.
+
+Still outside the budget: that buffer, the open files of tiering and compaction, one block per input of a merge, the index and filter of a run that is being written,
 and a snapshot's copy of its bucket's unflushed rows.
 
 ## Index memory

@@ -102,6 +102,10 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     executors.add(executor);
+    if (closed) {
+      // A concurrent close would otherwise wait its whole timeout for this executor.
+      executor.shutdown();
+    }
     return task ->
         executor.execute(
             () -> {
@@ -150,6 +154,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
             seeds.nextLong(),
             failure -> reportFailure(name, failure));
     loops.add(loop);
+    if (closed) {
+      loop.shutDown();
+    }
     return loop;
   }
 

@@ -61,6 +61,18 @@ class NettyEnvironmentTest {
     assertThat(uncaughtExceptions).isEmpty();
   }
 
+  /** A node can fail while another of its threads is still starting it. */
+  @Test
+  void executorCreatedAfterCloseRunsNoTask() {
+    var execution = new CompletableFuture<Boolean>();
+    client.close();
+
+    client.newBlockingExecutor("late", 1).execute(() -> execution.complete(true));
+    client.close();
+
+    assertThat(execution).isNotDone();
+  }
+
   @Test
   void deliversFramesOfEverySizeInOrder() throws Exception {
     listen((connection, frame) -> connection.send(frame, 0, frame.length));

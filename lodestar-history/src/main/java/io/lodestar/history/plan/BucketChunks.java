@@ -13,8 +13,9 @@ import java.util.function.ToLongFunction;
  * bucket. A chunk of buckets is read in file order instead, and sorted by bucket in memory.
  */
 public final class BucketChunks {
-  /** What a {@link Processor} may buffer. */
-  public static final long MAX_BUFFER_BYTES = 64L << 20;
+  /** What a {@link Processor} may buffer. It is outside the memory budget. */
+  public static final long MAX_BUFFER_BYTES =
+      Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** A bucket with more rows is a chunk of its own. */
   public static final long MAX_ROW_COUNT = 250_000;

@@ -72,7 +72,9 @@ final class RunLists {
       KeyRange range = Objects.requireNonNullElse(run.getRange(), KeyRange.ALL);
       if (range.overlaps(bounds)) {
         var overlap =
-            new KeyRange(Math.max(range.min(), bounds.min()), Math.min(range.max(), bounds.max()));
+            new KeyRange(
+                /* min= */ Math.max(range.min(), bounds.min()),
+                /* max= */ Math.min(range.max(), bounds.max()));
         for (KeyRange part :
             hiddenRanges.isEmpty() ? List.of(overlap) : overlap.subtractAll(hiddenRanges)) {
           parts.add(new RunIterator(run, part.min(), part.max()));
