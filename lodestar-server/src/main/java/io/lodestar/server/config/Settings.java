@@ -319,8 +319,8 @@ public final class Settings {
       defineComputed(
           "audit.rate",
           ofSize("1KiB"),
-          "4MiB per core, at most 64MiB",
-          config -> Math.min(config.getMachine().coreCount(), 16) * (4L << 20),
+          "2MiB per core, at most 64MiB",
+          config -> Math.min(config.getMachine().coreCount(), 32) * (2L << 20),
           "The uncompressed bytes per second that a node's continuous audit reads from its indexes and from history.");
 
   // History
