@@ -98,7 +98,8 @@ public final class TestTable {
 
   /** Returns a reader with an empty cache, which lists the markers for every read. */
   public static HistoryReader createReader(BlobStore blobs) {
-    var historyStore = new HistoryStore(blobs, HistoryStore.DEFAULT_CACHE_BYTES);
+    var historyStore =
+        new HistoryStore(blobs, HistoryStore.computeCacheBytes(/* heapBytes= */ 8L << 30));
     return new HistoryReader(historyStore, new MarkerTracker(historyStore, () -> 0, Duration.ZERO));
   }
 

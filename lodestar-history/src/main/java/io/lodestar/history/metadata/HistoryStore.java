@@ -14,6 +14,7 @@ import java.util.UUID;
 public final class HistoryStore {
   public static final long DEFAULT_CACHE_BYTES = 64L << 20;
 
+  private static final long MAX_CACHE_BYTES = 512L << 20;
   private static final String NAME_DIRECTORY = "names";
   private static final String UUID_SYNTAX = "[-0-9a-f]{36}";
 
@@ -42,6 +43,14 @@ public final class HistoryStore {
 
   public TableStore getTable(UUID tableUuid) {
     return new TableStore(blobs, cache, tableUuid, damageListener);
+  }
+
+  /**
+   * Returns the cache size of a node. A plan reads the same indexes for each bucket, so the cache
+   * must hold all of them: over 64 MiB for the newest day of 50,000 busy buckets.
+   */
+  public static long computeCacheBytes(long heapBytes) {
+    return Math.clamp(heapBytes / 32, DEFAULT_CACHE_BYTES, MAX_CACHE_BYTES);
   }
 
   /** Lets {@link #findTables} find a table, without a listing of all its objects. */

@@ -195,10 +195,10 @@ class HistoryScaleTest {
       measureRequests(
           "one day through Iceberg", table, index -> planWithIceberg(index, from, from + day));
     }
-    if (DAY_COUNT >= FULL_DAY_COUNT) {
-      long end = Traffic.START_MICROS + DAY_COUNT * day;
-      measureRequests("the last day", table, index -> planTimeRange(index, end - day, end));
-    }
+    long end = Traffic.START_MICROS + DAY_COUNT * day;
+    assertThat(
+            measureRequests("the last day", table, index -> planTimeRange(index, end - day, end)))
+        .isLessThan(2 * MAX_RECENT_SEGMENT_COUNT);
   }
 
   /** Runs {@code planning} with an empty cache, and returns its number of blob requests. */
@@ -210,7 +210,8 @@ class HistoryScaleTest {
         (_, location) -> {
           // Avro reads one stream in many small pieces, which S3 serves with one request.
           if (!location.endsWith(".avro") || openedFiles.add(location)) {
-            requestCount.incrementAndGet();
+            // A plan whose indexes exceed the cache would otherwise run for hours.
+            assertThat(requestCount.incrementAndGet()).as(label).isLessThan(1000);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LATENCY_MILLIS));
           }
           return false;

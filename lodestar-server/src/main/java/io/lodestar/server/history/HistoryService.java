@@ -64,7 +64,7 @@ public final class HistoryService {
     var store =
         new HistoryStore(
             blobs.requireIdentity(node.metadata().get().clusterId()),
-            HistoryStore.DEFAULT_CACHE_BYTES,
+            HistoryStore.computeCacheBytes(node.config().getMachine().heapBytes()),
             this::reportUnreadableBases);
     reader =
         new HistoryReader(

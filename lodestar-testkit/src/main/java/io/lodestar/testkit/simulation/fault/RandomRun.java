@@ -126,7 +126,8 @@ public final class RandomRun {
                 Duration.ofMillis(pick(random, 20, 60, 200)));
     if (auditsOften) {
       // At the low rate, one replay of a bucket with long notes can exceed the liveness timeout.
-      settings.put("audit.rate", seed % 3 != 1 ? "64MiB" : shape.maxNoteLength() > 300 ? "2MiB" : "256KiB");
+      settings.put(
+          "audit.rate", seed % 3 != 1 ? "64MiB" : shape.maxNoteLength() > 300 ? "2MiB" : "256KiB");
     }
     logger.info(
         "Seed {}: {} nodes, {} replicas, {}, {}, {}",
