@@ -47,3 +47,23 @@ Spark, PyIceberg and `lodestar sql` returned the same sums over 13.2 million cha
 Bases still decode every page that has a live row, which with Zipf 0.75 is nearly all of them. Writing them less often would not lower
 their cost per change until most old pages were dead, at about three million changes per bucket of 100,000 rows (an estimate), and
 would triple the cost of scans. Their threshold stayed. Compaction and bases together took 0.61 µs per change in a run of 72 million.
+
+## Levels
+
+One compaction left an extrapolated 235,000 segments on 50,000 buckets, because it counted files and never joined small ranges. The scale test fabricated
+its files, and so could not see that. Results are now compacted again, 16 at a time, until their ranges are large or few (c19ed070). The test runs the real
+policy on computed counts, since 18 months have 9 million commits, and a second test compares that summary with real commits.
+
+[2 PB](../docs/performance.md#metadata-at-2-pb-simulated) now take 268 segments on 4,000 buckets and 390 on 50,000. The price is that a change is written 2 to 5 times, more often the
+less its bucket receives.
+
+**What the short test missed:** it planned only old days. At 547 days on 50,000 buckets, planning the newest day had not ended after about 25 minutes. The
+indexes of that day's segments exceeded the cache of 64 MiB, and a plan visits them in turn for each bucket, so each was evicted before its next use. On 4 days, the plan takes 70 requests with 128 MiB
+as with 256. The cache is now 1/32 of the heap, and the short test plans the newest day too. Planning by segment would not replace that: a response holds only 5,000 slices, so a day takes 180 of them.
+
+**Open:** at low rates, bases write 10 to 41 bytes per byte of changelog, against 1.05 for 2 PB on 4,000 buckets.
+
+## Surviving an election
+
+The head records each compaction, and each task stores its result in the blob store. A new controller leader issues the same tasks, and those with a stored result
+return it at once.
