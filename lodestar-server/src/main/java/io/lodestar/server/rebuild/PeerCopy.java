@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCopy.class);
-  private static final long LOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final long LOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** A restart repeats a part per peer, and each part is a file and a step of every lookup. */
   private static final int MAX_PART_COUNT = 32;
@@ -90,8 +90,8 @@ final class PeerCopy {
                       : completedFuture(Empty.INSTANCE))
           .whenComplete(
               (_, peerFailure) -> {
-                // A busy peer is worth waiting for, whatever is wrong with the others.
-                if (peerFailure != null && !(failure instanceof TransferFrames.PeerBusyException)) {
+                // These two have a remedy, whatever is wrong with the other peers.
+                if (peerFailure != null && !(failure instanceof TransferFrames.PeerBusyException) && !(failure instanceof RangeDownload.StagingException)) {
                   failure = FutureFailures.unwrapFailure(peerFailure);
                 }
                 activePeerCount--;

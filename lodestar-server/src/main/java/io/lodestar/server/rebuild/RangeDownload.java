@@ -4,6 +4,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  * that has arrived.
  */
 final class RangeDownload {
+  /** This node, and not the peer, failed to write a range. */
+  static final class StagingException extends RuntimeException {
+    StagingException(IOException cause) {
+      super(cause);
+    }
+  }
+
   private final RebuildContext context;
   private final TransferFrames.Request request;
   private final StagingArea.RangeWriter writer;
@@ -52,7 +60,7 @@ final class RangeDownload {
             writeQueue,
             context.loop(),
             () -> {
-              writer.appendRows(rows.rows().iterateRows());
+              try { writer.appendRows(rows.rows().iterateRows()); } catch (IOException e) { throw new StagingException(e); }
               return Empty.INSTANCE;
             })
         .thenCompose(
@@ -75,7 +83,7 @@ final class RangeDownload {
                       : new KeyRange(request.range().min(), lastRows.nextSortKey() - 1);
               writer.commit(range, new RangeTag(request.log(), lastRows.endOffset()).encode());
             }
-          }
+          } catch (IOException e) { throw new StagingException(e); }
           return Empty.INSTANCE;
         });
   }
