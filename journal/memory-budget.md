@@ -38,7 +38,8 @@ The audit found all but the last; those fixes were made together, so their singl
 | Stream catch-up | One entry of each of 64 buckets: 160 MB in the second dump | Buckets with large entries take turns |
 
 `LargeRowsIT` later ran a heap of 256 MiB out of memory in every run. Two dumps showed 46 MB of rows that a base task sorted by bucket, and 39 MB of
-changes that a compaction did. That buffer was 64 MiB on any heap, and is now at most 1/32 of it.
+changes that a compaction did. That buffer was 64 MiB on any heap, and is now at most 1/32 of it. That alone did not pass the test, and a third dump had no
+single cause: the budget's floor of half the heap overrode the 128 MiB for what does not grow. The floor is now a quarter, which changes only heaps below 512 MiB.
 
 Still outside the budget: that buffer, the open files of tiering and compaction, one block per input of a merge, the index and filter of a run that is being written,
 and a snapshot's copy of its bucket's unflushed rows.

@@ -115,12 +115,12 @@ public final class Settings {
       defineComputed(
           "memory.budget",
           ofSize("0"),
-          "75% of the heap less 128MiB, at least half of the heap",
+          "75% of the heap less 128MiB, at least a quarter of the heap",
           config -> {
             // The collector runs constantly without a fifth of the heap, and the rest is for what
             // does not grow.
             long heapBytes = config.getMachine().heapBytes();
-            return Math.max(heapBytes / 2, heapBytes / 4 * 3 - (128 << 20));
+            return Math.max(heapBytes / 4, heapBytes / 4 * 3 - (128 << 20));
           },
           "The heap for the index, requests, caches and scans, which [share it by priority](deployment.md#memory).");
 

@@ -1,13 +1,11 @@
 package io.lodestar.server.rebuild;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.rpc.RpcError;
-import io.lodestar.core.rpc.RpcException;
-import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.bucket.IndexTarget;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
 import java.util.concurrent.CompletableFuture;
@@ -53,15 +51,27 @@ final class BufferedCopy {
         .describeIndex(peer, log)
         .thenCompose(
             size -> {
-              checkState(size.byteCount() <= MAX_INDEX_BYTES, "byteCount=%s exceeds %s", size.byteCount(), MAX_INDEX_BYTES);
+              checkState(
+                  size.byteCount() <= MAX_INDEX_BYTES,
+                  "byteCount=%s exceeds %s",
+                  size.byteCount(),
+                  MAX_INDEX_BYTES);
               return downloadRows(peer);
             })
         .thenCompose(
-            _ -> Futures.pollUntil(context.loop(), PeerCopy.LOG_TIMEOUT_NANOS, () -> !isNeeded() || isCoveredByLog()))
+            _ ->
+                Futures.pollUntil(
+                    context.loop(),
+                    PeerCopy.LOG_TIMEOUT_NANOS,
+                    () -> !isNeeded() || isCoveredByLog()))
         .thenApply(
             _ -> {
-              checkState(isNeeded() && hasAllRows, "the rebuild or epoch %s ended during the copy", log.epoch());
-              checkState(isCoveredByLog(), "the log has not reached snapshotOffset=%s", snapshotOffset);
+              checkState(
+                  isNeeded() && hasAllRows,
+                  "the rebuild or epoch %s ended during the copy",
+                  log.epoch());
+              checkState(
+                  isCoveredByLog(), "the log has not reached snapshotOffset=%s", snapshotOffset);
               target.finishCheckpoint(snapshotOffset);
               return Empty.INSTANCE;
             });
@@ -69,9 +79,11 @@ final class BufferedCopy {
 
   private CompletableFuture<Empty> downloadRows(NodeInfo peer) {
     var client =
-        new TransferClient(context.node().environment().getNetwork(), context.loop(), peer, log.groupId());
+        new TransferClient(
+            context.node().environment().getNetwork(), context.loop(), peer, log.groupId());
     client.requestRange(
-        new TransferFrames.Request(log, target.getChangelog().getHotStartOffset(), false, KeyRange.ALL));
+        new TransferFrames.Request(
+            log, target.getChangelog().getHotStartOffset(), false, KeyRange.ALL));
     return Futures.repeatWhile(
             context.loop(),
             () -> isNeeded() && !hasAllRows,

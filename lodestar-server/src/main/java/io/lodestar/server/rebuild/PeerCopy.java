@@ -91,7 +91,9 @@ final class PeerCopy {
           .whenComplete(
               (_, peerFailure) -> {
                 // These two have a remedy, whatever is wrong with the other peers.
-                if (peerFailure != null && !(failure instanceof TransferFrames.PeerBusyException) && !(failure instanceof RangeDownload.StagingException)) {
+                if (peerFailure != null
+                    && !(failure instanceof TransferFrames.PeerBusyException)
+                    && !(failure instanceof RangeDownload.StagingException)) {
                   failure = FutureFailures.unwrapFailure(peerFailure);
                 }
                 activePeerCount--;

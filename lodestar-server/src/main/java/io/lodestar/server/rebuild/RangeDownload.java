@@ -60,7 +60,11 @@ final class RangeDownload {
             writeQueue,
             context.loop(),
             () -> {
-              try { writer.appendRows(rows.rows().iterateRows()); } catch (IOException e) { throw new StagingException(e); }
+              try {
+                writer.appendRows(rows.rows().iterateRows());
+              } catch (IOException e) {
+                throw new StagingException(e);
+              }
               return Empty.INSTANCE;
             })
         .thenCompose(
@@ -83,7 +87,9 @@ final class RangeDownload {
                       : new KeyRange(request.range().min(), lastRows.nextSortKey() - 1);
               writer.commit(range, new RangeTag(request.log(), lastRows.endOffset()).encode());
             }
-          } catch (IOException e) { throw new StagingException(e); }
+          } catch (IOException e) {
+            throw new StagingException(e);
+          }
           return Empty.INSTANCE;
         });
   }

@@ -218,9 +218,14 @@ final class Rebuild {
               .thenCompose(PeerCopy::installParts)
               .exceptionallyCompose(
                   failure -> {
-                    if (FutureFailures.unwrapFailure(failure) instanceof RangeDownload.StagingException && !hasStagedRanges()) {
-  return submitStep(context.transfers().getCopies(), () -> peerIndexCount, () -> BufferedCopy.copyRows(context, target, failure));
-}
+                    if (FutureFailures.unwrapFailure(failure)
+                            instanceof RangeDownload.StagingException
+                        && !hasStagedRanges()) {
+                      return submitStep(
+                          context.transfers().getCopies(),
+                          () -> peerIndexCount,
+                          () -> BufferedCopy.copyRows(context, target, failure));
+                    }
                     if (!(FutureFailures.unwrapFailure(failure)
                         instanceof TransferFrames.PeerBusyException)) {
                       return CompletableFuture.failedFuture(failure);
