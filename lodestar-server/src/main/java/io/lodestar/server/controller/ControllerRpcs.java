@@ -82,6 +82,7 @@ public final class ControllerRpcs {
    * @param maxReplicaCount the replicas for which its heap has room
    * @param lostNodeIds nodes that were declared lost and are still members in its metadata
    * @param unknownSchemaTableIds tables of which a replica has a column that its metadata lacks
+   * @param spareIndexGroupIds buckets that it is leaving, and of which it has an index
    */
   public record NodeReport(
       NodeInfo node,
@@ -93,6 +94,7 @@ public final class ControllerRpcs {
       boolean diskUnproven,
       List<Integer> lostNodeIds,
       List<Integer> unknownSchemaTableIds,
+      List<Long> spareIndexGroupIds,
       ServiceReport service) {}
 
   /** A {@link NodeReport} and all buckets that the node leads. */

@@ -26,13 +26,18 @@ final class LoadTracker {
 
   void recordLoad(long groupId, BucketLoad load, long nowNanos) {
     BucketLoad previous = reported.getOrDefault(groupId, BucketLoad.UNKNOWN);
-    BucketLoad current = load.inheritRate(previous);
+    BucketLoad current = load.inheritUnknown(previous);
     if (!current.equals(previous)) {
       reported.put(groupId, current);
       firstChangeNanos = changed ? firstChangeNanos : nowNanos;
       lastChangeNanos = nowNanos;
       changed = true;
     }
+  }
+
+  /** Returns the newest known size, settled or not. */
+  long getSizeBytes(long groupId) {
+    return reported.getOrDefault(groupId, BucketLoad.UNKNOWN).sizeBytes();
   }
 
   void retainGroups(Set<Long> groupIds) {

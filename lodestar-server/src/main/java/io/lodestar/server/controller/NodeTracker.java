@@ -177,6 +177,10 @@ public final class NodeTracker {
     return loads.getLoads(nowNanos);
   }
 
+  long getSizeBytes(long groupId) {
+    return loads.getSizeBytes(groupId);
+  }
+
   private void updateSession(
       Session session, NodeReport report, List<LeaderReport> changed, List<Long> former) {
     int nodeId = report.node().id();

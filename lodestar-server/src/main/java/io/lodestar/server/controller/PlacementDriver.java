@@ -20,11 +20,15 @@ import io.lodestar.server.node.SilentNodeUpdater;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
+import io.lodestar.server.placement.PlanningInput.IncompleteGroup;
 import io.lodestar.server.replication.Replica;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +42,8 @@ import org.slf4j.LoggerFactory;
 final class PlacementDriver {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementDriver.class);
 
-  /** A node with less free space receives no further replicas. */
-  private static final long MIN_FREE_BYTES = 1L << 30;
+  /** Free space changes all the time, so it alone causes planning only once in this many rounds. */
+  private static final int ROUNDS_PER_SPACE_CHECK = 10;
 
   private record PlannedState(long version, PlanningInput input) {}
 
@@ -50,6 +54,7 @@ final class PlacementDriver {
   private final Set<Integer> silentNodes = new HashSet<>();
   private final SilentNodeUpdater silentNodeUpdater;
   private @Nullable PlannedState plannedState;
+  private long roundCount;
 
   PlacementDriver(NodeContext node, Leadership leadership, Replica controllerReplica) {
     this.node = node;
@@ -123,9 +128,13 @@ final class PlacementDriver {
       return false;
     }
     return placement.phase() == Phase.NEW
-        || (report.placementVersion() >= placement.targetVersion()
-            && Set.copyOf(report.voters()).equals(Set.copyOf(placement.replicas()))
+        || (hasReachedVoters(placement, report)
             && report.indexedVoters().containsAll(placement.replicas()));
+  }
+
+  private static boolean hasReachedVoters(BucketPlacement placement, LeaderReport report) {
+    return report.placementVersion() >= placement.targetVersion()
+        && Set.copyOf(report.voters()).equals(Set.copyOf(placement.replicas()));
   }
 
   private static void updateNode(MetadataEditor editor, NodeInfo reported) {
@@ -143,15 +152,15 @@ final class PlacementDriver {
   }
 
   private CompletableFuture<Empty> planMoves() {
-    var current = new PlannedState(leadership.getMetadata().version(), createInput());
-    if (current.equals(plannedState)) {
+    PlanningInput input = createInput();
+    var current = new PlannedState(leadership.getMetadata().version(), input.withoutFreeBytes());
+    if (++roundCount % ROUNDS_PER_SPACE_CHECK != 0 && current.equals(plannedState)) {
       return completedFuture(Empty.INSTANCE);
     }
     return leadership
         .editMetadata(
             editor -> {
-              SortedMap<Long, List<Integer>> moves =
-                  MovePlanner.planMoves(editor.getBase(), current.input());
+              SortedMap<Long, List<Integer>> moves = MovePlanner.planMoves(editor.getBase(), input);
               moves.forEach(editor::setReplicas);
               if (!moves.isEmpty()) {
                 LOG.info(
@@ -170,22 +179,30 @@ final class PlacementDriver {
     ServerConfig config = node.config();
     long repairDelayNanos = config.get(Settings.REPAIR_DELAY).toNanos();
     Set<Integer> liveNodes = new HashSet<>();
-    Set<Integer> fullNodes = new HashSet<>();
+    Map<Integer, Long> freeBytes = new HashMap<>();
     for (NodeReport report : tracker.listLiveReports()) {
       liveNodes.add(report.node().id());
-      if (report.diskFreeBytes() < MIN_FREE_BYTES) {
-        fullNodes.add(report.node().id());
-      }
+      freeBytes.put(report.node().id(), report.diskFreeBytes());
     }
     Set<Integer> failedNodes =
         silentNodes.stream()
             .filter(nodeId -> tracker.getSilenceNanos(nodeId) >= repairDelayNanos)
             .collect(Collectors.toSet());
     var leaderlessGroups = new LongOpenHashSet();
+    var sizeBytes = new Long2LongOpenHashMap();
+    Map<Long, IncompleteGroup> incompleteGroups = new HashMap<>();
     metadata.forEachBucket(
         (groupId, placement) -> {
           if (tracker.getLeader(groupId) == NodeInfo.NO_NODE) {
             leaderlessGroups.add(groupId);
+          }
+          long bucketBytes = tracker.getSizeBytes(groupId);
+          if (bucketBytes != BucketLoad.UNKNOWN_SIZE) {
+            sizeBytes.put((long) groupId, bucketBytes);
+          }
+          LeaderReport report = tracker.findLeaderReport(groupId);
+          if (report == null || !report.indexedVoters().containsAll(placement.replicas())) {
+            incompleteGroups.put(groupId, describeIncompleteGroup(placement, report));
           }
         });
     // A new leader that balanced before it knew the loads would undo its predecessor's moves.
@@ -196,12 +213,37 @@ final class PlacementDriver {
     return new PlanningInput(
         liveNodes,
         failedNodes,
-        fullNodes,
+        freeBytes,
         leaderlessGroups,
         tracker.getLoads(),
+        sizeBytes,
+        incompleteGroups,
         config.get(Settings.CONTROLLER_REPLICA_COUNT),
         config.get(Settings.MAX_MOVES_PER_NODE),
         config.get(Settings.BALANCE_ENABLED) && hasFirstReports);
+  }
+
+  private IncompleteGroup describeIncompleteGroup(
+      BucketPlacement placement, @Nullable LeaderReport report) {
+    if (report == null) {
+      return new IncompleteGroup(placement.replicas(), List.of());
+    }
+    return new IncompleteGroup(
+        placement.replicas().stream()
+            .filter(nodeId -> !report.indexedVoters().contains(nodeId))
+            .toList(),
+        placement.leaving().stream()
+            .filter(
+                nodeId ->
+                    hasSpareIndex(nodeId, report.groupId()) && hasReachedVoters(placement, report))
+            .toList());
+  }
+
+  private boolean hasSpareIndex(int nodeId, long groupId) {
+    NodeReport report = tracker.findReport(nodeId);
+    return report != null
+        && tracker.isLive(nodeId)
+        && report.spareIndexGroupIds().contains(groupId);
   }
 
   private void logLivenessChanges() {

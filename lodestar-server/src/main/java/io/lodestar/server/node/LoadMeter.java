@@ -27,7 +27,7 @@ final class LoadMeter {
   }
 
   /** Returns the load, given the bucket's current counters. */
-  BucketLoad measureLoad(long nowNanos, long requestCount, long rowCount) {
+  BucketLoad measureLoad(long nowNanos, long requestCount, long sizeBytes) {
     long rate = load.requestsPerSecond();
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
@@ -42,14 +42,20 @@ final class LoadMeter {
               ? sustainedRate
               : applyHysteresis(rate, sustainedRate, 20);
     }
-    long reportedRowCount = applyHysteresis(load.rowCount(), rowCount, 20_000);
-    if (rate != load.requestsPerSecond() || reportedRowCount != load.rowCount()) {
-      load = new BucketLoad(reportedRowCount, rate);
+    long reportedBytes =
+        sizeBytes == BucketLoad.UNKNOWN_SIZE
+            ? load.sizeBytes()
+            : applyHysteresis(Math.max(0, load.sizeBytes()), sizeBytes, 4 << 20);
+    if (rate != load.requestsPerSecond() || reportedBytes != load.sizeBytes()) {
+      load = new BucketLoad(reportedBytes, rate);
     }
     return load;
   }
 
   private static long applyHysteresis(long reported, long measured, long minChange) {
-    return Math.abs(measured - reported) > Math.max(minChange, reported / 4) ? measured : reported;
+    return Math.abs(measured - reported)
+            > Math.max(minChange, (long) ((double) reported * BucketLoad.TOLERANCE))
+        ? measured
+        : reported;
   }
 }

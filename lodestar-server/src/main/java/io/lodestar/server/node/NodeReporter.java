@@ -18,21 +18,24 @@ final class NodeReporter {
   private final DiskConfirmer disk;
   private final List<ShardAgent> agents;
 
-  private long freeBytes = Long.MAX_VALUE;
-  private boolean measuringFreeBytes;
+  private final CompletableFuture<?> firstMeasurement;
+  private CompletableFuture<?> measurement;
+  private long freeBytes;
 
   NodeReporter(NodeContext node, MetadataCache cache, DiskConfirmer disk, List<ShardAgent> agents) {
     this.node = node;
     this.cache = cache;
     this.disk = disk;
     this.agents = agents;
-
-    measureFreeBytes();
+    firstMeasurement = measureFreeBytes();
+    measurement = firstMeasurement;
   }
 
   /** Waits for every shard, so a node with a stuck shard sends no heartbeats. */
   CompletableFuture<FullReport> collectReport() {
-    measureFreeBytes();
+    if (measurement.isDone()) {
+      measurement = measureFreeBytes();
+    }
     // The shards were sent this version before they are sent the tasks below.
     long metadataVersion = cache.getMetadata().version();
     var shardReports =
@@ -41,7 +44,8 @@ final class NodeReporter {
                 agent ->
                     CompletableFuture.supplyAsync(agent::createReport, agent.getShard().getLoop()))
             .toList();
-    return Futures.collectAll(shardReports)
+    return firstMeasurement
+        .thenCompose(_ -> Futures.collectAll(shardReports))
         .thenCombineAsync(
             disk.fetchDiskState(),
             (reports, diskState) -> mergeReports(reports, diskState, metadataVersion),
@@ -64,23 +68,18 @@ final class NodeReporter {
                 .flatMap(report -> report.unknownSchemaTableIds().stream())
                 .distinct()
                 .toList(),
+            reports.stream().flatMap(report -> report.spareIndexGroupIds().stream()).toList(),
             reports.stream()
                 .map(ShardAgent.Report::service)
                 .reduce(ServiceReport.HEALTHY, ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 
-  /** Reports use the previous measurement, so that they never wait for the disk. */
-  private void measureFreeBytes() {
-    if (!measuringFreeBytes) {
-      measuringFreeBytes = true;
-      cache
-          .measureFreeBytes()
-          .whenComplete(
-              (measuredBytes, failure) -> {
-                measuringFreeBytes = false;
-                freeBytes = failure == null ? measuredBytes : 0;
-              });
-    }
+  /** Reports use the previous measurement, so that only the first waits for the disk. */
+  private CompletableFuture<?> measureFreeBytes() {
+    return cache
+        .measureFreeBytes()
+        .exceptionally(_ -> 0L)
+        .thenAccept(measuredBytes -> freeBytes = measuredBytes);
   }
 }

@@ -42,6 +42,7 @@ final class ShardAgent {
       int recoveringCount,
       int leaderlessCount,
       Set<Integer> unknownSchemaTableIds,
+      List<Long> spareIndexGroupIds,
       ServiceReport service) {}
 
   /**
@@ -95,7 +96,9 @@ final class ShardAgent {
         BucketIndex index = bucket.getReadyIndex();
         BucketLoad load =
             meter.measureLoad(
-                nowNanos, bucket.countRequests(), index == null ? 0 : index.estimateRowCount());
+                nowNanos,
+                bucket.countRequests(),
+                index == null ? BucketLoad.UNKNOWN_SIZE : index.getDiskBytes());
         leaders.add(LeaderReport.create(replica, getDropPhase(bucket), load));
       }
     }
@@ -105,7 +108,20 @@ final class ShardAgent {
         recoveringCount,
         leaderlessCount,
         unknownSchemaTableIds,
+        listSpareIndexes(metadata),
         serviceChecker.createReport());
+  }
+
+  private List<Long> listSpareIndexes(ClusterMetadata metadata) {
+    return shard.getBuckets().stream()
+        .filter(bucket -> bucket.isReady() && bucket.getEndOffset() > 0)
+        .map(Bucket::getGroupId)
+        .filter(
+            groupId -> {
+              BucketPlacement placement = metadata.findPlacement(groupId);
+              return placement != null && placement.leaving().contains(node.self().id());
+            })
+        .toList();
   }
 
   private static DropPhase getDropPhase(Bucket bucket) {

@@ -3,17 +3,22 @@ package io.lodestar.server.placement;
 /**
  * The size and the load of a bucket, as its leader measures them.
  *
+ * @param sizeBytes its index on disk, or {@link #UNKNOWN_SIZE} while its leader has none
  * @param requestsPerSecond the writes and lookups that it has sustained for minutes, or {@link
  *     #UNKNOWN_RATE} while its leader is too new to know
  */
-public record BucketLoad(long rowCount, long requestsPerSecond) {
+public record BucketLoad(long sizeBytes, long requestsPerSecond) {
+  public static final long UNKNOWN_SIZE = -1;
   public static final long UNKNOWN_RATE = -1;
-  public static final BucketLoad UNKNOWN = new BucketLoad(0, UNKNOWN_RATE);
+  public static final BucketLoad UNKNOWN = new BucketLoad(UNKNOWN_SIZE, UNKNOWN_RATE);
 
-  /** Returns this load with the rate of {@code previous}, if its own is unknown. */
-  public BucketLoad inheritRate(BucketLoad previous) {
-    return requestsPerSecond == UNKNOWN_RATE
-        ? new BucketLoad(rowCount, previous.requestsPerSecond)
-        : this;
+  /** A value is reported again once it has changed by this fraction. */
+  public static final double TOLERANCE = 0.25;
+
+  /** Returns this load with the values of {@code previous} in place of its unknown ones. */
+  public BucketLoad inheritUnknown(BucketLoad previous) {
+    return new BucketLoad(
+        sizeBytes == UNKNOWN_SIZE ? previous.sizeBytes : sizeBytes,
+        requestsPerSecond == UNKNOWN_RATE ? previous.requestsPerSecond : requestsPerSecond);
   }
 }

@@ -23,7 +23,7 @@ final class BucketWeights {
   private static final int MEAN_TABLE_WEIGHT = 4;
 
   // Smaller values count as these, since they burden no node.
-  private static final long MIN_ROW_COUNT = 100_000;
+  private static final long MIN_SIZE_BYTES = 32 << 20;
   private static final long MIN_REQUESTS_PER_SECOND = 100;
 
   private final Long2IntOpenHashMap outlierWeights = new Long2IntOpenHashMap();
@@ -68,7 +68,7 @@ final class BucketWeights {
     return new BucketWeights(
         metadata,
         groupId ->
-            Math.max(MIN_ROW_COUNT, loads.getOrDefault(groupId, BucketLoad.UNKNOWN).rowCount()));
+            Math.max(MIN_SIZE_BYTES, loads.getOrDefault(groupId, BucketLoad.UNKNOWN).sizeBytes()));
   }
 
   /** Returns the weights of leaders, which evaluate the writes and serve the lookups. */

@@ -24,6 +24,7 @@ final class MovePlan {
   private final PlanningInput input;
   private final List<NodeInfo> targetNodes;
   private final SortedMap<Long, List<Integer>> changes = new TreeMap<>();
+  private final DiskSpace diskSpace;
   private final BucketWeights sizeWeights;
   private final LoadCounts allReplicas;
   private final Map<Integer, LoadCounts> replicasByTable = new HashMap<>();
@@ -33,10 +34,11 @@ final class MovePlan {
   MovePlan(ClusterMetadata metadata, PlanningInput input) {
     this.metadata = metadata;
     this.input = input;
+    diskSpace = new DiskSpace(metadata, input);
     targetNodes =
         metadata.getMembers().stream()
             .map(NodeMetadata::info)
-            .filter(node -> isHealthy(node.id()) && !input.fullNodes().contains(node.id()))
+            .filter(node -> isHealthy(node.id()) && diskSpace.hasRoomForLog(node.id()))
             .toList();
     sizeWeights = BucketWeights.weighBySize(metadata, input.loads());
     allReplicas = new LoadCounts(metadata);
@@ -47,6 +49,18 @@ final class MovePlan {
             placement.replicas().forEach(nodeId -> moveCounts.addTo(nodeId, 1));
           }
         });
+  }
+
+  /** Puts the new node last, so that it is not the preferred leader before it has the data. */
+  static List<Integer> replaceNode(List<Integer> replicas, int oldNodeId, int newNodeId) {
+    List<Integer> replaced = new ArrayList<>(replicas);
+    replaced.remove(Integer.valueOf(oldNodeId));
+    replaced.add(newNodeId);
+    return replaced;
+  }
+
+  DiskSpace getDiskSpace() {
+    return diskSpace;
   }
 
   ClusterMetadata getMetadata() {
@@ -96,6 +110,14 @@ final class MovePlan {
         && placement.replicas().stream().allMatch(this::isHealthy);
   }
 
+  /** Returns whether a group's move waits for the node's index, and could take another node. */
+  boolean isReceiving(int nodeId, long groupId) {
+    return requireNonNull(metadata.findPlacement(groupId)).phase() == BucketPlacement.Phase.MOVING
+        && hasLeader(groupId)
+        && !changes.containsKey(groupId)
+        && input.lacksIndex(groupId, nodeId);
+  }
+
   /** Returns whether each of {@code nodeIds} can take part in one more move. */
   boolean hasMoveCapacity(List<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
@@ -118,6 +140,7 @@ final class MovePlan {
   /** Changes the members of a group. */
   void moveGroup(long groupId, List<Integer> replicas) {
     if (groupId != GroupIds.CONTROLLER) {
+      diskSpace.recordMove(groupId, getReplicas(groupId), replicas);
       countReplicas(groupId, getReplicas(groupId), -1);
       countReplicas(groupId, replicas, 1);
       replicas.forEach(nodeId -> moveCounts.addTo(nodeId, 1));

@@ -7,6 +7,7 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.server.placement.DiskSpace.Headroom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,8 +17,13 @@ import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plans one round of repair and, with the remaining move capacity, of balancing. */
+/** Plans one round of repair and, with the remaining move capacity, of shedding and balancing. */
 public final class MovePlanner {
+  /**
+   * A node copies this much in about a quarter of an hour. Shorter queues would cost more peers.
+   */
+  private static final long COPY_QUEUE_STEP_BYTES = 512L << 30;
+
   private final ClusterMetadata metadata;
   private final PlanningInput input;
   private final MovePlan plan;
@@ -34,6 +40,7 @@ public final class MovePlanner {
     var planner = new MovePlanner(metadata, input);
     planner.repairGroups();
     if (input.balancing() && !planner.plan.getTargetNodes().isEmpty()) {
+      new ReplicaShedder(planner.plan).shedReplicas();
       new ReplicaBalancer(planner.plan).balanceReplicas();
       new LeaderBalancer(planner.plan, BucketWeights.weighByRate(metadata, input.loads()))
           .balanceLeaders();
@@ -90,6 +97,7 @@ public final class MovePlanner {
             .limit(replicaCount)
             .collect(Collectors.toCollection(ArrayList::new));
     if (replicas.size() == replicaCount && placement.replicas().size() == replicaCount) {
+      reinstateReturnedNode(groupId, placement.replicas());
       return;
     }
     // A move in progress already counts against the limit. A missing voter is replaced at once,
@@ -122,6 +130,29 @@ public final class MovePlanner {
     }
   }
 
+  /** A node that returns with its index needs only a replay, while its successor needs a copy. */
+  private void reinstateReturnedNode(long groupId, List<Integer> replicas) {
+    PlanningInput.IncompleteGroup group = input.incompleteGroups().get(groupId);
+    if (group == null) {
+      return;
+    }
+    for (int returnedId : group.returnedNodes()) {
+      if (!plan.isHealthy(returnedId)
+          || plan.getDiskSpace().isShortNow(returnedId, Headroom.NORMAL)) {
+        continue;
+      }
+      for (int successorId : group.unindexedNodes().reversed()) {
+        if (plan.isHealthy(successorId)
+            && replicas.contains(successorId)
+            && !replicas.contains(returnedId)
+            && Racks.keepsSpread(metadata, replicas, successorId, returnedId)) {
+          plan.moveGroup(groupId, MovePlan.replaceNode(replicas, successorId, returnedId));
+          return;
+        }
+      }
+    }
+  }
+
   private boolean lacksVoter(BucketPlacement placement, int replicaCount) {
     return placement.replicas().stream()
             .filter(
@@ -138,12 +169,19 @@ public final class MovePlanner {
   private Optional<NodeInfo> chooseNode(
       long groupId, BucketPlacement placement, List<Integer> replicas, int maxCount) {
     LoadCounts tableReplicas = plan.getTableReplicas(GroupIds.getTableId(groupId));
+    DiskSpace space = plan.getDiskSpace();
     return plan.getTargetNodes().stream()
-        .filter(node -> !replicas.contains(node.id()))
+        .filter(
+            node ->
+                !replicas.contains(node.id())
+                    && space.hasRoom(node.id(), groupId, Headroom.MINIMUM))
         .min(
             Comparator.<NodeInfo>comparingInt(
                     node -> Racks.countConflicts(metadata, node, replicas))
                 .thenComparing(node -> !placement.leaving().contains(node.id()))
+                .thenComparing(node -> !space.hasRoom(node.id(), groupId, Headroom.NORMAL))
+                .thenComparingLong(
+                    node -> space.getIncomingBytes(node.id()) / COPY_QUEUE_STEP_BYTES)
                 .thenComparing(node -> tableReplicas.getNodeCount(node.id()) >= maxCount)
                 .thenComparingInt(node -> plan.countNewPeers(node.id(), replicas))
                 .thenComparingInt(node -> tableReplicas.getNodeCount(node.id()))

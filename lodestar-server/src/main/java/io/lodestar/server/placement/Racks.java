@@ -23,6 +23,16 @@ final class Racks {
     return conflictCount;
   }
 
+  /** Returns whether replacing one of {@code nodeIds} puts no more of them into one rack. */
+  static boolean keepsSpread(
+      ClusterMetadata metadata, List<Integer> nodeIds, int oldNodeId, int newNodeId) {
+    return countConflicts(
+            metadata,
+            metadata.getNode(newNodeId),
+            MovePlan.replaceNode(nodeIds, oldNodeId, newNodeId))
+        <= countConflicts(metadata, metadata.getNode(oldNodeId), nodeIds);
+  }
+
   /** Returns the number of failure domains that {@code nodes} span. */
   static int countDomains(Collection<NodeInfo> nodes) {
     return (int)

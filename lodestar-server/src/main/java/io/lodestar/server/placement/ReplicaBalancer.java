@@ -7,6 +7,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.server.placement.DiskSpace.Headroom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -68,9 +69,10 @@ final class ReplicaBalancer {
         .filter(
             node ->
                 !replicas.contains(node.id())
+                    && hasRoom(node.id(), groupId)
                     && Racks.countConflicts(metadata, node, replicas) == 0)
         .min(Comparator.comparingInt(node -> load.getNodeCount(node.id())))
-        .map(node -> replaceNode(replicas, sourceId, node.id()))
+        .map(node -> MovePlan.replaceNode(replicas, sourceId, node.id()))
         .filter(plan::hasMoveCapacity)
         .ifPresent(newReplicas -> plan.moveGroup(groupId, newReplicas));
   }
@@ -121,6 +123,7 @@ final class ReplicaBalancer {
         if (isSource.test(move.sourceId())
             && isImprovement(load, move.sourceId(), targetId, move.groupId())
             && !plan.getChanges().containsKey(move.groupId())
+            && hasRoom(targetId, move.groupId())
             && plan.hasMoveCapacity(move.replicas())) {
           plan.moveGroup(move.groupId(), move.replicas());
         }
@@ -153,20 +156,24 @@ final class ReplicaBalancer {
     return sourceCount - load.getNodeCount(targetId) > Math.max(weight, sourceCount * TOLERANCE);
   }
 
+  private boolean hasRoom(int nodeId, long groupId) {
+    return plan.getDiskSpace().hasRoom(nodeId, groupId, Headroom.AMPLE);
+  }
+
   private List<Move> listMoves(
       LoadCounts load, int sourceId, NodeInfo target, List<Long> groupIds) {
     List<Move> moves = new ArrayList<>();
-    NodeInfo source = metadata.getNode(sourceId);
+
     for (long groupId : groupIds) {
       List<Integer> replicas = plan.getReplicas(groupId);
       if (replicas.contains(target.id())
           || !replicas.contains(sourceId)
+          || !hasRoom(target.id(), groupId)
           || !isImprovement(load, sourceId, target.id(), groupId)) {
         continue;
       }
-      List<Integer> moved = replaceNode(replicas, sourceId, target.id());
-      if (Racks.countConflicts(metadata, target, moved)
-          <= Racks.countConflicts(metadata, source, replicas)) {
+      List<Integer> moved = MovePlan.replaceNode(replicas, sourceId, target.id());
+      if (Racks.keepsSpread(metadata, replicas, sourceId, target.id())) {
         int shardImbalance =
             load.getShardCount(target.id(), groupId) - load.getShardCount(sourceId, groupId);
         moves.add(
@@ -179,13 +186,5 @@ final class ReplicaBalancer {
       }
     }
     return moves;
-  }
-
-  /** Puts the new node last, so that it is not the preferred leader before it has the data. */
-  private static List<Integer> replaceNode(List<Integer> replicas, int oldNodeId, int newNodeId) {
-    List<Integer> replaced = new ArrayList<>(replicas);
-    replaced.remove(Integer.valueOf(oldNodeId));
-    replaced.add(newNodeId);
-    return replaced;
   }
 }

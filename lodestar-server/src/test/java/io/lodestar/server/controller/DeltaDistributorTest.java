@@ -54,7 +54,7 @@ class DeltaDistributorTest {
   private HeartbeatResponse sendHeartbeat(NodeInfo node, boolean acceptsReferral) {
     var report =
         new ControllerRpcs.NodeReport(
-            node, 0, 0, 0, 0, 0, false, List.of(), List.of(), ServiceReport.HEALTHY);
+            node, 0, 0, 0, 0, 0, false, List.of(), List.of(), List.of(), ServiceReport.HEALTHY);
     return distributor.createResponse(
         metadata,
         new ControllerRpcs.Heartbeat(

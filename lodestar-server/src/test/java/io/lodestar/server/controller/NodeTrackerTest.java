@@ -87,6 +87,7 @@ class NodeTrackerTest {
             diskUnproven,
             List.of(),
             List.of(),
+            List.of(),
             ServiceReport.HEALTHY);
     tracker.recordReport(new FullReport(report, leaders));
   }
@@ -104,6 +105,7 @@ class NodeTrackerTest {
                 0,
                 false,
                 lostNodeIds,
+                List.of(),
                 List.of(),
                 ServiceReport.HEALTHY),
             List.of(

@@ -21,18 +21,18 @@ class LoadMeterTest {
 
   @Test
   void ignoresSmallChanges() {
-    BucketLoad load = runMinutes(5, 1000, 1_000_000);
+    BucketLoad load = runMinutes(5, 1000, 1_000_000_000);
 
-    assertThat(runMinutes(10, 1200, 1_200_000)).isEqualTo(load);
-    assertThat(runMinutes(10, 1300, 1_300_000)).isEqualTo(new BucketLoad(1_300_000, 1300));
+    assertThat(runMinutes(10, 1200, 1_200_000_000)).isEqualTo(load);
+    assertThat(runMinutes(10, 1300, 1_300_000_000)).isEqualTo(new BucketLoad(1_300_000_000, 1300));
   }
 
-  private BucketLoad runMinutes(int minuteCount, long requestsPerSecond, long rowCount) {
+  private BucketLoad runMinutes(int minuteCount, long requestsPerSecond, long sizeBytes) {
     BucketLoad load = BucketLoad.UNKNOWN;
     for (int second = 0; second < 60 * minuteCount; second++) {
       nowNanos += TimeUnit.SECONDS.toNanos(1);
       requestCount += requestsPerSecond;
-      load = meter.measureLoad(nowNanos, requestCount, rowCount);
+      load = meter.measureLoad(nowNanos, requestCount, sizeBytes);
     }
     return load;
   }

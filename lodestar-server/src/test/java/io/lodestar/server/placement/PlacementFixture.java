@@ -10,6 +10,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.controller.MetadataEditor;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +83,10 @@ final class PlacementFixture {
     failedNodes.add(nodeId);
   }
 
+  boolean hasFailed(int nodeId) {
+    return failedNodes.contains(nodeId);
+  }
+
   void setNodeState(int nodeId, NodeState state) {
     editMetadata(editor -> editor.putNode(metadata.getNode(nodeId), state));
   }
@@ -97,12 +102,30 @@ final class PlacementFixture {
   }
 
   SortedMap<Long, List<Integer>> planMoves(int maxMovesPerNode) {
+    return planMoves(maxMovesPerNode, _ -> Long.MAX_VALUE, Map.of());
+  }
+
+  SortedMap<Long, List<Integer>> planMoves(
+      int maxMovesPerNode,
+      IntFunction<Long> getFreeBytes,
+      Map<Long, PlanningInput.IncompleteGroup> incompleteGroups) {
+    var sizeBytes = new Long2LongOpenHashMap();
+    loads.forEach((groupId, load) -> sizeBytes.put((long) groupId, load.sizeBytes()));
     Set<Integer> liveNodes = new HashSet<>(metadata.nodes().keySet());
     liveNodes.removeAll(failedNodes);
     return MovePlanner.planMoves(
         metadata,
         new PlanningInput(
-            liveNodes, failedNodes, Set.of(), LongSet.of(), loads, 3, maxMovesPerNode, true));
+            liveNodes,
+            failedNodes,
+            liveNodes.stream().collect(Collectors.toMap(id -> id, getFreeBytes::apply)),
+            LongSet.of(),
+            loads,
+            sizeBytes,
+            incompleteGroups,
+            3,
+            maxMovesPerNode,
+            true));
   }
 
   /** Runs rounds until nothing is planned, and returns the number of replicas that were copied. */
@@ -170,7 +193,7 @@ final class PlacementFixture {
         });
   }
 
-  private void editMetadata(Consumer<MetadataEditor> edit) {
+  void editMetadata(Consumer<MetadataEditor> edit) {
     var editor = new MetadataEditor(metadata);
     edit.accept(editor);
     metadata = editor.build();

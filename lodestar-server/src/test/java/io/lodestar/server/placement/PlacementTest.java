@@ -192,11 +192,12 @@ class PlacementTest {
     }
     fixture.runUntilBalanced();
     fixture.setLoads(
-        (_, replicas) -> new BucketLoad(replicas.contains(1) ? 50_000_000 : 1_000_000, 0));
-    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isGreaterThan(3);
+        (_, replicas) ->
+            new BucketLoad(replicas.contains(1) ? 50_000_000_000L : 1_000_000_000L, 0));
+    assertThat(fixture.computeImbalance(BucketLoad::sizeBytes, 3)).isGreaterThan(3);
 
     fixture.runUntilBalanced();
-    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isLessThan(1.25);
+    assertThat(fixture.computeImbalance(BucketLoad::sizeBytes, 3)).isLessThan(1.25);
   }
 
   @Test
@@ -204,11 +205,12 @@ class PlacementTest {
     var fixture = new PlacementFixture(12, nodeId -> "rack" + nodeId % 3);
     fixture.createTable(240, 3);
     fixture.setLoads(
-        (_, replicas) -> new BucketLoad(replicas.getFirst() == 1 ? 10_000_000 : 1_000_000, 0));
-    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isGreaterThan(2);
+        (_, replicas) ->
+            new BucketLoad(replicas.getFirst() == 1 ? 10_000_000_000L : 1_000_000_000L, 0));
+    assertThat(fixture.computeImbalance(BucketLoad::sizeBytes, 3)).isGreaterThan(2);
 
     fixture.runUntilBalanced();
-    assertThat(fixture.computeImbalance(BucketLoad::rowCount, 3)).isLessThan(1.15);
+    assertThat(fixture.computeImbalance(BucketLoad::sizeBytes, 3)).isLessThan(1.15);
   }
 
   @Test
@@ -232,7 +234,8 @@ class PlacementTest {
     for (int round = 0; round < 5; round++) {
       fixture.setLoads(
           (_, _) ->
-              new BucketLoad(random.nextLong(1_000_000, 2_500_000), random.nextLong(300, 700)));
+              new BucketLoad(
+                  random.nextLong(1_000_000_000L, 2_500_000_000L), random.nextLong(300, 700)));
       assertThat(fixture.planMoves(8)).isEmpty();
     }
   }

@@ -8,10 +8,12 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,39 @@ class ScalingTest {
     assertThat(large.writableSeconds()).isLessThan(10);
     assertThat(large.idleFramesPerNodeSecond()).isLessThan(1.25 * small.idleFramesPerNodeSecond());
     assertThat(large.repairSeconds()).isLessThan(60);
+  }
+
+  /** {@code -Dscaling.repairNodes=60} runs it with 4,000 buckets. */
+  @Test
+  void allBucketsOfFailedNodeRegainTheirVotersAtOnce() {
+    int nodeCount = Integer.getInteger("scaling.repairNodes", 9);
+    var simulation = new Simulation(1);
+    var cluster =
+        new SimulatedCluster(
+            simulation, nodeCount, Map.of("repair.delay", "5s", "tiering.interval", "30s"));
+    new SimulatedAdmin(cluster).createTable("stock", nodeCount * 200 / 3);
+    cluster.awaitHealthy();
+    SimulatedNode failed = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    List<Long> groupIds = failed.listBuckets().stream().map(Bucket::getGroupId).toList();
+    assertThat(groupIds).hasSizeGreaterThan(190);
+
+    failed.destroy();
+    simulation.runFor(Duration.ofSeconds(5));
+    long startNanos = simulation.getNanoTime();
+    cluster.pollUntil(
+        "each bucket has three running voters",
+        () ->
+            groupIds.stream()
+                .allMatch(
+                    groupId ->
+                        cluster.listVoters(groupId).stream()
+                                .filter(SimulatedNode::isRunning)
+                                .count()
+                            == 3));
+
+    Duration elapsed = Duration.ofNanos(simulation.getNanoTime() - startNanos);
+    LOG.warn("{} nodes: three voters {} after repair.delay", nodeCount, elapsed);
+    assertThat(elapsed).isLessThan(Duration.ofSeconds(10));
   }
 
   private static Costs measureCosts(int nodeCount) {

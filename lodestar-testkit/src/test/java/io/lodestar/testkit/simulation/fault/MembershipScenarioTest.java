@@ -119,6 +119,64 @@ class MembershipScenarioTest {
     assertThat(drained.findReplica(groupId)).isEmpty();
   }
 
+  @Test
+  void nodeThatReturnsWithItsIndexTakesItsReplicaBack() {
+    SimulatedNode returned = followers.getFirst();
+    returned.stopGracefully();
+    cluster.pollUntil("the node has flushed its index", () -> !returned.isRunning());
+    SimulatedNode replacement = replaceNode(returned);
+
+    returned.start();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.listVoters(groupId)).hasSize(3).contains(returned);
+    assertThat(replacement.findReplica(groupId)).isEmpty();
+    verifyPromises();
+  }
+
+  @Test
+  void fillingDiskShedsItsReplicaToTheNodeThatHasRoom() {
+    List<SimulatedNode> spareNodes = listSpareNodes();
+    limitFreeBytes(spareNodes.getFirst(), 1500 << 20);
+    simulation.runFor(Duration.ofSeconds(3));
+    limitFreeBytes(leader, 900 << 20);
+
+    cluster.pollUntil(
+        "the replica has left",
+        () -> {
+          assertServesWithin(Duration.ofSeconds(1));
+          return leader.findReplica(groupId).isEmpty();
+        });
+
+    assertThat(cluster.listVoters(groupId)).contains(spareNodes.getLast());
+    verifyPromises();
+  }
+
+  @Test
+  void repairWaitsForRoomForTheIndexAndItsMerge() {
+    // Leaders report no size below 4 MiB.
+    UnindexedVoters.writeColdRows(cluster, workload, 700);
+    listSpareNodes().forEach(node -> limitFreeBytes(node, (1024 + 8) << 20));
+    followers.getFirst().kill();
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.listVoters(groupId)).contains(followers.getFirst());
+
+    SimulatedNode enlarged = listSpareNodes().getLast();
+    limitFreeBytes(enlarged, 1100 << 20);
+    UnindexedVoters.waitForRunningVoters(cluster, groupId, 3);
+    assertThat(cluster.listVoters(groupId)).contains(enlarged);
+  }
+
+  private List<SimulatedNode> listSpareNodes() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.equals(leader) && !followers.contains(node))
+        .toList();
+  }
+
+  private static void limitFreeBytes(SimulatedNode node, int freeBytes) {
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + freeBytes);
+  }
+
   /** Kills a voter and returns its successor, which has no index yet. */
   private SimulatedNode replaceNode(SimulatedNode failed) {
     List<SimulatedNode> formerVoters = cluster.listVoters(groupId);
