@@ -1,12 +1,12 @@
 package io.lodestar.server.placement;
 
-import com.google.common.collect.Sets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +31,6 @@ final class CopyModel {
   /** What a node sends, and separately receives, per second. */
   private static final long NODE_RATE = 500_000_000;
 
-  /** One of eight shards' part of the default {@code index.rebuild-rate}. */
-  private static final long HISTORY_RATE = 32 << 20;
-
   private static final int MAX_COPY_COUNT = 4;
   private static final int MAX_RECEIVER_COUNT = 8;
   private static final int MAX_MOVES_PER_NODE = 8;
@@ -50,6 +47,9 @@ final class CopyModel {
       this.targetId = targetId;
     }
   }
+
+  /** One of eight shards' part of {@code index.rebuild-rate}, by default. */
+  long historyRate = 32 << 20;
 
   final PlacementFixture cluster;
   private final Map<Long, Long> sizes = new TreeMap<>();
@@ -171,9 +171,9 @@ final class CopyModel {
     for (Copy copy : copies) {
       long sendRate = copy.sourceIds.stream().mapToLong(id -> NODE_RATE / senders.count(id)).sum();
       long receiveRate =
-          (NODE_RATE - HISTORY_RATE * historyReaders.count(copy.targetId))
+          (NODE_RATE - historyRate * historyReaders.count(copy.targetId))
               / Math.max(1, receivers.count(copy.targetId));
-      long rate = copy.readsHistory ? HISTORY_RATE : Math.min(sendRate, receiveRate);
+      long rate = copy.readsHistory ? historyRate : Math.min(sendRate, receiveRate);
       copy.copiedBytes =
           Math.min(sizes.get(copy.groupId), copy.copiedBytes + rate * STEP.toSeconds());
     }

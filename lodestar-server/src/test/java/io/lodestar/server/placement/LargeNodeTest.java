@@ -16,17 +16,20 @@ class LargeNodeTest {
   /** A merge of the largest replica may use half of the free space. */
   private static final long MERGE_BYTES = 110_000_000_000L;
 
+  /** Node 60 is in the last copysets, which overlap. */
   @ParameterizedTest
-  @CsvSource({"3,10", "3,60", "10,60"})
-  void repairsFailedNodeWithinAnHour(int rackCount, int failedId) {
+  @CsvSource({"3,10,32,65", "10,60,32,90", "10,60,256,40"})
+  void repairsAllBucketsOfFailedNodeAtOnce(
+      int rackCount, int failedId, long historyMebibytesPerSecond, int maxMinutes) {
     var model = new CopyModel(60, rackCount, _ -> CAPACITY_BYTES);
+    model.historyRate = historyMebibytesPerSecond << 20;
     model.cluster.failNode(failedId);
 
     model.planMoves();
 
     assertThat(model.cluster.listReplicaSets())
         .allMatch(set -> set.size() == 3 && !set.contains(failedId));
-    assertThat(model.runUntilVacated(failedId)).isLessThanOrEqualTo(Duration.ofHours(1));
+    assertThat(model.runUntilVacated(failedId)).isLessThanOrEqualTo(Duration.ofMinutes(maxMinutes));
     assertThat(model.getMinFreeBytes()).isGreaterThan(TERABYTE);
   }
 
@@ -36,7 +39,7 @@ class LargeNodeTest {
     model.cluster.addNodes(1);
     model.cluster.failNode(10);
 
-    assertThat(model.runUntilVacated(10)).isLessThanOrEqualTo(Duration.ofHours(1));
+    assertThat(model.runUntilVacated(10)).isLessThanOrEqualTo(Duration.ofMinutes(70));
   }
 
   @Test
@@ -82,5 +85,4 @@ class LargeNodeTest {
     // It has room for about 150 of its 200 replicas.
     assertThat(model.getCopyCount()).isBetween(40, 70);
   }
-
 }
