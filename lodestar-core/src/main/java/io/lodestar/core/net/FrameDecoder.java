@@ -1,5 +1,6 @@
 package io.lodestar.core.net;
 
+import java.util.function.IntFunction;
 import com.google.common.base.CharMatcher;
 import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -22,21 +23,25 @@ final class FrameDecoder {
 
   private final int maxFrameBytes;
   private final IntPredicate reserveMemory;
+  private final IntFunction<byte[]> allocator;
   private final boolean isHandshake;
   private final ByteBuffer headerBytes;
   private int signedLength;
   private int headerLength;
   private byte @Nullable [] frame;
+  private int frameLength;
   private int filledLength;
 
   /**
    * {@code reserveMemory} admits the length of a frame that must be held while the rest arrives.
+   * {@code allocator} returns an array of at least the given length.
    */
-  FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory) {
-    this(maxFrameBytes, reserveMemory, /* isHandshake= */ false);
+  FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory, IntFunction<byte[]> allocator) {
+    this(maxFrameBytes, reserveMemory, allocator, /* isHandshake= */ false);
   }
 
-  private FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory, boolean isHandshake) {
+  private FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory, IntFunction<byte[]> allocator, boolean isHandshake) {
+    this.allocator = allocator;
     this.isHandshake = isHandshake;
     headerBytes =
         ByteBuffer.allocate(isHandshake ? Integer.BYTES : HEADER_BYTES)
@@ -47,7 +52,7 @@ final class FrameDecoder {
 
   /** A handshake's header is only the length, so that every protocol version can read a refusal. */
   static FrameDecoder forHandshake() {
-    return new FrameDecoder(Hello.MAX_BYTES, length -> true, /* isHandshake= */ true);
+    return new FrameDecoder(Hello.MAX_BYTES, length -> true, byte[]::new, /* isHandshake= */ true);
   }
 
   /**
@@ -79,18 +84,19 @@ final class FrameDecoder {
           && !reserveMemory.test(signedLength)) {
         return null;
       }
-      frame = new byte[Math.abs(signedLength)];
+      frameLength = Math.abs(signedLength);
+      frame = signedLength < 0 ? new byte[frameLength] : allocator.apply(frameLength);
     }
-    int count = Math.min(input.readableBytes(), frame.length - filledLength);
+    int count = Math.min(input.readableBytes(), frameLength - filledLength);
     input.readBytes(frame, filledLength, count);
     filledLength += count;
-    if (filledLength < frame.length) {
+    if (filledLength < frameLength) {
       return null;
     }
     if (!isHandshake
-        && Checksums.computeCrc32c(frame, 0, frame.length)
+        && Checksums.computeCrc32c(frame, 0, frameLength)
             != headerBytes.getInt(2 * Integer.BYTES)) {
-      throw new DamagedFrameException("a frame of " + frame.length + " bytes");
+      throw new DamagedFrameException("a frame of " + frameLength + " bytes");
     }
     byte[] complete = frame;
     boolean isCloseNotice = signedLength < 0;
@@ -102,6 +108,11 @@ final class FrameDecoder {
       throw CloseNotice.decode(complete);
     }
     return complete;
+  }
+
+  /** Returns the length of the frame that {@link #decode} has just returned. */
+  int getFrameLength() {
+    return frameLength;
   }
 
   private boolean readHeader(ByteBuf input) throws CloseNotice, DamagedFrameException {

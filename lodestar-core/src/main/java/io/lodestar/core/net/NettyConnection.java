@@ -51,6 +51,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final Runnable flushTask = this::flush;
   private final Runnable writtenTask = this::handleWritten;
   private @Nullable ConnectionListener listener;
+  private @Nullable BorrowingReceiver borrowingReceiver;
+  private byte @Nullable [] pooledBuffer;
   private @Nullable Channel channel;
   private EventLoop.@Nullable Timer reservationTimer;
   private EventLoop.Timer expiryTimer = () -> {};
@@ -70,7 +72,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     decoder =
         new FrameDecoder(
             memory == null ? Network.MAX_FRAME_BYTES : Network.MAX_CLIENT_FRAME_BYTES,
-            this::reserveMemory);
+            this::reserveMemory, this::allocateFrame);
     output = new SendQueue(memory);
     loop.addConnection(this);
   }
@@ -107,6 +109,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           loop.schedule(
               caller.limitToExpiry(now, EXPIRY_CHECK_INTERVAL).toNanos(), this::checkExpiry);
     }
+  }
+
+  @Override
+  public void setBorrowingReceiver(BorrowingReceiver receiver) {
+    borrowingReceiver = receiver;
   }
 
   @Override
@@ -249,7 +256,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         byte[] frame = decoder.decode(inputChunks.element());
         if (frame != null) {
           releaseMemory();
-          requireNonNull(listener).onFrame(this, frame);
+          deliverFrame(frame);
         } else if (!awaitingMemory) {
           inputChunks.remove().release();
         }
@@ -265,6 +272,27 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } catch (Throwable e) {
       loop.reportFailure(e);
       abort(e);
+    }
+  }
+
+  private byte[] allocateFrame(int length) {
+    pooledBuffer = borrowingReceiver == null ? null : loop.getFrameBuffers().acquireBuffer(length);
+    return pooledBuffer == null ? new byte[length] : pooledBuffer;
+  }
+
+  private void deliverFrame(byte[] frame) {
+    if (borrowingReceiver == null) {
+      requireNonNull(listener).onFrame(this, frame);
+    } else {
+      borrowingReceiver.onFrame(frame, decoder.getFrameLength());
+      releasePooledBuffer();
+    }
+  }
+
+  private void releasePooledBuffer() {
+    if (pooledBuffer != null) {
+      loop.getFrameBuffers().releaseBuffer(pooledBuffer);
+      pooledBuffer = null;
     }
   }
 
@@ -371,6 +399,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     inputChunks.clear();
     releaseMemory();
     loop.removeConnection(this);
+    // The receiver may be what closes the connection, and still read its frame.
+    loop.execute(this::releasePooledBuffer);
     loop.execute(() -> requireNonNull(listener).onClose(this, cause));
   }
 }

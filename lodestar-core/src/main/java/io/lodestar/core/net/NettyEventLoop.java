@@ -33,6 +33,7 @@ final class NettyEventLoop implements EventLoop {
   private final Queue<Runnable> urgentFlushes = new ArrayDeque<>();
   private final Queue<Runnable> responseFlushes = new ArrayDeque<>();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
+  private final FrameBufferPool frameBuffers = new FrameBufferPool();
   private final RandomGenerator random;
   private final Consumer<Throwable> failureHandler;
   private final IoLoop ioLoop;
@@ -90,6 +91,10 @@ final class NettyEventLoop implements EventLoop {
 
   SingleThreadIoEventLoop getIoLoop() {
     return ioLoop;
+  }
+
+  FrameBufferPool getFrameBuffers() {
+    return frameBuffers;
   }
 
   void addConnection(NettyConnection connection) {

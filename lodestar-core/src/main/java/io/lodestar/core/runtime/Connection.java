@@ -17,6 +17,17 @@ public interface Connection {
   record PathStatistics(
       long queueingDelayNanos, long acknowledgedBytes, long segmentCount, long lostSegmentCount) {}
 
+  /** Handles frames like {@link ConnectionListener#onFrame}, but must not retain {@code buffer}. */
+  interface BorrowingReceiver {
+    void onFrame(byte[] buffer, int length);
+  }
+
+  /**
+   * Lets the transport pass later frames to {@code receiver} instead of the listener, in buffers
+   * that it reuses.
+   */
+  default void setBorrowingReceiver(BorrowingReceiver receiver) {}
+
   /**
    * Copies a frame to the send queue, which is flushed before the loop sleeps. The caller may reuse
    * {@code frame} at once. Does nothing on a closed connection.

@@ -262,13 +262,18 @@ final class Peers {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
-      int type = reader.wrap(frame, 0, frame.length).readByte();
+      handleFrame(connection, frame, frame.length);
+    }
+
+    private void handleFrame(Connection connection, byte[] frame, int frameLength) {
+      int type = reader.wrap(frame, 0, frameLength).readByte();
       if (closed) {
         connection.close();
       } else if (link != null) {
         link.onFrame(connection, type, reader);
       } else if (type == FrameType.PEER_HELLO) {
         link = acceptHello(connection, PeerHello.decode(reader));
+        connection.setBorrowingReceiver((buffer, length) -> handleFrame(connection, buffer, length));
       } else {
         throw new MalformedDataException("frame type=" + type + " precedes the peer hello");
       }

@@ -1,5 +1,6 @@
 package io.lodestar.storage.wal;
 
+import java.util.ArrayDeque;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -8,20 +9,22 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The sequence of segments, and the records that wait for the next flush. Owned by the loop. */
 final class SegmentLog {
   /** Consecutive unflushed records of one segment, which start at {@code offset}. */
   record Chunk(Segment segment, int offset, ByteWriter records) {}
 
-  private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_IDLE_BUFFER_BYTES = 2 << 20;
+
+  /** One buffer is being flushed while the other fills. */
+  private static final int MAX_IDLE_BUFFER_COUNT = 2;
 
   private final int segmentSize;
   private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
   private Segment activeSegment;
   private List<Chunk> chunks = new ArrayList<>();
-  private @Nullable ByteWriter idleBuffer;
+  private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
   private long syncedPosition;
 
   /** The last of {@code recoveredSegments} is the new, empty active segment. */
@@ -79,9 +82,10 @@ final class SegmentLog {
         endPosition,
         getEndPosition());
     syncedPosition = endPosition;
-    if (!flushedChunks.isEmpty()) {
-      idleBuffer = flushedChunks.getFirst().records();
-      idleBuffer.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+    if (!flushedChunks.isEmpty() && idleBuffers.size() < MAX_IDLE_BUFFER_COUNT) {
+      ByteWriter buffer = flushedChunks.getFirst().records();
+      buffer.clearAndTrim(MAX_IDLE_BUFFER_BYTES);
+      idleBuffers.push(buffer);
     }
   }
 
@@ -185,8 +189,7 @@ final class SegmentLog {
     } else if (!chunks.isEmpty()) {
       return chunks.getLast().records();
     }
-    ByteWriter buffer = idleBuffer != null ? idleBuffer : new ByteWriter(4096);
-    idleBuffer = null;
+    ByteWriter buffer = idleBuffers.isEmpty() ? new ByteWriter(4096) : idleBuffers.pop();
     chunks.add(new Chunk(activeSegment, activeSegment.length, buffer));
     return buffer;
   }

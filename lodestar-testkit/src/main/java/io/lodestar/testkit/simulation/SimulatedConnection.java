@@ -43,6 +43,7 @@ final class SimulatedConnection implements Connection {
   private long sentByteCount;
   private long sentFrameCount;
   private long lostFrameCount;
+  private @Nullable BorrowingReceiver borrowingReceiver;
   private long receivedByteCount;
   private boolean writable = true;
   private boolean reading = true;
@@ -293,10 +294,22 @@ final class SimulatedConnection implements Connection {
     }
   }
 
+  @Override
+  public void setBorrowingReceiver(BorrowingReceiver receiver) {
+    borrowingReceiver = receiver;
+  }
+
   private void receive(byte[] frame) {
     receivedByteCount += frame.length;
     try {
-      requireNonNull(listener).onFrame(this, frame);
+      if (borrowingReceiver == null) {
+        requireNonNull(listener).onFrame(this, frame);
+      } else {
+        // Exposes a receiver that reads beyond the frame, or after it has returned.
+        byte[] buffer = Arrays.copyOf(frame, frame.length + 1);
+        borrowingReceiver.onFrame(buffer, frame.length);
+        Arrays.fill(buffer, (byte) -1);
+      }
     } catch (MalformedDataException e) {
       addPacket(null);
       finish(e);
