@@ -120,7 +120,7 @@ final class Leader {
         Math.min(
             state.durableIndex,
             replicator.getQuorumValue(state.durableIndex, follower -> follower.matchIndex));
-    if (index >= termStartIndex && index >= state.membership.getLatest().index()) {
+    if (index >= termStartIndex && index >= state.membership.getLatestIndex()) {
       state.advanceCommitIndex(index);
     }
     continueHandover();

@@ -14,6 +14,9 @@ final class Membership {
   private List<Integer> voters = List.of();
   private int quorumSize;
 
+  /** The index of {@link #getLatest}, which is three cache misses away. */
+  private long latestIndex;
+
   /** The hosts that are not lost. Empty unless some host is. */
   private List<Integer> survivors = List.of();
 
@@ -28,6 +31,10 @@ final class Membership {
 
   Configuration getLatest() {
     return configurations.getLast();
+  }
+
+  long getLatestIndex() {
+    return latestIndex;
   }
 
   /** Returns the configuration in effect after entry {@code index}. */
@@ -112,6 +119,7 @@ final class Membership {
   }
 
   void updateQuorum() {
+    latestIndex = getLatest().index();
     voters = listEffectiveVoters(getLatest());
     quorumSize =
         hasLostMajority(getLatest())

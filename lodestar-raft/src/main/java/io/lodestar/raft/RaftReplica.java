@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>sync the log between {@link #beginSync} and {@link #completeSync} if {@link #needsSync};
  *   <li>install {@link #takeSnapshot}, apply up to {@link #getApplicableIndex} and call {@link
  *       #deliverReads};
- *   <li>call {@link #tick} at regular intervals until it returns false.
+ *   <li>call {@link #tick} at regular intervals until it returns false, if {@link #needsTicks}.
  * </ul>
  */
 public final class RaftReplica {
@@ -134,6 +134,10 @@ public final class RaftReplica {
 
   public void receive(int senderId, Message message) {
     roles.receive(senderId, message);
+  }
+
+  public boolean needsTicks() {
+    return roles.needsTicks();
   }
 
   /** Advances the timeouts. Returns false if the replica is idle until another call. */
@@ -370,6 +374,10 @@ public final class RaftReplica {
 
   public Configuration getLatestConfiguration() {
     return state.membership.getLatest();
+  }
+
+  public long getLatestConfigurationIndex() {
+    return state.membership.getLatestIndex();
   }
 
   public Configuration getCommittedConfiguration() {

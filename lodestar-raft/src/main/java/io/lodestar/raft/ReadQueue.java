@@ -15,6 +15,9 @@ final class ReadQueue {
   private final ArrayDeque<Read> refusedReads = new ArrayDeque<>();
   private long tickCount;
 
+  /** The size of both queues, which spares a replica without reads their cache misses. */
+  private int readCount;
+
   ReadQueue(ReplicaState state) {
     this.state = state;
   }
@@ -23,6 +26,7 @@ final class ReadQueue {
     long round = state.context.getNextRound();
     long deadlineTick = tickCount + 2L * state.options.electionTicks();
     var read = new Read(round, state.commitIndex, deadlineTick, listener);
+    readCount++;
     if (leader == null) {
       refusedReads.add(read);
       return;
@@ -35,6 +39,9 @@ final class ReadQueue {
 
   /** Repeats lost requests and refuses expired reads. Returns true while reads wait. */
   boolean tick(Leader leader) {
+    if (readCount == 0) {
+      return false;
+    }
     tickCount++;
     while (!waitingReads.isEmpty() && waitingReads.getFirst().deadlineTick <= tickCount) {
       refusedReads.add(waitingReads.remove());
@@ -55,9 +62,13 @@ final class ReadQueue {
    * Runs the listeners of the reads that are decided. Reads that they add wait for a later call.
    */
   void deliver(@Nullable Leader leader) {
+    if (readCount == 0) {
+      return;
+    }
     for (int remaining = refusedReads.size();
         remaining > 0 && !refusedReads.isEmpty();
         remaining--) {
+      readCount--;
       refusedReads.remove().listener.onRefused();
     }
     if (leader == null || waitingReads.isEmpty()) {
@@ -73,6 +84,7 @@ final class ReadQueue {
       if (read.round > confirmedRound || readIndex > state.appliedIndex) {
         return;
       }
+      readCount--;
       waitingReads.remove();
       read.listener.onConfirmed(readIndex);
     }

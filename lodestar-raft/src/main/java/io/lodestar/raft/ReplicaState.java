@@ -57,8 +57,8 @@ final class ReplicaState {
 
   private boolean syncingRecovering;
 
-  private List<Envelope> awaitingNextSync = new ArrayList<>();
-  private List<Envelope> awaitingCurrentSync = new ArrayList<>();
+  private List<Envelope> awaitingNextSync = List.of();
+  private List<Envelope> awaitingCurrentSync = List.of();
 
   ReplicaState(
       int selfId,
@@ -217,7 +217,7 @@ final class ReplicaState {
     if (index > log.getLastIndex()) {
       throw createViolation("commitIndex=%d exceeds lastIndex=%d", index, log.getLastIndex());
     }
-    long configurationIndex = membership.getLatest().index();
+    long configurationIndex = membership.getLatestIndex();
     boolean commitsConfiguration = commitIndex < configurationIndex && index >= configurationIndex;
     commitIndex = index;
     if (commitsConfiguration) {
@@ -233,6 +233,7 @@ final class ReplicaState {
   /** Sends {@code message} once everything that has been stored so far is durable. */
   void sendAfterSync(int nodeId, Message message) {
     // Repeated requests must not pile up answers behind a stalled disk.
+    awaitingNextSync = new ArrayList<>(awaitingNextSync);
     awaitingNextSync.removeIf(
         queued -> queued.nodeId == nodeId && queued.message.getClass() == message.getClass());
     awaitingNextSync.add(new Envelope(nodeId, message));
@@ -249,9 +250,8 @@ final class ReplicaState {
     syncNeeded = false;
     syncingIndex = log.getLastIndex();
     syncingRecovering = recovering;
-    List<Envelope> empty = awaitingCurrentSync;
     awaitingCurrentSync = awaitingNextSync;
-    awaitingNextSync = empty;
+    awaitingNextSync = List.of();
   }
 
   /** Advances {@link #durableIndex}, and passes the released messages to {@code sender}. */
@@ -266,7 +266,7 @@ final class ReplicaState {
     durableRecovering = syncingRecovering;
     if (!awaitingCurrentSync.isEmpty()) {
       awaitingCurrentSync.forEach(envelope -> sender.accept(envelope.nodeId, envelope.message));
-      awaitingCurrentSync.clear();
+      awaitingCurrentSync = List.of();
     }
   }
 

@@ -7,7 +7,6 @@ import io.lodestar.raft.Message.AppendAccepted;
 import io.lodestar.raft.Message.AppendRejected;
 import io.lodestar.raft.Message.InstallSnapshot;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,8 @@ final class Replicator {
 
   private final ReplicaState state;
   private Progress[] followers = new Progress[0];
-  private long[] quorumValues = new long[0];
+  private long lastIndexAtTick;
+  private boolean grewBeforeLastTick;
   private boolean closed;
 
   Replicator(ReplicaState state) {
@@ -58,20 +58,26 @@ final class Replicator {
       }
     }
     followers = updated.toArray(Progress[]::new);
-    quorumValues = new long[membership.getVoters().size()];
   }
 
   /** Returns the highest value that a quorum of voters has reached. */
   long getQuorumValue(long ownValue, ToLongFunction<Progress> getValue) {
-    int count = 0;
-    quorumValues[count++] = ownValue;
+    long highest = hasQuorum(ownValue, ownValue, getValue) ? ownValue : Long.MIN_VALUE;
     for (Progress follower : followers) {
-      if (follower.voter) {
-        quorumValues[count++] = getValue.applyAsLong(follower);
+      long value = follower.voter ? getValue.applyAsLong(follower) : Long.MIN_VALUE;
+      if (value > highest && hasQuorum(value, ownValue, getValue)) {
+        highest = value;
       }
     }
-    Arrays.sort(quorumValues);
-    return quorumValues[count - state.membership.getQuorumSize()];
+    return highest;
+  }
+
+  private boolean hasQuorum(long value, long ownValue, ToLongFunction<Progress> getValue) {
+    int count = ownValue >= value ? 1 : 0;
+    for (Progress follower : followers) {
+      count += follower.voter && getValue.applyAsLong(follower) >= value ? 1 : 0;
+    }
+    return count >= state.membership.getQuorumSize();
   }
 
   void onAccepted(Progress follower, AppendAccepted accepted) {
@@ -118,6 +124,10 @@ final class Replicator {
 
   /** Returns true while a reachable follower lacks an entry or the commit index. */
   boolean tick() {
+    boolean hasGrown = state.log.getLastIndex() > lastIndexAtTick;
+    boolean isBusy = hasGrown && grewBeforeLastTick;
+    lastIndexAtTick = state.log.getLastIndex();
+    grewBeforeLastTick = hasGrown;
     boolean active = false;
     for (Progress follower : followers) {
       if (!state.context.isReachable(follower.nodeId)) {
@@ -129,13 +139,13 @@ final class Replicator {
           || follower.matchIndex < state.log.getLastIndex()
           || follower.acknowledgedCommitIndex < state.commitIndex) {
         active = true;
-        // The commit index travels with the next entry, or else with the next tick.
-        boolean commitDue = !follower.probing && follower.sentCommitIndex < state.commitIndex;
+        // The commit index travels with the next entry, or with a tick if none is expected soon.
+        boolean commitDue = !isBusy && !follower.probing && follower.sentCommitIndex < state.commitIndex;
         if (++follower.silentTicks >= state.options.retryTicks() || commitDue) {
           follower.silentTicks = 0;
           follower.probeDue = true;
         }
-        state.flushNeeded = true;
+        state.flushNeeded |= follower.probeDue || follower.nextIndex <= state.log.getLastIndex();
       }
     }
     return active;

@@ -26,6 +26,9 @@ final class Roles {
   /** For how long the leader has been known from its messages but not from its heartbeats. */
   private int unannouncedLeaderTicks;
 
+  /** Whether the last tick found the leader in its heartbeats. Valid while a leader is followed. */
+  private boolean leaderAnnounced;
+
   Roles(ReplicaState state, Recovery recovery, Follower follower, ReadQueue reads) {
     this.state = state;
     this.recovery = recovery;
@@ -68,6 +71,7 @@ final class Roles {
 
   boolean tick() {
     boolean active = true;
+    leaderAnnounced = false;
     if (leader != null) {
       active = leader.tick();
       active |= reads.tick(leader);
@@ -79,6 +83,7 @@ final class Roles {
       election.tick();
     } else if (state.context.isLeaderAlive(state.leaderId, state.term)) {
       unannouncedLeaderTicks = 0;
+      leaderAnnounced = true;
       active = state.recovering;
     } else if (++unannouncedLeaderTicks >= state.options.retryTicks()) {
       loseLeader();
@@ -87,6 +92,11 @@ final class Roles {
       recovery.tick();
     }
     return active;
+  }
+
+  /** The follower of an announced leader has no timeout, since a withdrawal is reported to it. */
+  boolean needsTicks() {
+    return !leaderAnnounced || leader != null || state.leaderId == NodeInfo.NO_NODE || state.recovering;
   }
 
   void onLeaderAnnounced(int nodeId, long term) {
@@ -216,6 +226,7 @@ final class Roles {
           nodeId);
       state.leaderId = nodeId;
       unannouncedLeaderTicks = 0;
+      leaderAnnounced = false;
       election.onLeaderFound();
     }
   }

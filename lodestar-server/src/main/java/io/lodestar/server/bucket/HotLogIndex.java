@@ -17,8 +17,13 @@ final class HotLogIndex {
 
   private final List<LogPosition> samples = new ArrayList<>();
 
+  // Copies from the last sample, which save each entry three cache misses.
+  private long lastByteCount;
+  private long lastTimestampMicros;
+
   HotLogIndex(LogPosition start) {
     samples.add(start);
+    copyLastSample();
   }
 
   int getSampleCount() {
@@ -31,9 +36,8 @@ final class HotLogIndex {
 
   /** Offers the position after a newly applied entry. */
   void offer(LogPosition position) {
-    LogPosition last = samples.getLast();
-    if (position.byteCount() - last.byteCount() >= SAMPLE_INTERVAL_BYTES
-        || position.timestampMicros() - last.timestampMicros() >= SAMPLE_INTERVAL_MICROS) {
+    if (position.byteCount() - lastByteCount >= SAMPLE_INTERVAL_BYTES
+        || position.timestampMicros() - lastTimestampMicros >= SAMPLE_INTERVAL_MICROS) {
       add(position);
     }
   }
@@ -50,6 +54,7 @@ final class HotLogIndex {
       samples.subList(MAX_SAMPLE_COUNT / 2, MAX_SAMPLE_COUNT).clear();
     }
     samples.add(position);
+    copyLastSample();
   }
 
   /**
@@ -64,6 +69,7 @@ final class HotLogIndex {
   void setStart(LogPosition start) {
     samples.removeIf(sample -> sample.index() <= start.index());
     samples.addFirst(start);
+    copyLastSample();
   }
 
   void write(ByteWriter output) {
@@ -77,7 +83,13 @@ final class HotLogIndex {
     while (index.samples.size() < count) {
       index.samples.add(LogPosition.read(input));
     }
+    index.copyLastSample();
     return index;
+  }
+
+  private void copyLastSample() {
+    lastByteCount = samples.getLast().byteCount();
+    lastTimestampMicros = samples.getLast().timestampMicros();
   }
 
   private int findFloorIndex(ToLongFunction<LogPosition> field, long limit) {

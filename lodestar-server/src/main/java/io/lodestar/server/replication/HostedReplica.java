@@ -131,12 +131,9 @@ final class HostedReplica implements Replica {
     } else if (applier.applyBatch(canApply, commandConsumer)) {
       host.scheduleApplying(this);
     }
-    Configuration configuration = raft.getCommittedConfiguration();
-    if (configuration.index() != reportedConfigurationIndex
-        && !configuration.voters().isEmpty()
-        && !closed) {
-      reportedConfigurationIndex = configuration.index();
-      machine.onConfigurationCommitted(configuration);
+    if (raft.getLatestConfigurationIndex() != reportedConfigurationIndex
+        || raft.getCommitIndex() < reportedConfigurationIndex) {
+      reportConfiguration();
     }
     if (raft.getLeaderId() != reportedLeaderId && !closed) {
       reportedLeaderId = raft.getLeaderId();
@@ -440,13 +437,23 @@ final class HostedReplica implements Replica {
     host.addBacklog(byteCount);
   }
 
+  private void reportConfiguration() {
+    Configuration configuration = raft.getCommittedConfiguration();
+    if (configuration.index() != reportedConfigurationIndex
+        && !configuration.voters().isEmpty()
+        && !closed) {
+      reportedConfigurationIndex = configuration.index();
+      getStateMachine().onConfigurationCommitted(configuration);
+    }
+  }
+
   private void updateAnnouncement() {
     long term = raft.isLeader() ? raft.getTerm() : 0;
-    Configuration latest = raft.getLatestConfiguration();
-    if (term != announcedTerm || (term != 0 && latest.index() != announcedConfigurationIndex)) {
+    long configurationIndex = raft.getLatestConfigurationIndex();
+    if (term != announcedTerm || (term != 0 && configurationIndex != announcedConfigurationIndex)) {
       announcedTerm = term;
-      announcedConfigurationIndex = latest.index();
-      context.announceLeadership(term == 0 ? List.of() : latest.listMembers(), term);
+      announcedConfigurationIndex = configurationIndex;
+      context.announceLeadership(term == 0 ? List.of() : raft.getLatestConfiguration().listMembers(), term);
     }
   }
 

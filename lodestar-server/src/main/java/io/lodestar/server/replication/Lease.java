@@ -66,6 +66,9 @@ final class Lease {
 
   /** The applied state is current enough: nothing is acknowledged or streamed before it applies. */
   void deliverReads() {
+    if (mode != LeaseMode.USE) {
+      return;
+    }
     for (int remaining = admittedReads.size(); remaining > 0; remaining--) {
       ReadListener listener = admittedReads.remove();
       if (raft.isLeader() && raft.getTerm() == leasedTerm) {

@@ -265,7 +265,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   void scheduleProcessing(HostedReplica replica) {
     processQueue.add(replica);
-    tickQueue.add(replica);
+    scheduleTick(replica);
     processTask.request();
   }
 
@@ -286,8 +286,14 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   void scheduleFlush(HostedReplica replica) {
     flushQueue.add(replica);
-    tickQueue.add(replica);
+    scheduleTick(replica);
     requestFlush();
+  }
+
+  private void scheduleTick(HostedReplica replica) {
+    if (replica.getRaft().needsTicks()) {
+      tickQueue.add(replica);
+    }
   }
 
   private void requestFlush() {
