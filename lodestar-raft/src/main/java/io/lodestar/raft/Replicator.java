@@ -140,7 +140,8 @@ final class Replicator {
           || follower.acknowledgedCommitIndex < state.commitIndex) {
         active = true;
         // The commit index travels with the next entry, or with a tick if none is expected soon.
-        boolean commitDue = !isBusy && !follower.probing && follower.sentCommitIndex < state.commitIndex;
+        boolean commitDue =
+            !isBusy && !follower.probing && follower.sentCommitIndex < state.commitIndex;
         if (++follower.silentTicks >= state.options.retryTicks() || commitDue) {
           follower.silentTicks = 0;
           follower.probeDue = true;

@@ -96,7 +96,10 @@ final class Roles {
 
   /** The follower of an announced leader has no timeout, since a withdrawal is reported to it. */
   boolean needsTicks() {
-    return !leaderAnnounced || leader != null || state.leaderId == NodeInfo.NO_NODE || state.recovering;
+    return !leaderAnnounced
+        || leader != null
+        || state.leaderId == NodeInfo.NO_NODE
+        || state.recovering;
   }
 
   void onLeaderAnnounced(int nodeId, long term) {

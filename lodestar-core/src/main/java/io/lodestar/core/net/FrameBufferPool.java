@@ -3,7 +3,9 @@ package io.lodestar.core.net;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's buffers for borrowed frames. A new array would be zeroed, and cold in the CPU cache. */
+/**
+ * One loop's buffers for borrowed frames. A new array would be zeroed, and cold in the CPU cache.
+ */
 final class FrameBufferPool {
   /** A replication frame ends with the first entry beyond 256 KiB. */
   private static final int BUFFER_BYTES = 320 << 10;

@@ -1,6 +1,5 @@
 package io.lodestar.core.net;
 
-import java.util.function.IntFunction;
 import com.google.common.base.CharMatcher;
 import io.lodestar.core.bytes.Checksums;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,11 @@ final class FrameDecoder {
     this(maxFrameBytes, reserveMemory, allocator, /* isHandshake= */ false);
   }
 
-  private FrameDecoder(int maxFrameBytes, IntPredicate reserveMemory, IntFunction<byte[]> allocator, boolean isHandshake) {
+  private FrameDecoder(
+      int maxFrameBytes,
+      IntPredicate reserveMemory,
+      IntFunction<byte[]> allocator,
+      boolean isHandshake) {
     this.allocator = allocator;
     this.isHandshake = isHandshake;
     headerBytes =

@@ -72,7 +72,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     decoder =
         new FrameDecoder(
             memory == null ? Network.MAX_FRAME_BYTES : Network.MAX_CLIENT_FRAME_BYTES,
-            this::reserveMemory, this::allocateFrame);
+            this::reserveMemory,
+            this::allocateFrame);
     output = new SendQueue(memory);
     loop.addConnection(this);
   }

@@ -1,6 +1,5 @@
 package io.lodestar.server.replication;
 
-import io.lodestar.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,18 +10,20 @@ final class ApplyQueue {
   private static final int CALLBACKS_PER_ITERATION = 6;
 
   private final ReplicaQueue replicas;
-  private final SlicedTask task;
-  private final PacedTask callbackTask;
+  private final SliceScheduler slices;
+  private final SliceScheduler.Task task;
+  private final SliceScheduler.Task callbackTask;
   private final List<Runnable> passCallbacks = new ArrayList<>();
   private final ArrayDeque<Runnable> dueCallbacks = new ArrayDeque<>();
 
   /** The replicas that the current pass has yet to visit. */
   private int remainingCount;
 
-  ApplyQueue(EventLoop loop, ReplicaQueue.Kind kind) {
+  ApplyQueue(SliceScheduler slices, ReplicaQueue.Kind kind, long maxDeferralNanos) {
+    this.slices = slices;
     replicas = new ReplicaQueue(kind);
-    task = new SlicedTask(loop, this::applyNext);
-    callbackTask = new PacedTask(loop, 0, 1, this::runDueCallbacks);
+    task = slices.newTask(this::applyNext, maxDeferralNanos);
+    callbackTask = slices.newTask(this::runDueCallbacks);
   }
 
   void add(HostedReplica replica) {
@@ -57,14 +58,13 @@ final class ApplyQueue {
     }
   }
 
-  private void runDueCallbacks() {
+  private boolean runDueCallbacks() {
     // With thousands of clients, a fixed number per iteration would fall behind.
     int count = Math.max(CALLBACKS_PER_ITERATION, dueCallbacks.size() / 8);
     for (; count > 0 && !dueCallbacks.isEmpty(); count--) {
       dueCallbacks.remove().run();
     }
-    if (!dueCallbacks.isEmpty()) {
-      callbackTask.request();
-    }
+    slices.endSlice();
+    return !dueCallbacks.isEmpty();
   }
 }

@@ -453,7 +453,8 @@ final class HostedReplica implements Replica {
     if (term != announcedTerm || (term != 0 && configurationIndex != announcedConfigurationIndex)) {
       announcedTerm = term;
       announcedConfigurationIndex = configurationIndex;
-      context.announceLeadership(term == 0 ? List.of() : raft.getLatestConfiguration().listMembers(), term);
+      context.announceLeadership(
+          term == 0 ? List.of() : raft.getLatestConfiguration().listMembers(), term);
     }
   }
 

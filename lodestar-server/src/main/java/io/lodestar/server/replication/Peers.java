@@ -273,7 +273,8 @@ final class Peers {
         link.onFrame(connection, type, reader);
       } else if (type == FrameType.PEER_HELLO) {
         link = acceptHello(connection, PeerHello.decode(reader));
-        connection.setBorrowingReceiver((buffer, length) -> handleFrame(connection, buffer, length));
+        connection.setBorrowingReceiver(
+            (buffer, length) -> handleFrame(connection, buffer, length));
       } else {
         throw new MalformedDataException("frame type=" + type + " precedes the peer hello");
       }

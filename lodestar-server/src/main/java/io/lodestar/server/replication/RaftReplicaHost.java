@@ -57,6 +57,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ReplicaQueue currentSyncQueue = new ReplicaQueue(Kind.CURRENT_SYNC);
   private final ReplicaQueue tickQueue = new ReplicaQueue(Kind.TICK);
   private final ReplicaQueue readQueue = new ReplicaQueue(Kind.READ);
+  private final SliceScheduler slices;
   private final ApplyQueue leaderApplyQueue;
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
@@ -98,14 +99,16 @@ public final class RaftReplicaHost implements ReplicaHost {
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
     disk = new DiskMonitor(wal, options.stallTicks());
     processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
-    leaderApplyQueue = new ApplyQueue(loop, Kind.LEADER_APPLY);
-    followerApplyQueue = new ApplyQueue(loop, Kind.FOLLOWER_APPLY);
+    slices = new SliceScheduler(loop);
+    leaderApplyQueue = new ApplyQueue(slices, Kind.LEADER_APPLY, 0);
+    followerApplyQueue = new ApplyQueue(slices, Kind.FOLLOWER_APPLY, options.sealIntervalNanos());
     applyDelay = new ApplyDelay(loop, this::scheduleApplying);
     readTask = new PacedTask(loop, 0, 1, () -> readQueue.drain(HostedReplica::processReads));
     backlogReads = new BacklogReads(loop);
     rounds =
         new RoundRunner(
             loop,
+            slices,
             options.sealIntervalNanos(),
             this::getRoundTripNanos,
             this::requestFlush,
@@ -192,6 +195,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   @Override
   public long getRoundTripNanos() {
     return peers.getRoundTrip().getNanos();
+  }
+
+  @Override
+  public SliceScheduler getSlices() {
+    return slices;
   }
 
   @Override

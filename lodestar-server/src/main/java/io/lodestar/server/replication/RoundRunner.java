@@ -27,7 +27,7 @@ final class RoundRunner {
   private final LongSupplier roundTripNanos;
   private final Runnable requestFlush;
   private final Consumer<HostedReplica> release;
-  private final SlicedTask task;
+  private final SliceScheduler.Task task;
   private final ReplicaQueue waiting = new ReplicaQueue(Kind.SEAL);
   private final ReplicaQueue held = new ReplicaQueue(Kind.SEALED);
   private final List<HostedReplica> batch = new ArrayList<>();
@@ -45,6 +45,7 @@ final class RoundRunner {
    */
   RoundRunner(
       EventLoop loop,
+      SliceScheduler slices,
       long intervalNanos,
       LongSupplier roundTripNanos,
       Runnable requestFlush,
@@ -54,7 +55,7 @@ final class RoundRunner {
     this.requestFlush = requestFlush;
     this.release = release;
     pacer = new SealPacer(loop, intervalNanos, requestFlush);
-    task = new SlicedTask(loop, this::sealNextBatch);
+    task = slices.newTask(this::sealNextBatch);
   }
 
   void add(HostedReplica leader) {

@@ -63,7 +63,7 @@ final class RequestDispatcher {
     lookupCredit =
         new CreditPool(
             loop, RequestKind.LOOKUP, memory.openAccount(MemoryPool.LOOKUPS, shardCount));
-    scheduler = new WriteScheduler(loop, host::getBacklogBytes);
+    scheduler = new WriteScheduler(loop, host.getSlices(), host::getBacklogBytes);
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;

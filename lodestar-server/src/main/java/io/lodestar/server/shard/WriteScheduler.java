@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.replication.SlicedTask;
+import io.lodestar.server.replication.SliceScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -100,7 +100,7 @@ final class WriteScheduler {
 
   private final EventLoop loop;
   private final LongSupplier backlogBytes;
-  private final SlicedTask task;
+  private final SliceScheduler.Task task;
   private final FairQueue<Source> sources = new FairQueue<>();
   private final Long2ObjectOpenHashMap<BucketLoad> loads = new Long2ObjectOpenHashMap<>();
 
@@ -118,10 +118,10 @@ final class WriteScheduler {
   private boolean stallCheckScheduled;
 
   /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
-  WriteScheduler(EventLoop loop, LongSupplier backlogBytes) {
+  WriteScheduler(EventLoop loop, SliceScheduler slices, LongSupplier backlogBytes) {
     this.loop = loop;
     this.backlogBytes = backlogBytes;
-    task = new SlicedTask(loop, this::evaluateNextFrame);
+    task = slices.newTask(this::evaluateNextFrame);
   }
 
   Source openSource(Consumer<List<WriteRun>> evaluator) {

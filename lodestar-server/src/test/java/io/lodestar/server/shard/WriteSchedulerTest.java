@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.runtime.ManualEventLoop;
+import io.lodestar.server.replication.SliceScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,8 @@ class WriteSchedulerTest {
       (int) (WriteScheduler.WIDE_WINDOW_BYTES / FRAME_COST);
 
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
-  private final WriteScheduler scheduler = new WriteScheduler(loop, () -> 0);
+  private final WriteScheduler scheduler =
+      new WriteScheduler(loop, new SliceScheduler(loop), () -> 0);
   private final List<WriteRun> evaluated = new ArrayList<>();
 
   @Test
