@@ -47,3 +47,13 @@ would avoid that, but would make the last keys of each bucket unknown in the usu
 | An epoch expires all sessions, as in 0.2.0 | 31 of the first 40; 27 by a second application |
 | Unknown keys are evaluated at once | 10 of 40, by a second application |
 | Results are kept although history replaced the log | 6 of 120, by a result that the changelog contradicts |
+
+## A store of their own
+
+As sessions, keys shared a bucket's limit of 100,000 with the writers. One client could take all of it in 4 s, and a bucket sustained only 160 keyed writes/s.
+
+| Option | Verdict |
+|---|---|
+| A separate, higher limit in the session table | Not built. Every index flush and log cut would rewrite 600,000 keys per bucket. |
+| Keys as rows of the index | Not built. An index is rebuilt from history, which has no keys. |
+| **An append-only table of blocks, each stored once in the WAL** | Chosen (`89ae9a2`). A use takes about 23 B, and expiry drops the oldest blocks. |

@@ -1,0 +1,48 @@
+# Replication by rounds over per-bucket logs
+
+**Problem.** A write cost 18.6 µs of CPU time at 600,000 writes/s in 0.2.0, against a budget of 10.5. Much of a shard's part was paid per bucket and per object.
+
+## Steps
+
+| Commit | Change | Effect |
+|---|---|---|
+| `7555ac5` | An update edits only its assigned columns | With the next row, since they were not timed apart |
+| `e21b60d` | Writes wait for the shard's round, which evaluates each bucket's writes together in one workspace | Evaluation and sealing fell from 3.7 to 2.9 µs (one profile each, half scale, busy machine) |
+| `89ae9a2` | Idempotency keys leave the session table, which becomes a plain hash map | Admission fell by 0.15 µs, but applying rose from 0.43 to 0.61: probing a map does not overlap its cache misses (one profile each) |
+| `9393ca5` | A direct-mapped cache before that map | Applying took 0.53 µs in a profile on another VM |
+| `2220908` | Replication frames and WAL flushes reuse their buffers | See below |
+| `b0aa09b` | Followers of a live leader get no ticks, busy groups send no separate commit notices, and fewer objects are read per entry | See below |
+| `43727ab` | One slice of bulk work per loop iteration instead of up to four; followers apply last | See below |
+
+## CPU time by stage
+
+Microseconds per write, summed over three nodes, from single profiles of 10 s. The machines differ, so compare only within a column.
+
+| Threads | `70f79dc`, saturated at 490,000/s | `2b62abe`, 450,000/s on a faster VM | Budget at 600,000/s |
+|---|---|---|---|
+| Shards | 10.8 | 9.1 | 4.7 |
+| Streams | 2.8 | 1.9 | 2.3 |
+| Tiering | 1.7 | 1.5 | 1.6 |
+| WAL syncs and files | 1.3 | 0.9 | 0.8 |
+| Index flushes and merges | 0.8 | 0.6 | 0.6 |
+| Compiler, collector, control and the rest | 1.9 | 0.9 | 0.5 |
+| Total | 19.3 | 14.9 | 10.5 |
+
+The shards are what remains. At 400,000 writes/s they took 10.8 µs: socket sends 2.9, applying 2.3 (index 1.1, sessions 0.5), evaluation 1.9, receiving and polling 1.2,
+and decoding with Raft's handling 0.9. Half of a send wakes the receiver.
+
+On 4,000 buckets at 100,000 writes/s nearly every write is an entry of its own, and the shards took 45 µs per write. That profile is flat, and made of cache misses on each
+group's objects. The groups' steady state in flat arrays was not built.
+
+## The device
+
+At 450,000 writes/s the shards were 68% busy, yet write p99 was 24 to 460 ms. A trace showed fsyncs of 0.7 ms at the median, 4.7 at p90 and 9.4 at p99, on a device that was 56 to 93% busy.
+
+| On that VM, with `dd` | Rate |
+|---|---|
+| Overwriting 256 KiB at a time, each synced | 1.1 GB/s, in six of seven passes of 4 GB |
+| The same into a new file | 0.64 GB/s |
+| Deleting that file | 1.8 GB/s |
+
+So a byte of a short-lived file costs 2.1 ns, and one of a recycled WAL segment 0.9. A write moves about 1,500 B, of which the three WALs take an estimated 900. That is 2.1 µs, so this
+device saturates near 480,000 writes/s, whatever the CPU does. Recycling index files would raise that to an estimated 650,000. Anything beyond needs compressed runs and entries; LZ4 takes 27% off [rows](stream-frames.md). Neither was built.
