@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -116,6 +117,11 @@ public final class BenchCluster implements Servers, AutoCloseable {
   @Override
   public Map<ServerCounter, Long> fetchCounters(int node) {
     return MetricsScraper.fetchCounters(cluster.getNode(node).getHttpAddress());
+  }
+
+  @Override
+  public OptionalLong fetchReadyIndexBytes(int node) {
+    return MetricsScraper.fetchReadyIndexBytes(cluster.getNode(node).getHttpAddress());
   }
 
   @Override

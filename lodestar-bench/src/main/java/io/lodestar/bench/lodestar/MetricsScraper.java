@@ -13,6 +13,8 @@ import java.net.URLConnection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Reads the counters that only a node itself knows from its {@code /metrics}. */
 final class MetricsScraper {
@@ -28,18 +30,7 @@ final class MetricsScraper {
 
   /** Returns an empty map if the node is down, paused or still starting. */
   static Map<ServerCounter, Long> fetchCounters(Address httpAddress) {
-    String text;
-    try {
-      URLConnection connection =
-          URI.create("http://" + httpAddress + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      try (InputStream input = connection.getInputStream()) {
-        text = new String(input.readAllBytes(), UTF_8);
-      }
-    } catch (IOException e) {
-      return Map.of();
-    }
+    String text = fetchText(httpAddress, "/metrics").orElse("");
     Map<ServerCounter, Long> totals = new EnumMap<>(ServerCounter.class);
     for (String line : text.lines().toList()) {
       List<String> fields = Splitter.on(' ').splitToList(line);
@@ -49,5 +40,30 @@ final class MetricsScraper {
       }
     }
     return totals;
+  }
+
+  /** Returns the size of the node's indexes, or nothing unless it is ready. */
+  static OptionalLong fetchReadyIndexBytes(Address httpAddress) {
+    return fetchText(httpAddress, "/ready")
+        .flatMap(_ -> fetchText(httpAddress, "/metrics"))
+        .stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("lodestar_index_disk_bytes"))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .reduce(Long::sum);
+  }
+
+  private static Optional<String> fetchText(Address httpAddress, String path) {
+    try {
+      URLConnection connection =
+          URI.create("http://" + httpAddress + path).toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream input = connection.getInputStream()) {
+        return Optional.of(new String(input.readAllBytes(), UTF_8));
+      }
+    } catch (IOException e) {
+      return Optional.empty();
+    }
   }
 }

@@ -136,6 +136,13 @@ public final class Report {
                   fault.path("request_stall_ms").asDouble(),
                   fault.path("reader_stall_ms").asDouble(),
                   fault.path("undo_stall_ms").asDouble()));
+      if (fault.has("index_bytes")) {
+        double megabytes = fault.path("index_bytes").asDouble() / 1e6;
+        double seconds = fault.path("index_rebuild_seconds").asDouble();
+        lines.add(
+            "the node rebuilt %.0f MB of indexes in %.1f s: %.0f MB/s"
+                .formatted(megabytes, seconds, megabytes / seconds));
+      }
     }
     root.path("saturation_signs")
         .forEach(sign -> lines.add("generator saturated: " + sign.asText()));
@@ -280,6 +287,12 @@ public final class Report {
                   run.maxDeliveryMicros(), fault.startSecond(), fault.undoSecond()))
           .put("undo_stall_ms", findStallMillis(fault.undoSecond(), nextStartSecond))
           .put("reader_catch_up_ms", findCatchUpMillis(fault.undoSecond()));
+      RunRecord.IndexRebuild rebuild = fault.indexRebuild();
+      if (rebuild != null) {
+        object
+            .put("index_bytes", rebuild.byteCount())
+            .put("index_rebuild_seconds", round(rebuild.seconds()));
+      }
       ArrayNode profile = object.putArray("request_stall_profile_ms");
       Arrays.stream(run.maxRequestMicros())
           .skip(Math.max(0, toStep(fault.startSecond()) - 1))

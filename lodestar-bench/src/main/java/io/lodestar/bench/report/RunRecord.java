@@ -46,5 +46,16 @@ public record RunRecord(
   public record Window(long startSecond, long endSecond, Measurements measurements) {}
 
   /** A fault as it happened. {@code node} is 0 for the blob store. */
-  public record InjectedFault(Fault fault, int node, double startSecond, double undoSecond) {}
+  public record InjectedFault(
+      Fault fault,
+      int node,
+      double startSecond,
+      double undoSecond,
+      @Nullable IndexRebuild indexRebuild) {}
+
+  /**
+   * The size of a wiped node's indexes once they are complete, and the time from its start until
+   * then.
+   */
+  public record IndexRebuild(long byteCount, double seconds) {}
 }

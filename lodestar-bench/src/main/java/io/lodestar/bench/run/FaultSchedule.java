@@ -1,12 +1,16 @@
 package io.lodestar.bench.run;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.bench.load.RunClock;
+import io.lodestar.bench.report.RunRecord;
 import io.lodestar.bench.report.RunRecord.InjectedFault;
 import io.lodestar.bench.workload.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,6 +21,9 @@ import java.util.function.Consumer;
 final class FaultSchedule implements AutoCloseable {
   /** The node is chosen this much earlier, so that the choice does not delay the fault. */
   private static final Duration NODE_CHOICE_TIME = Duration.ofMillis(500);
+
+  private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration REBUILD_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Servers servers;
   private final RunClock clock;
@@ -49,7 +56,26 @@ final class FaultSchedule implements AutoCloseable {
     undo.run();
     progress.accept("fault undone: " + name);
     return new InjectedFault(
-        fault, node, (startNanos - zeroNanos) / 1e9, (undoNanos - zeroNanos) / 1e9);
+        fault,
+        node,
+        (startNanos - zeroNanos) / 1e9,
+        (undoNanos - zeroNanos) / 1e9,
+        fault.action() == Fault.Action.WIPE_DISK ? measureRebuild(node) : null);
+  }
+
+  private RunRecord.IndexRebuild measureRebuild(int node) throws InterruptedException {
+    long startNanos = clock.getNanos();
+    OptionalLong byteCount = servers.fetchReadyIndexBytes(node);
+    while (byteCount.isEmpty()) {
+      checkState(
+          clock.getNanos() - startNanos < REBUILD_TIMEOUT.toNanos(),
+          "node %s has not rebuilt its indexes within %s s",
+          node,
+          REBUILD_TIMEOUT.toSeconds());
+      Thread.sleep(REBUILD_POLL_INTERVAL);
+      byteCount = servers.fetchReadyIndexBytes(node);
+    }
+    return new RunRecord.IndexRebuild(byteCount.getAsLong(), (clock.getNanos() - startNanos) / 1e9);
   }
 
   private int chooseNode(Fault fault) {

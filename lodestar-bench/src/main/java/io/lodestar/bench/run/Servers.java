@@ -4,6 +4,7 @@ import io.lodestar.bench.report.ServerCounter;
 import io.lodestar.bench.workload.Fault;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -57,6 +58,11 @@ public interface Servers {
 
   /** Injects a fault, and returns the action that undoes it. */
   default Runnable beginFault(Fault.Action action, int node) {
+    throw new UnsupportedOperationException("faults need a cluster that the run has started");
+  }
+
+  /** Returns the size of a node's indexes if all of them are complete. Blocks. */
+  default OptionalLong fetchReadyIndexBytes(int node) {
     throw new UnsupportedOperationException("faults need a cluster that the run has started");
   }
 

@@ -192,7 +192,7 @@ class ReportTest {
                 windows,
                 List.of(),
                 workload.faults().stream()
-                    .map(fault -> new InjectedFault(fault, 1, 10, 70))
+                    .map(fault -> new InjectedFault(fault, 1, 10, 70, null))
                     .toList(),
                 maxRequestMicros,
                 maxDeliveryMicros,
