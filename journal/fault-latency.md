@@ -8,9 +8,11 @@ The fault runs use `workloads/node-loss.yaml` with `--cores 20-31,0-19 --keys 40
 | 1 | `9a9dd65` | 10 GiB | Blob store on tmpfs; a profiler | 3.2% |
 | 2 | `3dbc699` | 8 GiB | `wal.retained-size=2GiB`, `balance.leader-delay=3s`, `balance.leader-ramp=0`, to fit six faults | 1.7% |
 | 3 | `e76432e` | 8 GiB | Blob store on tmpfs | 22% |
+| 4 | `e454107` | 8 GiB | Blob store on tmpfs; `wal.retained-size=2GiB` | 12% |
 
 Run 3 says little: write p99 was 230 to 290 ms before any fault. Its kill stalled requests for 380 ms and readers for 489 ms. It ended 30 s after the restart with the disk nearly full.
 The restarted node, which was still filling its indexes, held 9.1 GB, against 6.1 GB at the end of run 1.
+In run 4 no window counted either. Its kill stalled requests for 315 ms and readers for 521 ms; from 5 s later through the node's return, delivery p99 stayed below 150 ms.
 
 ## Readers stalled a second longer than writes
 
