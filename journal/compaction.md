@@ -59,7 +59,7 @@ less its bucket receives.
 
 **What the short test missed:** it planned only old days. At 547 days on 50,000 buckets, planning the newest day had not ended after about 25 minutes. The
 indexes of that day's segments exceeded the cache of 64 MiB, and a plan visits them in turn for each bucket, so each was evicted before its next use. On 4 days, the plan takes 70 requests with 128 MiB
-as with 256. The cache is now 1/32 of the heap, and the short test plans the newest day too. Planning by segment would not replace that: a response holds only 5,000 slices, so a day takes 180 of them.
+as with 256. The cache is now 1/32 of the heap. The short test now plans the newest day too, but passes with 64 MiB, so only the full run shows this fault. Planning by segment would not replace that: a response holds only 5,000 slices, so that day takes about 250 of them.
 
 **Open:** at low rates, bases write 10 to 41 bytes per byte of changelog, against 1.05 for 2 PB on 4,000 buckets.
 

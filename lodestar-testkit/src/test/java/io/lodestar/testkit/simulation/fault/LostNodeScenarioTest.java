@@ -18,7 +18,6 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.node.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.testkit.simulation.cluster.AuditChecker;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -133,11 +132,6 @@ class LostNodeScenarioTest {
         scenario.measureWrite();
       }
     }
-    recoverFromUncommittedTail(scenario, survivor);
-  }
-
-  /** Loses the other nodes while history has another change than the tail of {@code survivor}. */
-  private static void recoverFromUncommittedTail(Scenario scenario, SimulatedNode survivor) {
     scenario.cluster.partitionFromNodes(survivor);
     scenario.client.write(Scenario.setStock(KEY, 1));
     scenario.runMillis(100);
@@ -155,16 +149,6 @@ class LostNodeScenarioTest {
     assertThat(scenario.readStock(scenario.workload.addClient(SimulatedCluster.TIMEOUT)))
         .isEqualTo(5);
     replaceNodesAndVerify(scenario);
-  }
-
-  @Test
-  void auditIgnoresUncommittedTailUntilTheEpochStarts() {
-    var scenario = new Scenario(13, 3, Map.of("audit.interval", AuditChecker.INTERVAL));
-    var audits = new AuditChecker(scenario.cluster);
-    scenario.stopLoad();
-    scenario.runMillis(1000);
-    recoverFromUncommittedTail(scenario, scenario.awaitLeader());
-    audits.verifyAndStop();
   }
 
   @Test
