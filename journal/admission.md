@@ -32,3 +32,31 @@ Only the last was built; the others fail a requirement on paper.
   forever. A request now carries the client's total.
 - The first window was a fixed 3 MiB, on the guess that it alone set a light client's latency. The median was the same with 1.2 MB; the tail was shorter.
   A narrow window would limit a bulk load on a slow disk, so it now applies only beside a light client.
+
+## Measurements
+
+Commit 9388ef50 against release 0.2.0, alternating, on an otherwise idle 32-core AMD EPYC VM.
+
+**Overload.** `workloads/overload.yaml` for 15 s after a warm-up of 8 s. `workloads/light-client.yaml` ran beside it, except in 0.2.0, which ran once. Nothing was pinned.
+
+| Run | Writes/s: 600 clients; 12 | Ratio | Failed writes | Light client beside 600: write p50; p99, ms | Its lookup p99; p99.9, ms | Beside 12: write p99; lookup p99, ms |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 2,900; 134,600 | 2% | 51,642 | | | |
+| Checks off | 130,900; 84,400 | 155% | 0 | 322; 672 | 12.8; 46 | 285; 6.0 |
+| Checks off | 131,300; 124,700 | 105% | 0 | 137; 532 | 12.9; 50 | 406; 9.0 |
+| Checks on, no violation | 123,900; 149,400 | 83% | 0 | 266; 799 | 13.6; 60 | 42; 9.2 |
+| Target | | 85% | 0 | p99 of 60 | 9; 60 | 60; 9 |
+
+The collapse is gone. The one pair with checks misses the ratio by two points, and the control varies by much more than that. The light client misses its target in every run,
+its writes about tenfold beside 600 clients. The cause was not investigated.
+
+**One row per request.** `ClientBenchmark#measureClientCounts` on 8 cores in all, with one repetition of 3 s on each of three fresh clusters. Server CPU per request:
+
+| | 0.2.0, µs | 9388ef50, µs | Ratio of the medians |
+|---|---|---|---|
+| 200 clients, upserts | 85, 116, 68 | 105, 77, 115 | 124% |
+| 2,000 clients, upserts | 47, 59, 59 | 54, 55, 65 | 94% |
+| 200 clients, lookups | 30, 33, 25 | 46, 30, 40 | 131% |
+| 2,000 clients, lookups | 26, 27, 30 | 32, 38, 33 | 120% |
+
+The target of 60% is missed. The ranges overlap except in the last row, which is a regression.
