@@ -28,6 +28,12 @@ History is not sorted by sort key, so one range of it costs a read of the whole 
 together across buckets, not within one: while peers are at their limit, each node loads one bucket from history. With few peers per node, which makes the loss of three nodes less likely to
 hit one bucket, those peers bound the repair; history adds a source whose rate grows with the number of receiving nodes. That gain is not measured.
 
+## Measurements
+
+`workloads/index-copy.yaml` with 500,000 keys, at `bd9ab1e1`, copied 521 MB from two peers under 10,000 writes/s with no violation. The machine was busy and the node's JVM cold, so its 4.2 s are no result.
+
+The first version of `IndexCopyIT` updated rows of 4 kB without a pause. Its WAL stayed near 50 MB, so the test never saw the log cut.
+
 ## Not done
 
 - A load from history does not resume, and history does not repair a single range.
