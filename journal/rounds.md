@@ -14,6 +14,16 @@
 | `b0aa09b` | Followers of a live leader get no ticks, busy groups send no separate commit notices, and fewer objects are read per entry | See below |
 | `43727ab` | One slice of bulk work per loop iteration instead of up to four; followers apply last | See below |
 
+The last three were timed only together, in alternating runs of 15 s at 300,000 writes/s on 1 million keys. Only the allocation differs beyond the runs' range.
+
+| Commit | CPU per write, µs | Allocated per write, kB | Write p99, ms | Lookup p99, ms |
+|---|---|---|---|---|
+| `dc21bc9` | 29.9, 26.1, 25.8 | 3.8 | 28, 18, 17 | 3.3, 2.7, 2.0 |
+| `43727ab` | 26.3, 24.1, 25.5 | 2.4 | 21, 15, 17 | 4.0, 1.8, 2.6 |
+
+One run of ten minutes on `7f57634`, at 250,000 writes/s on 20 million keys with default settings, had no violation. It missed the write limit in
+minutes 2 and 10 (p99 of 205 and 40 ms), and the delivery limit in minute 7 (518 ms). The causes were not traced.
+
 ## CPU time by stage
 
 Microseconds per write, summed over three nodes, from single profiles of 10 s. The machines differ, so compare only within a column.
