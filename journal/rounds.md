@@ -22,7 +22,7 @@ The last three were timed only together, in alternating runs of 15 s at 300,000 
 | `43727ab` | 26.3, 24.1, 25.5 | 2.4 | 21, 15, 17 | 4.0, 1.8, 2.6 |
 
 One run of ten minutes on `7f57634`, at 250,000 writes/s on 20 million keys with default settings, had no violation. It missed the write limit in
-minutes 2 and 10 (p99 of 205 and 40 ms), and the delivery limit in minute 7 (518 ms). The causes were not traced.
+minutes 2, 6, 7 and 10 (p99 of 205, 63, 481 and 40 ms), and the delivery limit in minutes 2 and 7 (231 and 518 ms). The causes were not traced.
 
 ## CPU time by stage
 
