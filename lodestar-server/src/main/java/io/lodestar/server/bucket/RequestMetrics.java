@@ -59,7 +59,6 @@ public final class RequestMetrics {
   private final Int2LongOpenHashMap countsByTable = new Int2LongOpenHashMap();
   private long latencySumMicros;
   private long startCount;
-  private long count;
 
   public RequestMetrics(EventLoop loop) {
     this.loop = loop;
@@ -72,7 +71,6 @@ public final class RequestMetrics {
 
   void finishRequest(long groupId, long startNanos, int operationCount) {
     countsByTable.addTo(GroupIds.getTableId(groupId), operationCount);
-    count += operationCount;
     if (startNanos != NOT_TIMED) {
       long latencyMicros = TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - startNanos);
       int index = Collections.binarySearch(LATENCY_BOUNDS_MICROS, latencyMicros);
@@ -82,6 +80,7 @@ public final class RequestMetrics {
   }
 
   public Totals getTotals() {
+    long count = countsByTable.values().longStream().sum();
     return new Totals(count, latencyCounts.clone(), latencySumMicros);
   }
 
