@@ -86,6 +86,7 @@ public final class RandomRun {
     boolean auditsOften = seed % 3 != 0;
     if (auditsOften) {
       settings.put("audit.interval", AuditChecker.INTERVAL);
+      settings.put("audit.rate", seed % 3 == 1 ? "256KiB" : "64MiB");
     }
     if (seed % 4 != 0) {
       settings.put("index.peer-copy-rows", "0");
@@ -124,11 +125,6 @@ public final class RandomRun {
                 pick(random, 1, 4, 16, 200),
                 pick(random, 10, 300, 3000),
                 Duration.ofMillis(pick(random, 20, 60, 200)));
-    if (auditsOften) {
-      // At the low rate, one replay of a bucket with long notes can exceed the liveness timeout.
-      settings.put(
-          "audit.rate", seed % 3 != 1 ? "64MiB" : shape.maxNoteLength() > 300 ? "2MiB" : "256KiB");
-    }
     logger.info(
         "Seed {}: {} nodes, {} replicas, {}, {}, {}",
         seed,
