@@ -56,3 +56,6 @@ At 450,000 writes/s the shards were 68% busy, yet write p99 was 24 to 460 ms. A 
 
 So a byte of a short-lived file costs 2.1 ns, and one of a recycled WAL segment 0.9. A write moves about 1,500 B, of which the three WALs take an estimated 900. That is 2.1 µs, so this
 device saturates near 480,000 writes/s, whatever the CPU does. Recycling index files would raise that to an estimated 650,000. Anything beyond needs compressed runs and entries; LZ4 takes 27% off [rows](stream-frames.md). Neither was built.
+
+Those estimates come from short runs on at most 2 million keys, and are too high for the main job. The run of ten minutes on 20 million keys wrote 2,980 B per write,
+or 745 MB/s at 250,000 writes/s. Which files take the additional bytes was not measured.
