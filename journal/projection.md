@@ -31,3 +31,6 @@ functions of a modelled column, and changes types and order. Every row that is r
 The promise check (seed 41 on `25e1b70`) got `unknown column` and exit code 2 from a scan, for a column whose addition had been acknowledged. A scenario gives the same
 error through a node that was cut off, whose schema would also make a scan of all columns omit that column. If its node cannot reach the controller, a client now also asks up to seven of the table's
 hosts, and reports a column that none knows as unavailable.
+
+That covered refreshes only. Seed 103 then found `lodestar sql` denying a column, because it fixes a table's schema when it opens the table. Opening now asks the hosts
+too, which can take one more second during a partition. The list of tables had the same gap, so it says whether the controller confirmed it.

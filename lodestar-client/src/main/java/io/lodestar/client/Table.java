@@ -229,7 +229,7 @@ public final class Table {
     try {
       return function.apply(schema);
     } catch (UnknownColumnException e) {
-      throw context.toUnknownColumnFailure(e);
+      throw context.getDefinition().toUnknownColumnFailure(e);
     }
   }
 

@@ -6,8 +6,12 @@ import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.TableScan;
+import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.routing.TableDefinition;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -19,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBTableFunctionBuilder;
@@ -34,6 +39,10 @@ final class SqlCatalog {
   private static final String ROWS_FUNCTION = "lodestar_rows";
   private static final String CHANGES_FUNCTION = "lodestar_changes";
 
+  // DuckDB's driver reports no error codes.
+  private static final Pattern UNKNOWN_TABLE = Pattern.compile("Catalog Error: Table ");
+  private static final Pattern UNKNOWN_COLUMN = Pattern.compile("Binder Error: .*[Cc]olumn");
+
   private record OpenTable(Table table, Schema schema, Supplier<Map<Integer, Long>> endOffsets) {}
 
   private final Lodestar client;
@@ -41,6 +50,7 @@ final class SqlCatalog {
   private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
   private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
   private volatile KeyFilters keyFilters = KeyFilters.NONE;
+  private boolean isTableListUnconfirmed;
 
   SqlCatalog(Lodestar client, EmbeddedDatabase database) throws SQLException {
     this.client = client;
@@ -52,7 +62,11 @@ final class SqlCatalog {
   /** Defines the tables that {@code query} can observe. */
   void defineTables(String query) throws SQLException {
     QueryWords words = new QueryWords(query);
-    List<String> names = client.getAdmin().listTables().stream().map(TableInfo::name).toList();
+    ClientContext context = client.getContext();
+    AdminRpcs.TableList tableList =
+        context.await(() -> context.call(AdminRpcs.LIST_TABLES, Empty.INSTANCE));
+    isTableListUnconfirmed = tableList.unconfirmed();
+    List<String> names = tableList.tables().stream().map(TableInfo::name).toList();
     boolean definesAll = words.readsCatalog() || names.stream().noneMatch(words::mentionsTable);
     Set<String> foldedNames = names.stream().map(SqlCatalog::foldCase).collect(Collectors.toSet());
     for (String name : names) {
@@ -91,9 +105,26 @@ final class SqlCatalog {
     return !keyFilters.isEmpty();
   }
 
-  /** Returns the first exception that reading a table threw, if any. */
-  @Nullable RuntimeException getFirstFailure() {
-    return firstFailure.get();
+  /** Returns the cause of a query's failure: a table's read, outdated metadata or the query. */
+  RuntimeException convertFailure(SQLException failure) {
+    RuntimeException readFailure = firstFailure.get();
+    if (readFailure != null) {
+      return readFailure;
+    }
+    String message = EmbeddedDatabase.getMessage(failure);
+    String summary = message.lines().findFirst().orElse("");
+    boolean mayExist =
+        UNKNOWN_TABLE.matcher(summary).lookingAt()
+            ? isTableListUnconfirmed
+            : UNKNOWN_COLUMN.matcher(summary).lookingAt() && hasUnconfirmedSchema();
+    return mayExist
+        ? TableDefinition.newUnconfirmedException(summary, failure)
+        : new IllegalArgumentException(message, failure);
+  }
+
+  private boolean hasUnconfirmedSchema() {
+    return tables.values().stream()
+        .anyMatch(open -> open.table().getContext().getDefinition().isUnconfirmed());
   }
 
   private void defineRelation(

@@ -16,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -52,9 +51,7 @@ public final class SqlCommand implements Callable<Integer> {
       try {
         runQuery(database, catalog);
       } catch (SQLException e) {
-        throw Objects.requireNonNullElseGet(
-            catalog.getFirstFailure(),
-            () -> new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e));
+        throw catalog.convertFailure(e);
       }
     } catch (SQLException e) {
       throw new CommandException("DuckDB failed: " + e.getMessage(), e);

@@ -149,7 +149,7 @@ abstract class BucketQueue {
       table.reportNotLeader(bucket, source.getNodeId(), NodeInfo.NO_NODE);
       table.requestRoutingRefresh();
     } else if (refusal == Refusal.SCHEMA_MISMATCH) {
-      table.markSchemaLost();
+      table.getDefinition().markSchemaLost();
     }
     backOff(
         source + ": " + (message.isEmpty() ? refusal : message),

@@ -57,7 +57,7 @@ final class ClusterScanSource implements ScanSource {
             HistoryRpcs.MAX_SLICE_COUNT,
             fallback.getUnreadableBases());
     HistoryPlan plan = client.await(() -> client.call(HistoryRpcs.PLAN_SCAN, request));
-    table.verifySchema(plan.schema());
+    table.getDefinition().verifySchema(plan.schema());
     TablePosition requested =
         endOffsets.selectBuckets(
             ranges.stream().map(VersionRange::bucket).collect(Collectors.toSet()));

@@ -88,7 +88,7 @@ public final class KeyLocator {
             ranges,
             Math.max(1, HistoryRpcs.MAX_SLICE_COUNT / 2 / ranges.size()));
     HistoryPlan plan = client.await(() -> client.call(HistoryRpcs.PLAN_CHANGES, request));
-    table.verifySchema(plan.schema());
+    table.getDefinition().verifySchema(plan.schema());
     return plan.buckets().stream()
         .flatMap(bucket -> PlanSlices.getChanges(plan, bucket).stream())
         .toList();

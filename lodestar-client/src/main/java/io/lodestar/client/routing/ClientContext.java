@@ -160,7 +160,7 @@ public final class ClientContext {
   public TableInfo updateTableInfo(TableInfo info) {
     TableContext table = tables.get(info.uuid());
     if (table != null) {
-      table.updateInfo(info);
+      table.getDefinition().updateInfo(info);
     }
     return info;
   }
@@ -227,6 +227,7 @@ public final class ClientContext {
     TableContext table =
         tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
     table.updateRouting(routing);
+    table.getDefinition().setUnconfirmed(routing.unconfirmed());
     // A view that the routing invalidates removes itself from the map.
     return table.getFailure() == null ? table : adoptRouting(routing);
   }

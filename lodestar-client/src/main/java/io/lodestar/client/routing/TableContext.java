@@ -3,68 +3,56 @@ package io.lodestar.client.routing;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
-import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.Schema;
-import io.lodestar.core.schema.UnknownColumnException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's view of a table: its definition, its replicas, and each bucket's presumed leader,
  * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getFailure},
- * {@link #getInfo}, {@link #refreshInfo} and {@link #verifySchema} may be called off the event
+ * {@link #getInfo}, {@link #getDefinition} and {@link #refreshInfo} may be called off the event
  * loop.
  */
 public final class TableContext {
-  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final int MAX_QUERIED_HOST_COUNT = 7;
-  private static final long HOST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final ClientContext client;
+  private final TableDefinition definition;
+  private final TableRefresher refresher;
   private final int[] leaderIds;
-  private volatile TableInfo info;
-
-  /** Whether the last fresh routing came from a node that could not reach the controller. */
-  private volatile boolean unconfirmed;
-
   private TableRouting routing;
-  private volatile @Nullable LodestarException failure;
-  private boolean refreshing;
-  private long lastRefreshNanos;
 
   TableContext(ClientContext client, TableRouting routing) {
     this.client = client;
     this.routing = routing;
-    info = routing.table();
-    leaderIds = new int[info.bucketCount()];
+    leaderIds = new int[routing.table().bucketCount()];
     Arrays.setAll(leaderIds, bucket -> requireNonNull(routing.replicas().get(bucket)).get(0));
-    lastRefreshNanos = client.getLoop().getNanoTime() - MIN_REFRESH_INTERVAL_NANOS;
+    definition =
+        new TableDefinition(client.getLoop(), routing.table(), () -> client.removeTable(this));
+    refresher = new TableRefresher(client, this, definition);
   }
 
   public ClientContext getClient() {
     return client;
   }
 
+  public TableDefinition getDefinition() {
+    return definition;
+  }
+
   public TableInfo getInfo() {
-    return info;
+    return definition.getInfo();
   }
 
   /** Returns why this view can never be used again, or null. */
   public @Nullable LodestarException getFailure() {
-    return failure;
+    return definition.getFailure();
   }
 
   /** Returns the node ids of a bucket's replicas, the preferred leader first. */
@@ -85,7 +73,7 @@ public final class TableContext {
   public ShardAddress getShard(int bucket, int nodeId) {
     NodeInfo node = requireNonNull(routing.nodes().get(nodeId));
     return new ShardAddress(
-        nodeId, node.address(), GroupIds.getShard(info.getGroupId(bucket), node.shardCount()));
+        nodeId, node.address(), GroupIds.getShard(getInfo().getGroupId(bucket), node.shardCount()));
   }
 
   /**
@@ -108,12 +96,12 @@ public final class TableContext {
 
   /** Fetches changed routing in the background, at a limited rate. */
   public void requestRoutingRefresh() {
-    requestRefresh(false);
+    refresher.requestRefresh(false);
   }
 
   /** Like {@link #requestRoutingRefresh}, after meeting a column that {@link #getInfo} lacks. */
   public void requestSchemaRefresh() {
-    requestRefresh(true);
+    refresher.requestRefresh(true);
   }
 
   /** Fetches the current definition and routing. */
@@ -121,180 +109,35 @@ public final class TableContext {
     if (client.isClosed()) {
       return CompletableFuture.failedFuture(ClientContext.newClosedException());
     }
-    return CompletableFuture.supplyAsync(() -> fetchRouting(true), client.getLoop())
-        .thenCompose(Function.identity())
-        .thenCompose(
-            fetched ->
-                unconfirmed ? fetchColumnsFromHosts() : CompletableFuture.completedFuture(fetched));
+    return CompletableFuture.supplyAsync(refresher::refreshInfo, client.getLoop())
+        .thenCompose(Function.identity());
   }
 
-  /** Returns the exception for a column that is still unknown after {@link #refreshInfo}. */
-  public RuntimeException toUnknownColumnFailure(UnknownColumnException cause) {
-    return unconfirmed
-        ? new LodestarException(
-            ErrorCode.UNAVAILABLE,
-            cause.getMessage() + ", but the node cannot reach the controller to confirm that",
-            cause)
-        : cause;
+  TableRefresher getRefresher() {
+    return refresher;
   }
 
-  /**
-   * Takes the definitions of the columns from {@code firstColumn} on, which a bucket's leader sent.
-   *
-   * @return false if they are invalid
-   */
-  public boolean addColumns(long firstColumn, String definitions) {
-    Schema schema = info.schema();
-    try {
-      List<Column> columns = Column.parseList(definitions);
-      for (Column column : columns.stream().skip(schema.getColumnCount() - firstColumn).toList()) {
-        schema = schema.withColumn(column);
-      }
-    } catch (IllegalArgumentException e) {
-      return false;
-    }
-    updateInfo(info.withSchema(schema));
-    return true;
-  }
-
-  /** Throws if {@code stored}, the schema of rows to be read, conflicts with this view's. */
-  public void verifySchema(Schema stored) {
-    if (info.schema().conflictsWith(stored)) {
-      client.getLoop().execute(this::markSchemaLost);
-      throw newSchemaLostException();
-    }
-  }
-
-  /** Invalidates this view, whose requests are encoded with columns that the table may lack. */
-  public void markSchemaLost() {
-    if (failure == null) {
-      failure = newSchemaLostException();
-      client.removeTable(this);
-    }
+  TableRouting getRouting() {
+    return routing;
   }
 
   void updateRouting(TableRouting delta) {
     checkArgument(
-        delta.table().id() == info.id(),
+        delta.table().id() == getInfo().id(),
         "the routing of table id %s has the UUID of table id %s",
         delta.table().id(),
-        info.id());
+        getInfo().id());
     if (lacksColumnAfterRecovery(delta)) {
-      markSchemaLost();
+      definition.markSchemaLost();
     }
     routing = routing.applyDelta(delta);
     delta.nodes().values().forEach(node -> client.getNodes().addAddress(node.address()));
-    updateInfo(routing.table());
+    definition.updateInfo(routing.table());
   }
 
-  void updateInfo(TableInfo newInfo) {
-    if (newInfo.schema().conflictsWith(info.schema())) {
-      markSchemaLost();
-    } else if (newInfo.schema().getColumnCount() >= info.schema().getColumnCount()) {
-      info = newInfo;
-    }
-  }
-
-  private void requestRefresh(boolean fresh) {
-    if (refreshing
-        || failure != null
-        || client.getLoop().getNanoTime() - lastRefreshNanos < MIN_REFRESH_INTERVAL_NANOS) {
-      return;
-    }
-    refreshing = true;
-    long knownVersion = routing.version();
-    fetchRouting(fresh)
-        .whenComplete(
-            (unused, cause) -> {
-              refreshing = false;
-              lastRefreshNanos = client.getLoop().getNanoTime();
-              if (routing.version() == knownVersion) {
-                // The node that answered may be cut off from the controller.
-                client.getNodes().preferNextNode();
-              }
-            });
-  }
-
-  private boolean lacksColumnAfterRecovery(TableRouting delta) {
+  boolean lacksColumnAfterRecovery(TableRouting delta) {
     return MetadataVersions.countRecoveries(delta.version())
             > MetadataVersions.countRecoveries(routing.version())
-        && !delta.table().schema().hasPrefix(info.schema().getId());
-  }
-
-  private CompletableFuture<TableInfo> fetchRouting(boolean fresh) {
-    int knownColumnCount = info.schema().getColumnCount();
-    var request = new AdminRpcs.GetRouting(info.name(), routing.version(), fresh);
-    return client
-        .call(AdminRpcs.GET_ROUTING, request)
-        .handle(
-            (delta, cause) -> {
-              if (cause != null) {
-                return handleFetchFailure(cause, fresh);
-              }
-              if (delta.table().uuid().equals(info.uuid())) {
-                // A routing that may be older than a column does not prove that it was lost.
-                boolean lacksColumn = lacksColumnAfterRecovery(delta);
-                if (lacksColumn && (!fresh || info.schema().getColumnCount() > knownColumnCount)) {
-                  return fetchRouting(true);
-                }
-                if (!lacksColumn || !delta.unconfirmed()) {
-                  updateRouting(delta);
-                }
-                if (fresh) {
-                  unconfirmed = delta.unconfirmed();
-                }
-              } else if (delta.version() > routing.version()) {
-                return markDropped();
-              }
-              return failure == null
-                  ? CompletableFuture.completedFuture(info)
-                  : CompletableFuture.<TableInfo>failedFuture(failure);
-            })
-        .thenCompose(Function.identity());
-  }
-
-  /** A node without a controller may have missed a column that the table's other hosts know. */
-  private CompletableFuture<TableInfo> fetchColumnsFromHosts() {
-    var request = new AdminRpcs.GetRouting(info.name(), routing.version(), /* fresh= */ false);
-    return CompletableFuture.allOf(
-            routing.nodes().values().stream()
-                .limit(MAX_QUERIED_HOST_COUNT)
-                .map(
-                    node ->
-                        client
-                            .getRpc()
-                            .call(
-                                node.address(), AdminRpcs.GET_ROUTING, request, HOST_TIMEOUT_NANOS)
-                            .thenAccept(
-                                delta -> {
-                                  if (delta.table().uuid().equals(info.uuid())
-                                      && delta.version() > routing.version()) {
-                                    updateInfo(delta.table());
-                                  }
-                                }))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((unused, cause) -> info);
-  }
-
-  private CompletableFuture<TableInfo> handleFetchFailure(Throwable cause, boolean fresh) {
-    if (!(cause instanceof LodestarException known) || known.getCode() != ErrorCode.NOT_FOUND) {
-      return CompletableFuture.failedFuture(cause);
-    }
-    // A node with old metadata does not know a new table either.
-    return fresh ? markDropped() : fetchRouting(true);
-  }
-
-  private LodestarException newSchemaLostException() {
-    return new LodestarException(
-        ErrorCode.FAILED_PRECONDITION,
-        "table '"
-            + info.name()
-            + "' lost an added column when nodes were declared lost; open the table again");
-  }
-
-  private CompletableFuture<TableInfo> markDropped() {
-    failure = new LodestarException(ErrorCode.NOT_FOUND, "table '" + info.name() + "' was dropped");
-    client.removeTable(this);
-    return CompletableFuture.failedFuture(failure);
+        && !delta.table().schema().hasPrefix(getInfo().schema().getId());
   }
 }

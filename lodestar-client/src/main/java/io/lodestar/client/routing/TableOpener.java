@@ -44,7 +44,11 @@ final class TableOpener {
       return completedFuture(table);
     }
     return probeBuckets(table)
-        .thenCompose(isServing -> isServing ? completedFuture(table) : retryOnNextNode());
+        .thenCompose(
+            isServing ->
+                isServing
+                    ? table.getRefresher().fetchUnconfirmedColumns().thenApply(unused -> table)
+                    : retryOnNextNode());
   }
 
   private CompletableFuture<Boolean> probeBuckets(TableContext table) {

@@ -61,7 +61,8 @@ record StreamPlan(
       return CompletableFuture.failedFuture(e);
     } catch (IllegalArgumentException e) {
       if (e instanceof UnknownColumnException unknown
-          && table.toUnknownColumnFailure(unknown) instanceof LodestarException failure) {
+          && table.getDefinition().toUnknownColumnFailure(unknown)
+              instanceof LodestarException failure) {
         return CompletableFuture.failedFuture(failure);
       }
       return CompletableFuture.failedFuture(

@@ -135,7 +135,7 @@ final class StreamSession {
 
   void updateSchema(Schema newSchema) {
     if (newSchema.conflictsWith(schema)) {
-      table.markSchemaLost();
+      table.getDefinition().markSchemaLost();
       stop(table.getFailure());
     } else if (newSchema.getColumnCount() > schema.getColumnCount()) {
       schema = newSchema;
@@ -227,7 +227,7 @@ final class StreamSession {
 
   /** Throws if the changes of {@code plan} do not continue those that the stream has read. */
   void verifyPlan(HistoryPlan plan) {
-    table.verifySchema(plan.schema());
+    table.getDefinition().verifySchema(plan.schema());
     epochs.verifyInHistory(
         plan.buckets().stream().map(planned -> buckets.get(planned.bucket())).toList(),
         plan.epochs());

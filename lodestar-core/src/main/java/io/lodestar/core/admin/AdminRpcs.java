@@ -76,8 +76,8 @@ public final class AdminRpcs {
       long baseVersion,
       Map<String, String> options) {}
 
-  /** The tables that the caller may describe, by name. */
-  public record TableList(List<TableInfo> tables) {}
+  /** The tables that the caller may describe, by name; {@code unconfirmed} as in a routing. */
+  public record TableList(List<TableInfo> tables, boolean unconfirmed) {}
 
   /** The dropped tables that the caller may describe, oldest first. */
   public record DroppedTableList(List<DroppedTable> tables) {}

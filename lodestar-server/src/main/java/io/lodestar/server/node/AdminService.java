@@ -47,7 +47,8 @@ final class AdminService {
     server.register(AdminRpcs.GET_ROUTING, this::getRouting);
     server.register(
         AdminRpcs.LIST_TABLES,
-        (_, context) -> refreshMetadata().thenApply(_ -> listTables(context.caller())));
+        (_, context) ->
+            refreshMetadata().thenApply(isCurrent -> listTables(context.caller(), isCurrent)));
     server.register(
         AdminRpcs.GET_CLUSTER_STATUS,
         (_, context) -> getStatus().thenApply(status -> status.restrictTo(context.caller())));
@@ -83,12 +84,13 @@ final class AdminService {
         });
   }
 
-  private AdminRpcs.TableList listTables(Caller caller) {
+  private AdminRpcs.TableList listTables(Caller caller, boolean isCurrent) {
     return new AdminRpcs.TableList(
         cache.getMetadata().listLiveTables().stream()
             .filter(table -> caller.canDescribe(table.name()))
             .sorted(Comparator.comparing(TableInfo::name))
-            .toList());
+            .toList(),
+        !isCurrent);
   }
 
   /**

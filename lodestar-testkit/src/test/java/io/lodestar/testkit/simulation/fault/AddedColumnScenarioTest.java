@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class AddedColumnScenarioTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, Map.of());
+  private Lodestar client;
   private Table table;
 
   @BeforeEach
@@ -32,12 +33,8 @@ class AddedColumnScenarioTest {
         admin.createTableAsync(
             TableSpec.of("stock", Schema.parse("id INT", "id")).withBucketCount(1)));
     cluster.awaitHealthy();
-    table =
-        await(
-            cluster
-                .startClient(SimulatedCluster.TIMEOUT, cluster.getNode(3))
-                .client()
-                .openTableAsync("stock"));
+    client = cluster.startClient(SimulatedCluster.TIMEOUT, cluster.getNode(3)).client();
+    table = await(client.openTableAsync("stock"));
     cluster.partitionFromNodes(cluster.getNode(3));
     simulation.runFor(Duration.ofSeconds(5));
     await(admin.getAdmin().addColumnAsync("stock", Column.parse("note STRING")));
@@ -46,6 +43,11 @@ class AddedColumnScenarioTest {
   @Test
   void refreshLearnsTheColumnFromOtherNodes() {
     assertThat(await(table.getContext().refreshInfo()).schema().hasColumn("note")).isTrue();
+  }
+
+  @Test
+  void openLearnsTheColumnFromOtherNodes() {
+    assertThat(await(client.openTableAsync("stock")).getSchema().hasColumn("note")).isTrue();
   }
 
   @Test
