@@ -1,7 +1,9 @@
 package io.lodestar.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -32,6 +34,51 @@ class ModuleBoundaryTest {
     "io.lodestar.server.tiering..",
     "io.lodestar.client.dispatch.."
   };
+
+  /** The server's packages, lowest layer first. docs/architecture.md names the layers. */
+  private static final List<List<String>> SERVER_LAYERS =
+      List.of(
+          List.of("concurrent", "config", "clock", "context", "http", "network", "placement"),
+          List.of("replication"),
+          List.of("bucket", "controller", "shard"),
+          List.of("history", "tiering", "stream", "rebuild", "audit"),
+          List.of("api", "catalog", "monitoring"),
+          List.of("node"));
+
+  @Test
+  void serverPackagesUseNoHigherLayer() {
+    for (int i = 1; i < SERVER_LAYERS.size(); i++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(getServerPackages(SERVER_LAYERS.subList(0, i)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(getServerPackages(SERVER_LAYERS.subList(i, i + 1)))
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void everyServerPackageHasALayer() {
+    classes()
+        .that()
+        .resideInAPackage("io.lodestar.server..")
+        .should()
+        .resideInAnyPackage(getServerPackages(SERVER_LAYERS))
+        .check(CLASSES);
+  }
+
+  @Test
+  void serverPackagesFormNoCycle() {
+    slices().matching("io.lodestar.server.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  private static String[] getServerPackages(List<List<String>> layers) {
+    return layers.stream()
+        .flatMap(List::stream)
+        .map(name -> "io.lodestar.server." + name + "..")
+        .toArray(String[]::new);
+  }
 
   @Test
   void modulesDependOnlyDownwards() {

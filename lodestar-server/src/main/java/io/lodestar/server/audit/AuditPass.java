@@ -13,7 +13,7 @@ import io.lodestar.history.metadata.Base;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.BucketIndex;

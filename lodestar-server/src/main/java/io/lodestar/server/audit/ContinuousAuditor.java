@@ -12,7 +12,7 @@ import io.lodestar.server.audit.ReplicaAudit.IndexChecksum;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.Throttle;
 import io.lodestar.server.shard.Shard;

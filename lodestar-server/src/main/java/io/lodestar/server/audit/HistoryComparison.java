@@ -14,7 +14,7 @@ import io.lodestar.server.audit.ReplicaAudit.Agreement;
 import io.lodestar.server.audit.ReplicaAudit.IndexChecksum;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.rebuild.ColdHistory;
 import java.util.Comparator;
 import java.util.List;

@@ -5,9 +5,11 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.core.rpc.RpcServer;
+import io.lodestar.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +40,10 @@ public final class ClockSynchronizer {
   /** A peer's and this node's wall clock, as offsets from this node's monotonic clock. */
   private record Sample(long monotonicMicros, long offsetMicros, long ownOffsetMicros) {}
 
-  private final NodeContext node;
+  private final int nodeId;
+  private final EventLoop loop;
+  private final RpcClient rpcClient;
+  private final Supplier<ClusterMetadata> metadataSupplier;
   private final ClusterClock clock;
   private final Map<Integer, Sample> samples = new HashMap<>();
   private final Set<Integer> calledNodeIds = new HashSet<>();
@@ -46,15 +52,22 @@ public final class ClockSynchronizer {
   private long intervalMicros = MIN_INTERVAL_MICROS;
   private boolean wallClockWrong;
 
-  public ClockSynchronizer(NodeContext node) {
-    this.node = node;
-    clock = node.clock();
+  public ClockSynchronizer(
+      int nodeId,
+      EventLoop loop,
+      RpcClient rpcClient,
+      Supplier<ClusterMetadata> metadataSupplier,
+      ClusterClock clock) {
+    this.nodeId = nodeId;
+    this.loop = loop;
+    this.rpcClient = rpcClient;
+    this.metadataSupplier = metadataSupplier;
+    this.clock = clock;
   }
 
-  public void start() {
-    node.rpcServer()
-        .registerImmediate(ClockRpcs.READ_WALL_CLOCK, (request, _) -> readWallClock(request));
-    node.rpcServer().registerImmediate(ClockRpcs.GET_CLUSTER_TIME, (_, _) -> getClusterTime());
+  public void start(RpcServer rpcServer) {
+    rpcServer.registerImmediate(ClockRpcs.READ_WALL_CLOCK, (request, _) -> readWallClock(request));
+    rpcServer.registerImmediate(ClockRpcs.GET_CLUSTER_TIME, (_, _) -> getClusterTime());
     runRound();
   }
 
@@ -64,21 +77,20 @@ public final class ClockSynchronizer {
     if (!clock.readTime().verified() && (sample == null || !isCurrent(sample))) {
       quorum.nodes().stream().filter(peer -> peer.id() == request.nodeId()).forEach(this::callPeer);
     }
-    return new ClockRpcs.Time(node.controlLoop().getCurrentTimeMicros());
+    return new ClockRpcs.Time(loop.getCurrentTimeMicros());
   }
 
   private ClockRpcs.Time getClusterTime() {
     ClusterClock.Reading now = clock.readTime();
     if (!now.verified()) {
       throw new RpcException(
-          RpcError.UNAVAILABLE,
-          "node " + node.self().id() + " has found no majority of clocks that agree");
+          RpcError.UNAVAILABLE, "node " + nodeId + " has found no majority of clocks that agree");
     }
     return new ClockRpcs.Time(now.micros());
   }
 
   private void runRound() {
-    ClusterMetadata metadata = node.metadata().get();
+    ClusterMetadata metadata = metadataSupplier.get();
     if (metadata.version() != metadataVersion) {
       metadataVersion = metadata.version();
       List<NodeMetadata> members = metadata.getMembers();
@@ -93,19 +105,19 @@ public final class ClockSynchronizer {
     quorum.nodes().forEach(this::callPeer);
     updateClock();
     long delayMicros = intervalMicros / (clock.readTime().verified() ? 1 : UNVERIFIED_SPEEDUP);
-    node.controlLoop().schedule(TimeUnit.MICROSECONDS.toNanos(delayMicros), this::runRound);
+    loop.schedule(TimeUnit.MICROSECONDS.toNanos(delayMicros), this::runRound);
   }
 
   private void callPeer(NodeInfo peer) {
-    if (peer.id() == node.self().id() || !calledNodeIds.add(peer.id())) {
+    if (peer.id() == nodeId || !calledNodeIds.add(peer.id())) {
       return;
     }
     Sample start = sampleOwnClock();
-    node.rpcClient()
+    rpcClient
         .call(
             peer.address(),
             ClockRpcs.READ_WALL_CLOCK,
-            new ClockRpcs.ClockRequest(node.self().id()),
+            new ClockRpcs.ClockRequest(nodeId),
             CALL_TIMEOUT_NANOS)
         .whenComplete(
             (time, failure) -> {
@@ -122,7 +134,7 @@ public final class ClockSynchronizer {
   }
 
   private void updateClock() {
-    samples.put(node.self().id(), sampleOwnClock());
+    samples.put(nodeId, sampleOwnClock());
     samples.values().removeIf(sample -> !isCurrent(sample));
     long[] offsetsMicros =
         quorum.nodes().stream()

@@ -9,7 +9,6 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.stream.Compression;
-import io.lodestar.server.replication.LeaseMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;

@@ -18,7 +18,7 @@ import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
 import java.util.Objects;

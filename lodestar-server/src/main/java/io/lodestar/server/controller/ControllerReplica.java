@@ -13,7 +13,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.raft.ReadListener;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.StateMachine;

@@ -18,6 +18,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.ControllerClient;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

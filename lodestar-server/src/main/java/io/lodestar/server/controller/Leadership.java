@@ -11,7 +11,7 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.StoreIdentity;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -7,7 +7,6 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.server.node.MemberRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -7,7 +7,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.maintenance.MaintenanceTask;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
 import java.util.Objects;

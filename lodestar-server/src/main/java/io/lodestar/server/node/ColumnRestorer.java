@@ -4,6 +4,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.shard.Shard;
 import java.util.concurrent.TimeUnit;

@@ -14,6 +14,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;

@@ -6,6 +6,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.server.api.TableApi;
 import io.lodestar.server.catalog.IcebergCatalog;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.http.HttpEndpoint;
 import java.util.List;
 import java.util.function.Supplier;

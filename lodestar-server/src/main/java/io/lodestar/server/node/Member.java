@@ -7,6 +7,7 @@ import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.shard.Shard;

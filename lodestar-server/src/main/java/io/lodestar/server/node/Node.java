@@ -21,9 +21,12 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.history.MemberRegistry;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.shard.Shard;
 import java.io.Closeable;
@@ -285,7 +288,9 @@ public final class Node {
             rpcServer,
             rpcClient,
             leaderClient);
-    new ClockSynchronizer(context).start();
+    new ClockSynchronizer(
+            context.self().id(), loop, context.rpcClient(), context.metadata(), context.clock())
+        .start(context.rpcServer());
     return Member.open(context, resources, leaderClient, newCache, this::markReady);
   }
 

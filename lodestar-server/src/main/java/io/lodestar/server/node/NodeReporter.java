@@ -2,6 +2,7 @@ package io.lodestar.server.node;
 
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.controller.ServiceReport;

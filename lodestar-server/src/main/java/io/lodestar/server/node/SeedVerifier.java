@@ -9,6 +9,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.NodeRpcs;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;

@@ -3,6 +3,7 @@ package io.lodestar.server.node;
 import io.lodestar.server.audit.AuditService;
 import io.lodestar.server.audit.ContinuousAuditor;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.network.BandwidthScheduler;

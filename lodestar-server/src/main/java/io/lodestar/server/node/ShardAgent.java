@@ -5,6 +5,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs.DropPhase;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ServiceReport;

@@ -7,6 +7,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.RaftReplicaHost;
 import io.lodestar.server.replication.ReplicaHost;
 import io.lodestar.server.replication.ReplicationMemory;

@@ -7,7 +7,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

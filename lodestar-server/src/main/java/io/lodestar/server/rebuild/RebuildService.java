@@ -10,7 +10,7 @@ import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.ShardIndex;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -3,6 +3,7 @@ package io.lodestar.server.replication;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.raft.RaftReplica;
 import io.lodestar.raft.ReadListener;
+import io.lodestar.server.config.LeaseMode;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 

@@ -3,6 +3,7 @@ package io.lodestar.server.replication;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.raft.RaftOptions;
+import io.lodestar.server.config.LeaseMode;
 
 /**
  * The timing of a {@link ReplicaHost}.

@@ -7,7 +7,7 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.HistoryFence;
-import io.lodestar.server.controller.ControllerClient;
+import io.lodestar.server.context.ControllerClient;
 import io.lodestar.server.history.TieringRpcs;
 import io.lodestar.server.tiering.TieringDelegator.Delegation;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

@@ -1,7 +1,7 @@
 package io.lodestar.server.tiering;
 
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.server.controller.ControllerClient;
+import io.lodestar.server.context.ControllerClient;
 import java.util.concurrent.Executor;
 
 /**

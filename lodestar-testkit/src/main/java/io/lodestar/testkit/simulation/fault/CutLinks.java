@@ -10,7 +10,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.config.Settings;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.PromiseViolation;

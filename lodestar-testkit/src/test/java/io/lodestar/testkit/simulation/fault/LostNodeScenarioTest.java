@@ -15,7 +15,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
-import io.lodestar.server.node.NodeContext;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;

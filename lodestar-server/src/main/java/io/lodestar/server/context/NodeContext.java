@@ -1,4 +1,4 @@
-package io.lodestar.server.node;
+package io.lodestar.server.context;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.memory.MemoryBudget;
@@ -9,7 +9,6 @@ import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.config.ServerConfig;
-import io.lodestar.server.controller.ControllerClient;
 import io.lodestar.storage.disk.DiskScheduler;
 import java.util.function.Supplier;
 

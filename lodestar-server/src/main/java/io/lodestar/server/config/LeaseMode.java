@@ -1,4 +1,4 @@
-package io.lodestar.server.replication;
+package io.lodestar.server.config;
 
 /**
  * Whether a leader may prove its leadership by a clock instead of a round trip.

@@ -1,4 +1,4 @@
-package io.lodestar.server.controller;
+package io.lodestar.server.context;
 
 import io.lodestar.core.rpc.RpcMethod;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ControllerClient {
   /**
-   * Calls a method of {@link ControllerContext#registerLeaderRpc}. Until {@code timeoutNanos} have
+   * Calls a method of {@code ControllerContext.registerLeaderRpc}. Until {@code timeoutNanos} have
    * passed, it looks for the leader and repeats attempts that had no effect. It does not repeat one
    * whose outcome is unknown.
    */

@@ -1,4 +1,4 @@
-package io.lodestar.server.node;
+package io.lodestar.server.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,19 +36,19 @@ public final class MemberRegistry {
   private final Executor executor;
   private final EventLoop loop;
 
-  MemberRegistry(BlobStore blobs, Executor executor, EventLoop loop) {
+  public MemberRegistry(BlobStore blobs, Executor executor, EventLoop loop) {
     this.blobs = blobs;
     this.executor = executor;
     this.loop = loop;
   }
 
   /** Returns the name of the object that a member writes to the store that it sees. */
-  public static String getObjectName(UUID clusterId, Address address) {
+  static String getObjectName(UUID clusterId, Address address) {
     return getDirectory(clusterId) + "/" + URLEncoder.encode(address.toString(), UTF_8);
   }
 
   /** Records a member in the background, so that a blob outage does not delay its start. */
-  void registerMember(UUID clusterId, Address address) {
+  public void registerMember(UUID clusterId, Address address) {
     String name = getObjectName(clusterId, address);
     executor.execute(
         () -> {
@@ -63,7 +63,7 @@ public final class MemberRegistry {
   }
 
   /** Completes with the other members of each cluster to which {@code address} has belonged. */
-  CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
+  public CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
     return Futures.callBlocking(
         executor,
         loop,
@@ -84,7 +84,7 @@ public final class MemberRegistry {
   }
 
   /** Returns the absolute location of a cluster's records, for messages. */
-  String getLocation(UUID clusterId) {
+  public String getLocation(UUID clusterId) {
     return blobs.getLocation(getDirectory(clusterId));
   }
 

@@ -1,11 +1,10 @@
-package io.lodestar.server.node;
+package io.lodestar.server.controller;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.server.controller.ControllerRpcs;
-import io.lodestar.server.controller.MetadataCodec;
+import io.lodestar.server.context.NodeContext;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -14,20 +13,20 @@ import java.util.concurrent.TimeUnit;
  * Lets the controller's leader send its metadata to members that send no heartbeats. A node that
  * was cut off cannot find the controller by itself once all nodes that it knows are gone.
  */
-public final class SilentNodeUpdater {
+final class SilentNodeUpdater {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeContext node;
   private long nextAttemptNanos;
   private int attemptCount;
 
-  public SilentNodeUpdater(NodeContext node) {
+  SilentNodeUpdater(NodeContext node) {
     this.node = node;
     nextAttemptNanos = node.controlLoop().getNanoTime();
   }
 
   /** Tries the next of {@code silentNodeIds}, unless the last attempt is too recent. */
-  public void updateNextNode(ClusterMetadata metadata, Set<Integer> silentNodeIds) {
+  void updateNextNode(ClusterMetadata metadata, Set<Integer> silentNodeIds) {
     long nowNanos = node.controlLoop().getNanoTime();
     if (silentNodeIds.isEmpty() || nowNanos - nextAttemptNanos < 0) {
       return;

@@ -1,4 +1,4 @@
-package io.lodestar.server.node;
+package io.lodestar.server.controller;
 
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
@@ -6,7 +6,6 @@ import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
-import io.lodestar.server.controller.ControllerRpcs;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The calls between nodes that need no controller. */
-final class NodeRpcs {
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+public final class NodeRpcs {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
    * What a node knows about itself and its cluster.
@@ -25,7 +24,7 @@ final class NodeRpcs {
    * @param delta the metadata after the caller's version, if there is any
    * @param metadataVersion 0 until the node has joined
    */
-  record Description(
+  public record Description(
       NodeInfo node,
       List<Address> seeds,
       @Nullable UUID clusterId,
@@ -34,29 +33,29 @@ final class NodeRpcs {
       long metadataVersion) {}
 
   /** {@code delta} is the newest metadata that the sender found, if the receiver lacks it. */
-  record MarkLost(int nodeId, byte @Nullable [] delta) {}
+  public record MarkLost(int nodeId, byte @Nullable [] delta) {}
 
   /** Served from the moment a node listens. */
-  static final RpcMethod<ControllerRpcs.FetchMetadata, Description> DESCRIBE =
+  public static final RpcMethod<ControllerRpcs.FetchMetadata, Description> DESCRIBE =
       RpcMethod.of(
           "node.describe", ControllerRpcs.FetchMetadata.class, Description.class, Permission.NODE);
 
   /** Has the receiver ask another member to describe itself. */
-  static final RpcMethod<NodeInfo, Description> DESCRIBE_PEER =
+  public static final RpcMethod<NodeInfo, Description> DESCRIBE_PEER =
       RpcMethod.of("node.describePeer", NodeInfo.class, Description.class, Permission.NODE);
 
-  static final RpcMethod<Empty, ControllerRpcs.FullReport> GET_REPORT =
+  public static final RpcMethod<Empty, ControllerRpcs.FullReport> GET_REPORT =
       RpcMethod.of("node.getReport", Empty.class, ControllerRpcs.FullReport.class, Permission.NODE);
 
-  static final RpcMethod<MarkLost, Empty> MARK_LOST =
+  public static final RpcMethod<MarkLost, Empty> MARK_LOST =
       RpcMethod.of("node.markLost", MarkLost.class, Empty.class, Permission.NODE);
 
-  static final RpcMethod<ControllerRpcs.MetadataUpdate, Empty> PUSH_METADATA =
+  public static final RpcMethod<ControllerRpcs.MetadataUpdate, Empty> PUSH_METADATA =
       RpcMethod.of(
           "node.pushMetadata", ControllerRpcs.MetadataUpdate.class, Empty.class, Permission.NODE);
 
   /** Answers once the node has received the delta itself. */
-  static final RpcMethod<ControllerRpcs.DeltaId, ControllerRpcs.MetadataUpdate> GET_DELTA =
+  public static final RpcMethod<ControllerRpcs.DeltaId, ControllerRpcs.MetadataUpdate> GET_DELTA =
       RpcMethod.of(
           "node.getDelta",
           ControllerRpcs.DeltaId.class,
@@ -65,7 +64,7 @@ final class NodeRpcs {
 
   private NodeRpcs() {}
 
-  static CompletableFuture<Description> describeNode(
+  public static CompletableFuture<Description> describeNode(
       RpcClient client, Address address, long knownVersion) {
     return client.call(
         address, DESCRIBE, new ControllerRpcs.FetchMetadata(knownVersion), TIMEOUT_NANOS);
