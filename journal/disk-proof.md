@@ -33,3 +33,18 @@ A simulated operator confirms exactly the disks that the status suggests, and th
 | The operator believed a status from before the failure | It waits 4 s before each status |
 
 The Raft model also confirms undamaged disks at random; 10,000 such schedules pass.
+
+## A reboot at the start of a move
+
+The promise check (seed 102, five nodes) had an original disk refused. With only drains, wipes and confirmations it recurred at the sixth confirmation, 17 ms
+after the controller had changed a placement. A node that first opens a moving replica after a restart cannot know that it had none before, so that replica counts
+as one that has lost data. One such replica condemned the whole disk, and the node's other replicas waited for the dead node.
+
+| Option | Verdict |
+|---|---|
+| Clear the replica's known loss | Unsafe. The placement may be stale, and a wiped node may already have been a voter. |
+| Confirm the unproven replicas whatever the others show | An old disk that only some replicas expose would be accepted. |
+| **The node's verdict ignores a replica that started empty while its group is moving** | Chosen. The replica keeps its marks, and a confirmation does not touch it. |
+
+What remains: the refusal is still possible if the node reboots again while that replica catches up, or if it first stores a new table after the table's first
+election and stops before its WAL has the replica.

@@ -30,6 +30,7 @@ public final class RaftReplica {
   private final ReadQueue reads;
   private final Roles roles;
   private final BiConsumer<Integer, Message> syncedMessageSender;
+  private final boolean wasEmptyAtOpen;
 
   /**
    * Loads a replica from {@code log}, which must be durable. It is passive until {@link #start}.
@@ -49,6 +50,7 @@ public final class RaftReplica {
       var initial = new Configuration(0, 0, placement.voters(), List.of(), placement.version(), 0);
       log.reset(LogStart.createInitial(initial));
     }
+    wasEmptyAtOpen = log.getLastIndex() == 0;
     state = new ReplicaState(selfId, groupId, placement, options, log, context);
     recovery = new Recovery(state);
     follower = new Follower(state);
@@ -123,13 +125,19 @@ public final class RaftReplica {
     }
   }
 
-  public DiskState getDiskState() {
+  /**
+   * Returns what this replica shows about its node's disk. If {@code isGroupMoving}, a log that
+   * started empty shows nothing, because the node may have stopped before it stored a replica that
+   * it was to gain.
+   */
+  public DiskState getDiskState(boolean isGroupMoving) {
     if (!state.recovering) {
       return DiskState.CURRENT;
     }
-    return state.dataLost
-        ? DiskState.DATA_LOST
-        : state.unproven ? DiskState.UNPROVEN : DiskState.NEW;
+    if (state.dataLost && !(isGroupMoving && wasEmptyAtOpen)) {
+      return DiskState.DATA_LOST;
+    }
+    return state.unproven ? DiskState.UNPROVEN : DiskState.NEW;
   }
 
   public void receive(int senderId, Message message) {

@@ -2,6 +2,7 @@ package io.lodestar.server.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.admin.DiskRpcs.Confirmation;
 import io.lodestar.core.admin.DiskRpcs.NodeReference;
@@ -20,6 +21,7 @@ import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,8 @@ final class DiskConfirmer {
   private static final Logger LOG = LoggerFactory.getLogger(DiskConfirmer.class);
 
   private record LoopHost(EventLoop loop, ReplicaHost host) {
-    CompletableFuture<DiskState> fetchDiskState() {
-      return CompletableFuture.supplyAsync(host::getDiskState, loop);
+    CompletableFuture<DiskState> fetchDiskState(LongPredicate isGroupMoving) {
+      return CompletableFuture.supplyAsync(() -> host.getDiskState(isGroupMoving), loop);
     }
 
     CompletableFuture<Boolean> confirmDisk() {
@@ -61,10 +63,17 @@ final class DiskConfirmer {
 
   /** Gives the worst state among the node's replicas, since they share one disk. */
   CompletableFuture<DiskState> fetchDiskState() {
-    return Futures.collectAll(hosts.stream().map(LoopHost::fetchDiskState).toList())
+    return Futures.collectAll(
+            hosts.stream().map(host -> host.fetchDiskState(this::isGroupMoving)).toList())
         .thenApplyAsync(
             states -> states.stream().reduce(DiskState.CURRENT, DiskState::getWorse),
             node.controlLoop());
+  }
+
+  /** Runs on the loop of the group's host. */
+  private boolean isGroupMoving(long groupId) {
+    BucketPlacement placement = node.metadata().get().findPlacement(groupId);
+    return placement != null && placement.phase() == BucketPlacement.Phase.MOVING;
   }
 
   private CompletableFuture<Confirmation> confirmDisk(NodeStart request) {

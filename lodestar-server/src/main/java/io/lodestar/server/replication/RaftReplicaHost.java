@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,9 +168,9 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public DiskState getDiskState() {
+  public DiskState getDiskState(LongPredicate isGroupMoving) {
     return replicas.values().stream()
-        .map(replica -> replica.getRaft().getDiskState())
+        .map(replica -> replica.getRaft().getDiskState(isGroupMoving.test(replica.getGroupId())))
         .reduce(wal.hasLostData() ? DiskState.DATA_LOST : DiskState.CURRENT, DiskState::getWorse);
   }
 

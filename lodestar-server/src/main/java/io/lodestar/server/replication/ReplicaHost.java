@@ -8,6 +8,7 @@ import io.lodestar.raft.RaftReplica;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** The Raft replicas of one shard and its connections to peer shards. Used only on its loop. */
 public interface ReplicaHost {
@@ -52,7 +53,7 @@ public interface ReplicaHost {
   void setLostNodes(Set<Integer> nodeIds);
 
   /** Returns the worst state among the open replicas, or data loss if the WAL showed any. */
-  DiskState getDiskState();
+  DiskState getDiskState(LongPredicate isGroupMoving);
 
   /** Calls {@link RaftReplica#confirmDisk} on each replica, and {@code onDurable} after a sync. */
   void confirmDisk(Runnable onDurable);
