@@ -90,7 +90,7 @@ public final class Recorder implements AutoCloseable {
         "create",
         tableName,
         "--columns="
-            + schema.getColumns().stream().map(Column::toString).collect(Collectors.joining(", ")),
+            + Column.formatList(schema.getColumns()),
         "--primary-key=" + String.join(",", schema.getPrimaryKey()),
         "--bucket-key=" + String.join(",", schema.getBucketKey()),
         "--buckets=" + BUCKET_COUNT,

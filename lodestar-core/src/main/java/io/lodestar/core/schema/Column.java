@@ -1,5 +1,6 @@
 package io.lodestar.core.schema;
 
+import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -36,6 +37,11 @@ public record Column(String name, DataType type, boolean nullable) {
    */
   public static List<Column> parseList(String definitions) {
     return SEPARATOR.splitAsStream(definitions).map(Column::parse).toList();
+  }
+
+  /** The inverse of {@link #parseList}. */
+  public static String formatList(List<Column> columns) {
+    return columns.stream().map(Column::toString).collect(Collectors.joining(", "));
   }
 
   /** Checks that {@code name} is an identifier that is safe in SQL, paths and URLs. */

@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
@@ -145,7 +146,7 @@ final class EntryBuilder {
 
   void addSchema(Schema schema) {
     records.writeByte(Entries.SCHEMA);
-    records.writeString(LogState.formatColumns(schema.getColumns()));
+    records.writeString(Column.formatList(schema.getColumns()));
   }
 
   /** Returns the entry and starts the next. Its timestamp is never below the previous entry's. */

@@ -111,7 +111,7 @@ final class LogState {
     output.writeByte(FORMAT_VERSION);
     start.write(output);
     sessions.getKeys().write(durableKeyBlock, output);
-    output.writeString(formatColumns(columns));
+    output.writeString(Column.formatList(columns));
     epoch.write(output);
     output.writeVarLong(sessionIndex);
     sessions.write(output);
@@ -174,10 +174,6 @@ final class LogState {
               + FORMAT_VERSION);
     }
     return version;
-  }
-
-  static String formatColumns(List<Column> columns) {
-    return columns.stream().map(Column::toString).collect(Collectors.joining(", "));
   }
 
   private static List<Column> parseColumns(String text) {

@@ -203,10 +203,7 @@ final class RequestDispatcher {
     }
     int knownColumnCount = Schema.extractColumnCount(schemaId);
     String definitions =
-        schema.getColumns().stream()
-            .skip(knownColumnCount)
-            .map(Column::toString)
-            .collect(Collectors.joining(", "));
+        Column.formatList(schema.getColumns().subList(knownColumnCount, schema.getColumnCount()));
     Responses.writeLookupRefusal(
         responder.getFrame(), tag, Refusal.SCHEMA_OUTDATED, knownColumnCount, definitions);
   }
