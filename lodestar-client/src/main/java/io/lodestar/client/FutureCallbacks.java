@@ -12,13 +12,15 @@ final class FutureCallbacks {
   record ForWrite(CompletableFuture<WriteResult> future) implements WriteCallback {
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
+      future.complete(new WriteResult.Applied(bucket, offset));
+    }
+
+    @Override
+    public void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
       future.complete(
-          switch (status) {
-            case APPLIED -> new WriteResult.Applied(bucket, offset);
-            case CONDITION_FAILED -> new WriteResult.GuardFailed(bucket);
-            case NOT_FOUND -> new WriteResult.NotFound(bucket);
-            case REJECTED -> throw new IllegalArgumentException("a rejection is not a result");
-          });
+          status == WriteStatus.NOT_FOUND
+              ? new WriteResult.NotFound(bucket, operationIndex)
+              : new WriteResult.GuardFailed(bucket, operationIndex));
     }
 
     @Override

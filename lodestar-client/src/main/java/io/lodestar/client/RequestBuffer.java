@@ -84,6 +84,10 @@ public final class RequestBuffer {
     add(new WriteRequest(table, operation.toByteArray(), idempotencyKey, callback));
   }
 
+  public void addIdempotentWrite(byte[] operation, String idempotencyKey, WriteCallback callback) {
+    add(new WriteRequest(table, operation.clone(), idempotencyKey, callback));
+  }
+
   public void addLookup(RowBuilder key, LookupCallback callback) {
     scratch.clear();
     key.writeKey(scratch);

@@ -57,12 +57,19 @@ public final class Row {
 
   /** Decodes the bucket-key columns of a builder. */
   public static Row copyBucketKeyOf(RowBuilder builder) {
-    Schema schema = builder.getSchema();
-    byte[] bucketKey = builder.toBucketKey();
+    return decodeKey(
+        builder.getSchema(), builder.toBucketKey(), builder.getSchema().getBucketKey());
+  }
+
+  /** Copies the columns of the primary key. */
+  public static Row copyKeyOf(RowBuilder builder) {
+    return decodeKey(builder.getSchema(), builder.toKey(), builder.getSchema().getPrimaryKey());
+  }
+
+  private static Row decodeKey(Schema schema, byte[] key, List<String> columns) {
     var reader = new RowReader(schema);
-    reader.wrapKey(bucketKey, 0, bucketKey.length);
-    return copyOf(
-        reader, schema.getBucketKey().stream().mapToInt(schema::getColumnIndex).toArray());
+    reader.wrapKey(key, 0, key.length);
+    return copyOf(reader, columns.stream().mapToInt(schema::getColumnIndex).toArray());
   }
 
   /** Returns a copy with one more, or one replaced, value. */

@@ -174,9 +174,25 @@ public final class Table {
   }
 
   /**
+   * Fetches one page of at most {@code maxRowCount} rows and about 1 MiB.
+   *
+   * @param afterKey null, or {@link RowPage#nextKey} of the previous page. That row need no longer
+   *     exist.
+   */
+  public RowPage scanBucketKey(Row bucketKey, @Nullable Row afterKey, int maxRowCount) {
+    return await(() -> scanBucketKeyAsync(bucketKey, afterKey, maxRowCount));
+  }
+
+  /**
    * Fetches one page. {@code afterKey} is null, or {@link RowPage#nextKey} of the previous page.
    */
   public CompletableFuture<RowPage> scanBucketKeyAsync(Row bucketKey, @Nullable Row afterKey) {
+    return scanBucketKeyAsync(bucketKey, afterKey, Integer.MAX_VALUE);
+  }
+
+  /** See {@link #scanBucketKey(Row, Row, int)}. */
+  public CompletableFuture<RowPage> scanBucketKeyAsync(
+      Row bucketKey, @Nullable Row afterKey, int maxRowCount) {
     var future = new CompletableFuture<RowPage>();
     return submit(
         future,
@@ -187,6 +203,7 @@ public final class Table {
               context,
               prefix.toBucketKey(),
               afterKey == null ? new byte[0] : bindKey(schema, afterKey).toKey(),
+              maxRowCount,
               future);
         });
   }

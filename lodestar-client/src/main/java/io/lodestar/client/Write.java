@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
@@ -71,8 +72,12 @@ public final class Write {
     if (operations.size() != 1) {
       OperationWriter.writeBatchHeader(output, operations.size());
     }
-    for (Operation operation : operations) {
-      encodeOperation(operation, row.clear(), output);
+    for (int index = 0; index < operations.size(); index++) {
+      try {
+        encodeOperation(operations.get(index), row.clear(), output);
+      } catch (IllegalArgumentException e) {
+        throw operations.size() == 1 ? e : OperationErrors.addIndex("ops", index, e);
+      }
       OperationWriter.checkOperationLength(output.getLength());
     }
     return output.toByteArray();

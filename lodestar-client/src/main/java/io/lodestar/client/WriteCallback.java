@@ -10,5 +10,15 @@ public interface WriteCallback {
    */
   void onResult(WriteStatus status, int bucket, long offset);
 
+  /**
+   * Receives {@code CONDITION_FAILED} and {@code NOT_FOUND}, and by default passes them to {@link
+   * #onResult}.
+   *
+   * @param operationIndex of the first operation that failed in a batch of several; otherwise -1
+   */
+  default void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
+    onResult(status, bucket, -1);
+  }
+
   void onFailure(LodestarException failure);
 }

@@ -13,9 +13,15 @@ public sealed interface WriteResult {
    */
   record Applied(int bucket, long offset) implements WriteResult {}
 
-  /** A guard did not hold, and nothing changed. */
-  record GuardFailed(int bucket) implements WriteResult {}
+  /**
+   * A guard did not hold, and nothing changed. {@code operationIndex} is that of the first
+   * operation that failed in a batch of several, and otherwise -1.
+   */
+  record GuardFailed(int bucket, int operationIndex) implements WriteResult {}
 
-  /** A delete found no row, and nothing changed. */
-  record NotFound(int bucket) implements WriteResult {}
+  /**
+   * A delete found no row, and nothing changed. {@code operationIndex} is as in {@link
+   * GuardFailed}.
+   */
+  record NotFound(int bucket, int operationIndex) implements WriteResult {}
 }

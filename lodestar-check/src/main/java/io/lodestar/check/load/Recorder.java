@@ -35,7 +35,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -89,8 +88,7 @@ public final class Recorder implements AutoCloseable {
         "table",
         "create",
         tableName,
-        "--columns="
-            + Column.formatList(schema.getColumns()),
+        "--columns=" + Column.formatList(schema.getColumns()),
         "--primary-key=" + String.join(",", schema.getPrimaryKey()),
         "--bucket-key=" + String.join(",", schema.getBucketKey()),
         "--buckets=" + BUCKET_COUNT,

@@ -3,6 +3,7 @@ package io.lodestar.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.cli.output.ResultPrinter.ABSENT;
 
+import com.google.common.primitives.Ints;
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
@@ -12,9 +13,10 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Row;
+import io.lodestar.client.RowPage;
 import io.lodestar.client.Table;
 import io.lodestar.core.json.JsonRequestParser;
-import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Limits;
 import java.io.ByteArrayInputStream;
@@ -52,11 +54,27 @@ public final class GetCommand implements Callable<Integer> {
       description = "Prints all rows that share this bucket key instead.")
   private @Nullable String bucketKey;
 
+  @Option(
+      names = "--limit",
+      paramLabel = "COUNT",
+      description =
+          "With --bucket-key, prints at most this many rows. Standard error says how to continue.")
+  private @Nullable Integer limit;
+
+  @Option(
+      names = "--after",
+      paramLabel = "KEY_JSON",
+      description = "With --bucket-key, continues after the row with this primary key.")
+  private @Nullable String after;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws InterruptedException {
+    checkArgument(
+        bucketKey != null || (limit == null && after == null),
+        "--limit and --after need --bucket-key");
     checkArgument(bucketKey == null || keys.isEmpty(), "give either keys or --bucket-key");
     checkArgument(
         keys.stream().noneMatch(String::isBlank), "a key is empty; expected a JSON object");
@@ -84,14 +102,23 @@ public final class GetCommand implements Callable<Integer> {
   }
 
   private void printBucketKey(Table table, String json) {
-    RowBuilder prefix =
-        new JsonRequestParser(table.getSchema())
-            .parseBucketKey(json.getBytes(StandardCharsets.UTF_8));
+    var parser = new JsonRequestParser(table.getSchema());
+    Row prefix = Row.copyBucketKeyOf(parser.parseBucketKey(json.getBytes(StandardCharsets.UTF_8)));
+    Row nextKey = after == null ? null : Row.copyKeyOf(parser.parseKey(after));
+    long remainingCount = limit == null ? Long.MAX_VALUE : limit;
     try (ResultPrinter printer = output.openPrinter("row", "bucket", "version")) {
-      table
-          .scanBucketKey(Row.copyBucketKeyOf(prefix))
-          .forEach(
-              stored -> printer.print(stored.row().toMap(), stored.bucket(), stored.version()));
+      do {
+        RowPage page = table.scanBucketKey(prefix, nextKey, Ints.saturatedCast(remainingCount));
+        page.rows()
+            .forEach(
+                stored -> printer.print(stored.row().toMap(), stored.bucket(), stored.version()));
+        remainingCount -= page.rows().size();
+        nextKey = page.nextKey();
+      } while (nextKey != null && remainingCount > 0);
+    }
+    if (nextKey != null) {
+      String quotedKey = "'" + JsonValues.format(nextKey.toMap()).replace("'", "'\\''") + "'";
+      output.getStreams().err().println("More rows follow. Continue with --after " + quotedKey);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.cli.output.ResultPrinter.ABSENT;
+
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.CommandException;
 import io.lodestar.cli.StandardStreams;
@@ -45,7 +47,9 @@ public final class WriteCommand implements Callable<Integer> {
       var pipeline = new RequestPipeline(client.openTable(tableName), new WriteHandler());
       StandardStreams streams = output.getStreams();
       return pipeline.run(
-          streams.in(), output.openPrinter("status", "bucket", "offset", "error"), streams);
+          streams.in(),
+          output.openPrinter("status", "bucket", "offset", "error", "failed_op"),
+          streams);
     } catch (OutputClosedException e) {
       throw new CommandException(
           "standard output was closed before all operations were written", e);
@@ -70,7 +74,8 @@ public final class WriteCommand implements Callable<Integer> {
         failure instanceof OutcomeUnknownException ? "unknown" : "rejected",
         null,
         null,
-        failure.getMessage()
+        failure.getMessage(),
+        ABSENT
       };
     }
 
@@ -84,9 +89,14 @@ public final class WriteCommand implements Callable<Integer> {
       implements WriteCallback {
     @Override
     public void onResult(WriteStatus status, int bucket, long offset) {
+      result.complete(new Object[] {status.getJsonName(), bucket, offset, null, ABSENT});
+    }
+
+    @Override
+    public void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
       result.complete(
           new Object[] {
-            status.getJsonName(), bucket, status == WriteStatus.APPLIED ? offset : null, null
+            status.getJsonName(), bucket, null, null, operationIndex < 0 ? ABSENT : operationIndex
           });
     }
 

@@ -7,15 +7,21 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
+import io.lodestar.client.RowPage;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
 import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.testkit.process.Polling;
 import io.lodestar.testkit.process.Ports;
 import io.lodestar.testkit.process.ProcessCluster;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -23,9 +29,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -75,6 +86,204 @@ class HttpApiIT {
     assertThat(getJson(newRequest(1, "")).findValuesAsText("name")).contains("basic");
     assertThat(send(HttpRequest.newBuilder(URI.create(getUrl(1) + "/v1/openapi.yaml"))).body())
         .contains("/v1/tables/{table}/multi-get");
+  }
+
+  @Test
+  void pagesThroughBucketKeyInEveryInterface() {
+    Table table = createLinesTable("paged");
+    IntStream.range(0, 25).forEach(line -> table.upsertRow(createLine(7, line)));
+    table.upsertRow(createLine(8, 0));
+    List<String> expected =
+        table
+            .scanBucketKey(Row.of("id", 7))
+            .map(stored -> String.valueOf(stored.row().getValue("line")))
+            .toList();
+    assertThat(expected).hasSize(25);
+
+    JsonNode first = getJson(post(1, "paged/scan-bucket-key?limit=10", "{`id`:7}"));
+    String next = first.get("next").asText();
+    assertThat(first.findValuesAsText("line")).isEqualTo(expected.subList(0, 10));
+    table.deleteRow(createLine(7, Integer.parseInt(expected.get(9))));
+    String after = "after=" + URLEncoder.encode(next, StandardCharsets.UTF_8);
+    JsonNode last = getJson(post(2, "paged/scan-bucket-key?limit=15&" + after, "{`id`:7}"));
+    assertThat(last.findValuesAsText("line")).isEqualTo(expected.subList(10, 25));
+    assertThat(last.get("next").isNull()).isTrue();
+
+    CliRun run =
+        CliRun.run(
+                "",
+                "get",
+                "paged",
+                "--bucket-key={\"id\":7}",
+                "--limit=5",
+                "--after=" + next,
+                "--server=" + cluster.getServers())
+            .expectExitCode(0);
+    assertThat(run.out().lines().map(line -> parse(line).at("/row/line").asText()))
+        .isEqualTo(expected.subList(10, 15));
+    assertThat(run.err()).contains("--after '{\"id\":7,\"line\":" + expected.get(14) + "}'");
+    assertThat(getJson(post(1, "paged/scan-bucket-key", "{`id`:9}")))
+        .isEqualTo(parse("{`results`:[],`next`:null}"));
+    assertError(post(1, "paged/scan-bucket-key?" + after, "{`id`:8}"), 400, "another bucket key");
+    assertError(post(1, "paged/scan-bucket-key?limit=0", "{`id`:7}"), 400, "expected 1 to 1000");
+    assertThat(
+            IntStream.range(0, 64)
+                .mapToObj(
+                    _ ->
+                        HTTP.sendAsync(
+                            post(1, "paged/scan-bucket-key", "{`id`:7}").build(),
+                            HttpResponse.BodyHandlers.ofString()))
+                .toList())
+        .allSatisfy(
+            response -> assertThat(parse(response.join().body()).path("results")).hasSize(24));
+  }
+
+  @Test
+  void pagesContinueBetweenRowsWithEqualSortKeys() {
+    Table table = createLinesTable("colliding");
+    Map<Long, Integer> linesBySortKey = new HashMap<>();
+    int line = -1;
+    Integer other = null;
+    while (other == null) {
+      line++;
+      var builder = new RowBuilder(table.getSchema());
+      builder.set(0, 7);
+      builder.set(1, line);
+      byte[] key = builder.toKey();
+      other = linesBySortKey.put(RowLayout.computeSortKey(key, 0, key.length, 0), line);
+    }
+    // The two colliding rows fill a whole read of the index.
+    List<Integer> lines = List.of(line, other, -1, -2, -3, -4, -5, -6);
+    lines.forEach(
+        value -> table.upsertRow(createLine(7, value).withValue("body", new byte[600_000])));
+
+    List<Object> found = new ArrayList<>();
+    Row nextKey = null;
+    do {
+      RowPage page = table.scanBucketKey(Row.of("id", 7), nextKey, 1);
+      assertThat(page.rows()).hasSize(1);
+      found.add(page.rows().getFirst().row().getValue("line"));
+      nextKey = page.nextKey();
+    } while (nextKey != null);
+
+    assertThat(found).containsExactlyInAnyOrderElementsOf(lines);
+  }
+
+  @Test
+  void writesManyRowsIndependently() {
+    Table table = createTable("many");
+    String overflow = "{`op`:`update`,`key`:{`id`:1},`add`:{`n`:" + Long.MAX_VALUE + "}}";
+    String delete = "{`op`:`delete`,`key`:{`id`:2}}";
+
+    JsonNode results =
+        getJson(
+            post(
+                1, "many/multi-write", List.of(INCREMENT, overflow, delete, INCREMENT).toString()));
+    assertThat(results.findValuesAsText("status"))
+        .containsExactly("applied", "rejected", "not_found", "applied");
+    assertThat(results.findValuesAsText("offset")).containsExactly("0", "null", "null", "1");
+    assertThat(results.at("/results/1/error").asText()).contains("overflow");
+
+    String keyed = List.of(INCREMENT, delete).toString();
+    assertThat(getJson(post(1, "many/multi-write", keyed).header("Idempotency-Key", "k")))
+        .isEqualTo(getJson(post(2, "many/multi-write", keyed).header("Idempotency-Key", "k")));
+    assertError(
+        post(1, "many/multi-write", List.of(INCREMENT, INCREMENT).toString())
+            .header("Idempotency-Key", "l"),
+        400,
+        "writes[0] and writes[1] have the same primary key");
+    assertError(
+        post(1, "many/multi-write", List.of(INCREMENT, "{}").toString()),
+        400,
+        "writes[1]: 'op' is missing");
+    assertError(
+        post(1, "many/multi-write", Collections.nCopies(1001, INCREMENT).toString()),
+        400,
+        "more than 1000 writes");
+    assertThat(table.lookupRow(Row.of("id", 1)).orElseThrow().row().getValue("n")).isEqualTo(3L);
+  }
+
+  @Test
+  void failedBatchNamesItsOperation() {
+    Table table = createLinesTable("batches");
+    table.upsertRow(createLine(7, 0).withValue("n", Long.MAX_VALUE));
+    String batch = "{`op`:`batch`,`ops`:[{`op`:`upsert`,`row`:{`id`:7,`line`:1}},%s]}";
+    String guarded = batch.formatted("{`op`:`delete`,`key`:{`id`:7,`line`:0},`if`:`n < 0`}");
+
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      JsonNode result =
+          getJson(post(nodeId, "batches/write", guarded).header("Idempotency-Key", "k"));
+      assertThat(result.get("status") + " " + result.get("failed_op"))
+          .isEqualTo("\"condition_failed\" 1");
+    }
+    assertThat(
+            CliRun.run(
+                    guarded.replace('`', '"'),
+                    "write",
+                    "batches",
+                    "--server=" + cluster.getServers())
+                .getField("failed_op"))
+        .containsExactly("1");
+    assertThat(
+            table.write(
+                Write.batch(Write.delete(createLine(7, 5)), Write.delete(createLine(7, 0)))))
+        .isInstanceOfSatisfying(
+            WriteResult.NotFound.class, result -> assertThat(result.operationIndex()).isZero());
+    assertError(
+        post(
+            1,
+            "batches/write",
+            batch.formatted("{`op`:`update`,`key`:{`id`:7,`line`:0},`add`:{`n`:1}}")),
+        400,
+        "ops[1]: ");
+    assertError(
+        post(1, "batches/write", batch.formatted("{`op`:`upsert`,`row`:{`id`:7}}")),
+        400,
+        "ops[1]: ");
+    assertThat(table.scanBucketKey(Row.of("id", 7))).hasSize(1);
+  }
+
+  @Test
+  void readsBucketSubsetsAndResumesNamedReaders() {
+    Table table = createLinesTable("split");
+    Map<Integer, Long> counts =
+        IntStream.range(0, 30)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    id -> table.upsertRow(createLine(id, 0)).bucket(), Collectors.counting()));
+    int subsetCount = (int) (counts.get(0) + counts.get(2));
+    assertThat(readLines("split/scan?buckets=0,2")).hasSize(subsetCount);
+    assertThat(
+            readLines("split/scan?buckets=0,2&where=id%3D5").size()
+                + readLines("split/scan?buckets=1&where=id%3D5").size())
+        .isEqualTo(1);
+
+    // Reading commits nothing, so both starts give every row.
+    List<JsonNode> lines = List.of();
+    for (String from : List.of("earliest", "snapshot")) {
+      lines = readLines("split/changes?buckets=0,2&reader=job&from=" + from);
+      assertThat(listChangeBuckets(lines)).hasSize(subsetCount).containsOnly(0, 2);
+    }
+    getJson(
+        newRequest(2, "split/readers/job")
+            .PUT(HttpRequest.BodyPublishers.ofString(lines.getLast().toString())));
+
+    assertThat(listChangeBuckets(readLines("split/changes?reader=job")))
+        .hasSize(30 - subsetCount)
+        .containsOnly(1);
+    IntStream.range(0, 30).forEach(id -> table.deleteRow(createLine(id, 0)));
+    JsonNode reader = getJson(newRequest(3, "split/readers")).at("/readers/0");
+    assertThat(reader.get("position")).isEqualTo(lines.getLast().get("position"));
+    assertThat(reader.get("lag").asInt()).isEqualTo(subsetCount);
+    assertError(newRequest(1, "split/changes?buckets=3"), 400, "bucket 3");
+    assertError(newRequest(1, "split/scan?buckets=a"), 400, "buckets=a");
+    assertError(
+        newRequest(1, "split/readers/job").PUT(HttpRequest.BodyPublishers.ofString("{}")),
+        400,
+        "'position'");
+    getJson(newRequest(1, "split/readers/job").DELETE());
+    assertThat(getJson(newRequest(1, "split/readers")).get("readers")).isEmpty();
   }
 
   @Test
@@ -279,6 +488,28 @@ class HttpApiIT {
   private static Table createTable(String name) {
     return client.createTable(
         TableSpec.of(name, Schema.parse("id INT, n BIGINT", "id")).withBucketCount(1));
+  }
+
+  private static Table createLinesTable(String name) {
+    Schema schema = Schema.parse("id INT, line INT, n BIGINT, body BYTES", "id", "line");
+    return client.createTable(TableSpec.of(name, schema.withBucketKey("id")).withBucketCount(3));
+  }
+
+  private static Row createLine(int id, int line) {
+    return Row.of("id", id).withValue("line", line);
+  }
+
+  private static List<JsonNode> readLines(String path) {
+    HttpResponse<String> response = send(newRequest(1, path));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body().lines().map(HttpApiIT::parse).toList();
+  }
+
+  private static List<Integer> listChangeBuckets(List<JsonNode> lines) {
+    return lines.stream()
+        .filter(line -> line.has("op"))
+        .map(line -> line.get("bucket").asInt())
+        .toList();
   }
 
   private static String getUrl(int nodeId) {

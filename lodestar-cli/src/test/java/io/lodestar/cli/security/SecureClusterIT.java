@@ -340,6 +340,27 @@ class SecureClusterIT {
   }
 
   @Test
+  void httpReaderBelongsToItsCaller() {
+    String position = "{\"position\":\"0:1\"}";
+    assertThat(sendHttp("reader", "PUT", "orders/readers/web", position)).startsWith("200");
+
+    assertThat(
+            List.of(
+                sendHttp("analyst", "PUT", "orders/readers/web", position),
+                sendHttp("analyst", "orders/changes?reader=web", null)))
+        .allMatch(
+            response -> response.startsWith("403") && response.contains("belongs to 'reader'"));
+    assertThat(
+            List.of(
+                sendHttp("reader", "DELETE", "orders/readers/web", ""),
+                sendHttp("reader", "orders/multi-write", "[]"),
+                sendHttp("writer", "orders/readers", null),
+                sendHttp("writer", "orders/scan-bucket-key", KEY)))
+        .allMatch(response -> response.startsWith("403"));
+    assertThat(sendHttp("admin", "DELETE", "orders/readers/web", "")).startsWith("200");
+  }
+
+  @Test
   void auditNeedsAdminPermission() {
     run("admin", "", "audit", "orders").expectExitCode(0);
     CliRun denied = run("reader", "", "audit", "orders").expectExitCode(1);
@@ -369,6 +390,10 @@ class SecureClusterIT {
   }
 
   private static String sendHttp(String caller, String path, String body) {
+    return sendHttp(caller, body == null ? "GET" : "POST", path, body);
+  }
+
+  private static String sendHttp(String caller, String method, String path, String body) {
     Credentials credentials = loadCredentials(caller);
     var request =
         HttpRequest.newBuilder(
@@ -377,7 +402,7 @@ class SecureClusterIT {
                     + cluster.getNode(1).getHttpAddress()
                     + (path.startsWith("/") ? path : "/v1/tables/" + path)));
     if (body != null) {
-      request.POST(HttpRequest.BodyPublishers.ofString(body));
+      request.method(method, HttpRequest.BodyPublishers.ofString(body));
     }
     if (!credentials.token().isEmpty()) {
       request.header("Authorization", "Bearer " + credentials.token());

@@ -1,5 +1,7 @@
 package io.lodestar.client.dispatch;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
@@ -13,6 +15,7 @@ import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -20,12 +23,29 @@ import java.util.stream.IntStream;
 /** Reads one page of the rows of a bucket key. */
 public final class PageLookup extends Lookup {
   private final byte[] afterKey;
+  private final int maxRowCount;
   private final CompletableFuture<RowPage> future;
 
   public PageLookup(
-      TableContext table, byte[] bucketKey, byte[] afterKey, CompletableFuture<RowPage> future) {
+      TableContext table,
+      byte[] bucketKey,
+      byte[] afterKey,
+      int maxRowCount,
+      CompletableFuture<RowPage> future) {
     super(table, bucketKey);
+    checkArgument(
+        afterKey.length == 0
+            || Arrays.equals(
+                bucketKey,
+                0,
+                bucketKey.length,
+                afterKey,
+                0,
+                Math.min(afterKey.length, bucketKey.length)),
+        "the key to continue after has another bucket key");
+    checkArgument(maxRowCount > 0, "the row limit is %s; expected at least 1", maxRowCount);
     this.afterKey = afterKey;
+    this.maxRowCount = maxRowCount;
     this.future = future;
   }
 
@@ -36,7 +56,7 @@ public final class PageLookup extends Lookup {
 
   @Override
   void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
-    LookupRequests.writePrefixLookup(frame, tag, groupId, schemaId, payload, afterKey);
+    LookupRequests.writePrefixLookup(frame, tag, groupId, schemaId, payload, afterKey, maxRowCount);
   }
 
   void complete(RowReader reader, List<Responses.VersionedRow> rows, boolean hasMore) {

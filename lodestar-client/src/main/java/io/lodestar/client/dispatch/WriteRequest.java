@@ -107,7 +107,11 @@ public final class WriteRequest extends Request {
       return;
     }
     try {
-      callback.onResult(status, bucket, offset);
+      if (status == WriteStatus.APPLIED) {
+        callback.onResult(status, bucket, offset);
+      } else {
+        callback.onUnmetCondition(status, bucket, (int) offset - 1);
+      }
     } catch (Throwable e) {
       logCallbackFailure(e);
     }

@@ -31,11 +31,18 @@ import org.jspecify.annotations.Nullable;
  *     or {@code snapshot}, for the current rows as inserts and then every later change
  * @param columns null for all
  * @param follow whether to wait for new changes, instead of stopping at the current end
+ * @param buckets null for all, or for those that {@code from} names
  * @param readerName resumes from this named reader's offsets instead of {@code from}, where it has
- *     any, and commits the results that the sink has flushed
+ *     any
+ * @param commitsOffsets whether the named reader commits the results that the sink has flushed
  */
 public record ChangeQuery(
-    String from, @Nullable List<String> columns, boolean follow, @Nullable String readerName) {
+    String from,
+    @Nullable List<String> columns,
+    boolean follow,
+    @Nullable List<Integer> buckets,
+    @Nullable String readerName,
+    boolean commitsOffsets) {
   public static final List<String> FIELD_NAMES =
       List.of("bucket", "offset", "timestamp", "op", "before", "after");
 
@@ -45,15 +52,13 @@ public record ChangeQuery(
 
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
-  public ChangeQuery(String from, @Nullable List<String> columns, boolean follow) {
-    this(from, columns, follow, null);
-  }
-
   public void run(Table table, ResultSink sink, ScanAdmission admission) {
     checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
     boolean fromSnapshot =
         from.equalsIgnoreCase("snapshot")
-            && (readerName == null || table.getReaders().findOffsets(readerName).isEmpty());
+            && (readerName == null
+                || table.getReaders().findOffsets(readerName).keySet().stream()
+                    .noneMatch(bucket -> buckets == null || buckets.contains(bucket)));
     var formatter = new ChangeFormatter(sink);
     StreamStart start =
         fromSnapshot ? emitSnapshot(table, sink, admission, formatter) : parseStart(table);
@@ -61,6 +66,7 @@ public record ChangeQuery(
         StreamOptions.DEFAULT
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
             .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
+            .withBuckets(buckets)
             .withColumns(columns);
     try (ChangeStream stream = table.openStream(options)) {
       if (!fromSnapshot) {
@@ -94,7 +100,7 @@ public record ChangeQuery(
 
   private StreamStart emitSnapshot(
       Table table, ResultSink sink, ScanAdmission admission, ChangeFormatter formatter) {
-    ScanPlan plan = new ScanQuery(null, columns, null).plan(table);
+    ScanPlan plan = new ScanQuery(null, columns, null, buckets).plan(table);
     int[] indexes =
         plan.getColumns().stream()
             .map(Column::name)
@@ -118,7 +124,7 @@ public record ChangeQuery(
   private void emitStream(
       Table table, ChangeStream stream, ResultSink sink, ChangeFormatter formatter) {
     EventLoop clock = table.getContext().getClient().getLoop();
-    var committer = new OffsetCommitter(table, readerName, stream);
+    var committer = new OffsetCommitter(table, commitsOffsets ? readerName : null, stream);
     Supplier<String> position = () -> stream.getPositions().toString();
     sink.checkpoint(position);
     committer.commitIfDue();

@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  *     null for now
  * @param columns null for all
  * @param where a conjunction such as {@code stock < 5}; null for all rows
+ * @param buckets null for all, or for those that {@code asOf} names
  */
 public record ScanQuery(
-    @Nullable String asOf, @Nullable List<String> columns, @Nullable String where) {
+    @Nullable String asOf,
+    @Nullable List<String> columns,
+    @Nullable String where,
+    @Nullable List<Integer> buckets) {
   public void run(Table table, ResultSink sink, ScanAdmission admission) {
     ScanPlan plan = plan(table);
     List<String> names = plan.getColumns().stream().map(Column::name).toList();
@@ -52,19 +56,30 @@ public record ScanQuery(
     if (where != null) {
       scan = scan.filter(where);
     }
+    if (buckets == null) {
+      return applyPosition(scan).plan();
+    }
+    buckets.forEach(table.getInfo()::checkBucket);
+    TablePosition end = applyPosition(table.newScan()).plan().getEndOffsets();
+    buckets.forEach(
+        bucket ->
+            checkArgument(end.containsKey(bucket), "position '%s' lacks bucket %s", asOf, bucket));
+    return scan.asOfEndOffsets(end.selectBuckets(buckets)).plan();
+  }
+
+  private TableScan applyPosition(TableScan scan) {
     if (asOf == null) {
-      return scan.plan();
+      return scan;
     }
     if (Positions.isTime(asOf)) {
-      return scan.asOfTime(Timestamps.parseArgument(asOf)).plan();
+      return scan.asOfTime(Timestamps.parseArgument(asOf));
     }
     TablePosition position = Positions.parseOffsets(asOf, "an ISO 8601 time");
     // A position that a stream returned names its table, and its offsets are exclusive.
     return scan.asOfEndOffsets(
-            position.getTableUuid() != null
-                ? position
-                : position.withOffsets(Maps.transformValues(position, offset -> offset + 1)))
-        .plan();
+        position.getTableUuid() != null
+            ? position
+            : position.withOffsets(Maps.transformValues(position, offset -> offset + 1)));
   }
 
   /** {@code onStart} runs once the scan is admitted. */

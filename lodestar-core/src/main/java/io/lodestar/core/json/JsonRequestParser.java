@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Comparison;
 import io.lodestar.core.row.ComparisonParser;
@@ -15,6 +16,7 @@ import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,11 +83,42 @@ public final class JsonRequestParser {
     return output;
   }
 
+  /**
+   * Returns the encoded elements of a JSON array of at most {@code maxCount} operations or batches.
+   */
+  public List<byte[]> parseOperations(byte[] json, int maxCount) {
+    List<byte[]> operations = new ArrayList<>();
+    parseDocument(
+        json,
+        0,
+        json.length,
+        parser -> {
+          checkArgument(
+              parser.currentToken() == JsonToken.START_ARRAY, "the writes must be a JSON array");
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            checkArgument(operations.size() < maxCount, "there are more than %s writes", maxCount);
+            output.clear();
+            try {
+              readOperation(parser, false);
+            } catch (IllegalArgumentException e) {
+              throw OperationErrors.addIndex("writes", operations.size(), e);
+            }
+            operations.add(output.toByteArray());
+          }
+        });
+    return operations;
+  }
+
   /** Returns the primary key that an object holds, in a builder that the next call reuses. */
   public RowBuilder parseKey(byte[] json, int offset, int length) {
     parseDocument(
         json, offset, length, parser -> readColumns(parser, "the key", Scope.KEY, row.clear()));
     return row;
+  }
+
+  public RowBuilder parseKey(String json) {
+    byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
+    return parseKey(bytes, 0, bytes.length);
   }
 
   /** Returns the encoded primary keys of a JSON array of at most {@code maxCount} objects. */
@@ -124,6 +157,24 @@ public final class JsonRequestParser {
         json.length,
         parser -> readColumns(parser, "the bucket key", Scope.BUCKET_KEY, row.clear()));
     return row;
+  }
+
+  /** Returns the value of an object whose only field is the string {@code name}. */
+  public static String parseStringField(byte[] json, String name) {
+    var value = new StringBuilder();
+    String error = "expected a JSON object with only the string field '" + name + "'";
+    parseDocument(
+        json,
+        0,
+        json.length,
+        parser -> {
+          checkArgument(
+              name.equals(parser.nextFieldName()) && parser.nextToken() == JsonToken.VALUE_STRING,
+              error);
+          value.append(parser.getText());
+          checkArgument(parser.nextToken() == JsonToken.END_OBJECT, error);
+        });
+    return value.toString();
   }
 
   private static void parseDocument(byte[] json, int offset, int length, Reader reader) {
@@ -202,7 +253,11 @@ public final class JsonRequestParser {
     checkArgument(parser.currentToken() == JsonToken.START_ARRAY, "'ops' must be a JSON array");
     int count = 0;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      readOperation(parser, true);
+      try {
+        readOperation(parser, true);
+      } catch (IllegalArgumentException e) {
+        throw OperationErrors.addIndex("ops", count, e);
+      }
       count++;
     }
     byte[] operations = output.toByteArray();

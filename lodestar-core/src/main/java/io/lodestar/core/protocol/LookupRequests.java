@@ -7,7 +7,7 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <pre>
  * byte KEY,    header, varint length, key
- * byte PREFIX, header, varint length, bucket key, varint length, afterKey
+ * byte PREFIX, header, varint length, bucket key, varint length, afterKey, varint maxRowCount
  *
  * header       varlong tag, varlong groupId, varint schemaId
  * </pre>
@@ -17,6 +17,9 @@ import io.lodestar.core.bytes.ByteWriter;
 public final class LookupRequests {
   public static final int KEY = 1;
   public static final int PREFIX = 2;
+
+  /** The rows of a bucket key that a {@code PREFIX} request selects. */
+  public record PageRange(byte[] afterKey, int maxRowCount) {}
 
   private LookupRequests() {}
 
@@ -31,10 +34,17 @@ public final class LookupRequests {
    * the previous page.
    */
   public static void writePrefixLookup(
-      ByteWriter frame, long tag, long groupId, int schemaId, byte[] bucketKey, byte[] afterKey) {
+      ByteWriter frame,
+      long tag,
+      long groupId,
+      int schemaId,
+      byte[] bucketKey,
+      byte[] afterKey,
+      int maxRowCount) {
     writeHeader(frame, PREFIX, tag, groupId, schemaId);
     frame.writeSizedBytes(bucketKey);
     frame.writeSizedBytes(afterKey);
+    frame.writeVarInt(maxRowCount);
   }
 
   private static void writeHeader(

@@ -12,7 +12,8 @@ import java.util.List;
  * responses, each a kind byte, the request's varlong tag, and:
  *
  * <pre>
- * WRITE_RESULT    varlong sequence, byte status, varlong offset (APPLIED) or string (REJECTED)
+ * WRITE_RESULT    varlong sequence, byte status, string (REJECTED) or varlong: the offset
+ *                 (APPLIED), else the 1-based number of a batch's failed operation, or 0
  * WRITE_REFUSAL   varlong firstSequence, varint count, byte refusal, varlong detail, string
  * ROW             varlong version, varint length, value
  * NO_ROW
@@ -38,8 +39,9 @@ public final class Responses {
   /** Receives the responses of a frame, in order. */
   public interface Handler {
     /**
-     * {@code offset} is that of the write's first change, and -1 unless the status is {@code
-     * APPLIED}. {@code error} is empty unless it is {@code REJECTED}.
+     * {@code offset} is that of the write's first change if the status is {@code APPLIED}. After an
+     * unmet condition it is the 1-based number of a batch's failed operation, or 0. {@code error}
+     * is empty unless it is {@code REJECTED}.
      */
     void onWriteResult(long tag, long sequence, WriteStatus status, long offset, String error);
 
@@ -69,10 +71,10 @@ public final class Responses {
     writeHeader(frame, WRITE_RESULT, tag);
     frame.writeVarLong(sequence);
     frame.writeByte(status.getCode());
-    if (status == WriteStatus.APPLIED) {
-      frame.writeVarLong(offset);
-    } else if (status == WriteStatus.REJECTED) {
+    if (status == WriteStatus.REJECTED) {
       frame.writeString(error);
+    } else {
+      frame.writeVarLong(offset);
     }
   }
 
@@ -133,7 +135,7 @@ public final class Responses {
         case WRITE_RESULT -> {
           long sequence = input.readVarLong();
           WriteStatus status = WriteStatus.fromCode(input.readByte());
-          long offset = status == WriteStatus.APPLIED ? input.readVarLong() : -1;
+          long offset = status == WriteStatus.REJECTED ? -1 : input.readVarLong();
           handler.onWriteResult(
               tag,
               sequence,

@@ -26,6 +26,11 @@ public enum WriteStatus {
     return code;
   }
 
+  /** Returns whether a valid write changed nothing because of the state of a row. */
+  public boolean isUnmetCondition() {
+    return this == CONDITION_FAILED || this == NOT_FOUND;
+  }
+
   /** Returns the name in the output of the command line and of HTTP, such as {@code not_found}. */
   public String getJsonName() {
     return name().toLowerCase(Locale.ROOT);

@@ -1,11 +1,11 @@
 package io.lodestar.core.schema;
 
-import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A named, typed column. Names that start with an underscore are reserved for history columns. */
 public record Column(String name, DataType type, boolean nullable) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import io.lodestar.client.Table;
 import io.lodestar.client.query.ChangeQuery;
 import io.lodestar.client.query.PositionThrottle;
@@ -17,8 +18,10 @@ import io.lodestar.server.http.HttpException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,28 +36,33 @@ final class QueryRoutes {
 
   private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
+  private final ReaderRoutes readers;
   private final BudgetedScans scans;
   private final int maxQueryCount;
   private final Semaphore freeQueries;
 
-  QueryRoutes(long heapBytes, MemoryBudget memory) {
+  QueryRoutes(long heapBytes, MemoryBudget memory, ReaderRoutes readers) {
+    this.readers = readers;
     scans = new BudgetedScans(memory.openSharedAccount(MemoryPool.SCANS), SCAN_MEMORY_TIMEOUT);
     maxQueryCount = Math.clamp(heapBytes / HEAP_BYTES_PER_QUERY, 2, MAX_QUERY_COUNT);
     freeQueries = new Semaphore(maxQueryCount);
   }
 
   void scan(HttpCall call, Table table) {
-    call.checkQueryParameters("as_of", "columns", "where");
+    call.checkQueryParameters("as_of", "columns", "where", "buckets");
     var query =
         new ScanQuery(
             call.getQueryParameter("as_of").orElse(null),
             getColumns(call),
-            call.getQueryParameter("where").orElse(null));
+            call.getQueryParameter("where").orElse(null),
+            getBuckets(call));
     runQuery(call, sink -> query.run(table, sink, scans));
   }
 
   void readChanges(HttpCall call, Table table) {
-    call.checkQueryParameters("from", "columns", "follow");
+    call.checkQueryParameters("from", "columns", "follow", "buckets", "reader");
+    Optional<String> readerName = call.getQueryParameter("reader");
+    readerName.ifPresent(name -> readers.checkOwner(call, table, name));
     String follow = call.getQueryParameter("follow").orElse("false");
     checkArgument(
         follow.equals("true") || follow.equals("false"),
@@ -64,7 +72,11 @@ final class QueryRoutes {
         new ChangeQuery(
             call.getQueryParameter("from").orElse("earliest"),
             getColumns(call),
-            follow.equals("true"));
+            follow.equals("true"),
+            getBuckets(call),
+            readerName.orElse(null),
+            // Only the client knows which of the sent changes it has processed.
+            /* commitsOffsets= */ false);
     runQuery(call, sink -> query.run(table, sink, scans));
   }
 
@@ -86,6 +98,20 @@ final class QueryRoutes {
     return call.getQueryParameter("columns")
         .map(Splitter.on(',').trimResults()::splitToList)
         .orElse(null);
+  }
+
+  private static @Nullable List<Integer> getBuckets(HttpCall call) {
+    String text = call.getQueryParameter("buckets").orElse(null);
+    if (text == null) {
+      return null;
+    }
+    List<Integer> buckets = new ArrayList<>();
+    for (String element : Splitter.on(',').trimResults().split(text)) {
+      Integer bucket = Ints.tryParse(element);
+      checkArgument(bucket != null, "buckets=%s is invalid; expected numbers such as 0,1,5", text);
+      buckets.add(bucket);
+    }
+    return buckets;
   }
 
   private static final class ResponseSink implements ResultSink {

@@ -1,20 +1,19 @@
 package io.lodestar.server.api;
 
+import io.lodestar.core.json.JsonValues;
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.server.api.JsonExchanges.await;
+import static io.lodestar.server.api.JsonExchanges.newResult;
 
-import com.google.common.primitives.Longs;
+import com.google.common.primitives.Ints;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
 import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Row;
+import io.lodestar.client.RowPage;
 import io.lodestar.client.Table;
-import io.lodestar.client.WriteCallback;
-import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.json.JsonRequestParser;
-import io.lodestar.core.memory.MemoryBudget;
-import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.api.ByteBudget.Reservation;
@@ -26,62 +25,25 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves writes and lookups, within bounds on the memory of their bodies and results. */
+/** Serves lookups by primary key and by bucket key. */
 final class RowRoutes {
-  private static final int MAX_BODY_BYTES = 8 << 20;
   private static final int MAX_KEY_COUNT = 1000;
+  private static final int MAX_PAGE_ROW_COUNT = 1000;
   private static final int MAX_RESULT_BYTES = 8 << 20;
-  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
-  private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
 
-  private final ByteBudget bodyBudget;
-  private final ByteBudget resultBudget;
+  private final JsonExchanges exchanges;
 
-  RowRoutes(MemoryBudget memory) {
-    bodyBudget =
-        new ByteBudget("request bodies", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
-    resultBudget = new ByteBudget("results", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
-  }
-
-  void write(HttpCall call, Table table) throws IOException {
-    Optional<String> key = call.getHeader("Idempotency-Key");
-    key.ifPresent(
-        text ->
-            checkArgument(
-                !text.isEmpty() && text.length() <= MAX_IDEMPOTENCY_KEY_LENGTH,
-                "Idempotency-Key has %s characters; expected 1 to %s",
-                text.length(),
-                MAX_IDEMPOTENCY_KEY_LENGTH));
-    serveBody(
-        call,
-        (body, _) -> {
-          ByteWriter operation =
-              table.applyWithSchema(
-                  schema -> new JsonRequestParser(schema).parseOperation(body, 0, body.length));
-          var callback = new WriteResponse(new CompletableFuture<>());
-          RequestBuffer buffer = table.newRequestBuffer();
-          if (key.isPresent()) {
-            // The caller's name keeps one caller from reading or preempting another's results.
-            buffer.addIdempotentWrite(
-                operation, call.getCaller().name() + "\n" + key.get(), callback);
-          } else {
-            buffer.addWrite(operation, callback);
-          }
-          buffer.submit();
-          return await(callback.result());
-        });
+  RowRoutes(JsonExchanges exchanges) {
+    this.exchanges = exchanges;
   }
 
   void lookUp(HttpCall call, Table table) throws IOException {
-    serveBody(
+    exchanges.serveBody(
         call,
         (body, results) -> {
           byte[] key =
@@ -91,7 +53,7 @@ final class RowRoutes {
   }
 
   void lookUpMany(HttpCall call, Table table) throws IOException {
-    serveBody(
+    exchanges.serveBody(
         call,
         (body, results) -> {
           List<byte[]> keys =
@@ -100,10 +62,54 @@ final class RowRoutes {
         });
   }
 
+  void scanBucketKey(HttpCall call, Table table) throws IOException {
+    String limitText = call.getQueryParameter("limit").orElse(String.valueOf(MAX_PAGE_ROW_COUNT));
+    int limit = Objects.requireNonNullElse(Ints.tryParse(limitText), 0);
+    checkArgument(
+        limit >= 1 && limit <= MAX_PAGE_ROW_COUNT,
+        "limit=%s is invalid; expected 1 to %s",
+        limitText,
+        MAX_PAGE_ROW_COUNT);
+    exchanges.serveBody(
+        call,
+        (body, reservation) -> {
+          var parser = new JsonRequestParser(table.getSchema());
+          Row afterKey =
+              call.getQueryParameter("after")
+                  .map(parser::parseKey)
+                  .map(Row::copyKeyOf)
+                  .orElse(null);
+          RowPage page =
+              table.scanBucketKey(
+                  Row.copyBucketKeyOf(parser.parseBucketKey(body)), afterKey, limit);
+          reservation.resize(
+              page.rows().stream().mapToInt(stored -> estimateBytes(stored.row())).sum(),
+              Duration.ZERO);
+          Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+          fields.put(
+              "results",
+              page.rows().stream()
+                  .map(
+                      stored ->
+                          newResult(
+                              "row",
+                              stored.row().toMap(),
+                              stored.bucket(),
+                              "version",
+                              stored.version()))
+                  .toList());
+          fields.put(
+              "next", page.nextKey() == null ? null : JsonValues.format(page.nextKey().toMap()));
+          return fields;
+        },
+        "limit",
+        "after");
+  }
+
   void findBuckets(HttpCall call, Table table) throws IOException {
     // No leader is asked, so nothing else would notice that the name refers to another table.
     TableInfo info = table.refreshInfo();
-    serveBody(
+    exchanges.serveBody(
         call,
         (body, _) ->
             Map.of(
@@ -129,65 +135,17 @@ final class RowRoutes {
     return responses.stream().map(response -> await(response.result())).toList();
   }
 
-  /** {@code handler} gets the body and the reservation for its result, and returns that result. */
-  private void serveBody(HttpCall call, BiFunction<byte[], Reservation, Object> handler)
-      throws IOException {
-    call.checkQueryParameters();
-    int maxBytes =
-        Math.clamp(
-            call.getHeader("Content-Length").map(Longs::tryParse).orElse((long) MAX_BODY_BYTES),
-            0,
-            MAX_BODY_BYTES);
-    try (Reservation results = resultBudget.new Reservation()) {
-      TableApi.sendValue(call, handleBody(call, maxBytes, body -> handler.apply(body, results)));
+  private static int estimateBytes(Row row) {
+    int byteCount = 0;
+    for (Object value : row.toMap().values()) {
+      byteCount +=
+          switch (value) {
+            case String text -> text.length();
+            case byte[] bytes -> bytes.length;
+            case null, default -> Long.BYTES;
+          };
     }
-  }
-
-  private Object handleBody(HttpCall call, int maxBytes, Function<byte[], Object> handler)
-      throws IOException {
-    try (Reservation reservation = bodyBudget.new Reservation()) {
-      reservation.resize(maxBytes, BODY_BUDGET_TIMEOUT);
-      byte[] body = call.readBody(maxBytes);
-      // A chunked body reserves the maximum, but only until its length is known.
-      reservation.resize(body.length, Duration.ZERO);
-      return handler.apply(body);
-    }
-  }
-
-  /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */
-  private static Object await(CompletableFuture<Object> result) {
-    try {
-      return result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
-  }
-
-  private static Map<String, @Nullable Object> newResult(
-      String firstName, @Nullable Object first, int bucket, String lastName, @Nullable Long last) {
-    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-    fields.put(firstName, first);
-    fields.put("bucket", bucket);
-    fields.put(lastName, last);
-    return fields;
-  }
-
-  private record WriteResponse(CompletableFuture<Object> result) implements WriteCallback {
-    @Override
-    public void onResult(WriteStatus status, int bucket, long offset) {
-      result.complete(
-          newResult(
-              "status",
-              status.getJsonName(),
-              bucket,
-              "offset",
-              status == WriteStatus.APPLIED ? offset : null));
-    }
-
-    @Override
-    public void onFailure(LodestarException failure) {
-      result.completeExceptionally(failure);
-    }
+    return byteCount;
   }
 
   private record LookupResponse(

@@ -34,13 +34,18 @@ public final class TableApi {
   private final Supplier<Lodestar> client;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
   private final RowRoutes rows;
+  private final WriteRoutes writes;
+  private final ReaderRoutes readers;
   private final QueryRoutes queries;
 
   private TableApi(NodeContext node, Supplier<Lodestar> client) {
     this.node = node;
     long heapBytes = node.config().getMachine().heapBytes();
-    queries = new QueryRoutes(heapBytes, node.memory());
-    rows = new RowRoutes(node.memory());
+    var exchanges = new JsonExchanges(node.memory());
+    rows = new RowRoutes(exchanges);
+    writes = new WriteRoutes(exchanges);
+    readers = new ReaderRoutes(node, exchanges);
+    queries = new QueryRoutes(heapBytes, node.memory(), readers);
     this.client = client;
   }
 
@@ -78,6 +83,8 @@ public final class TableApi {
                     .filter(table -> call.getCaller().canDescribe(table.name()))
                     .map(TableApi::describeTable)
                     .toList()));
+      } else if (path.size() == 3 && path.get(1).equals("readers")) {
+        routeReaderRequest(call, path.getFirst(), path.getLast());
       } else {
         routeTableRequest(call, path.getFirst(), String.join("/", path.subList(1, path.size())));
       }
@@ -98,18 +105,41 @@ public final class TableApi {
                 call.checkQueryParameters();
                 sendValue(call, describeTable(table.refreshInfo()));
               });
-      case "write" -> serve(call, "POST", Permission.WRITE, name, rows::write);
+      case "write" -> serve(call, "POST", Permission.WRITE, name, writes::write);
+      case "multi-write" -> serve(call, "POST", Permission.WRITE, name, writes::writeMany);
       case "lookup" -> serve(call, "POST", Permission.READ, name, rows::lookUp);
       case "multi-get" -> serve(call, "POST", Permission.READ, name, rows::lookUpMany);
+      case "scan-bucket-key" -> serve(call, "POST", Permission.READ, name, rows::scanBucketKey);
       case "buckets" -> serve(call, "POST", Permission.READ, name, rows::findBuckets);
       case "scan" -> serve(call, "GET", Permission.READ, name, queries::scan);
       case "changes" -> serve(call, "GET", Permission.READ, name, queries::readChanges);
+      case "readers" -> serve(call, "GET", Permission.READ, name, readers::listReaders);
       default ->
           throw new HttpException(
               404,
               "unknown action '"
                   + action
-                  + "'; expected write, lookup, multi-get, buckets, scan or changes");
+                  + "'; expected write, multi-write, lookup, multi-get, scan-bucket-key, buckets, scan, changes or readers");
+    }
+  }
+
+  private void routeReaderRequest(HttpCall call, String name, String readerName)
+      throws IOException {
+    call.checkMethod("PUT", "DELETE");
+    if (call.getMethod().equals("PUT")) {
+      serve(
+          call,
+          "PUT",
+          Permission.READ,
+          name,
+          (_, table) -> readers.commitPosition(call, table, readerName));
+    } else {
+      serve(
+          call,
+          "DELETE",
+          Permission.ADMIN,
+          name,
+          (_, table) -> readers.deleteReader(call, table, readerName));
     }
   }
 

@@ -4,6 +4,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Schema;
@@ -188,11 +189,11 @@ public final class Bucket implements StateMachine, Changelog {
     }
   }
 
-  /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
+  /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
   public void submitLookup(
-      Responder responder, long tag, byte[] key, byte @Nullable [] afterKey, int cost) {
+      Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
     lookupCount++;
-    lookups.submit(responder, tag, key, afterKey, cost);
+    lookups.submit(responder, tag, key, page, cost);
   }
 
   /** Returns a counter of the bucket's changes and of this replica's lookups. */

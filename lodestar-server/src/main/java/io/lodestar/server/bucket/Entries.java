@@ -23,6 +23,7 @@ import java.util.zip.CRC32C;
  *      OPEN_SESSION  long id, varlong firstSequence, varlong firstSequence - confirmedSequence;
  *               a SESSION that an earlier entry has opened
  *      RESULT   byte status, varint offset - baseOffset (APPLIED) or string (REJECTED);
+ *               with OPERATION_FLAG in the status, varint operation number;
  *               the result of the next sequence of the preceding SESSION
  *      EXPIRY   long id
  *      KEY_RESULT  long stamp, {@link KeyResult}; an idempotency key whose write is not evaluated
@@ -38,7 +39,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class Entries {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
   static final int MIN_FORMAT_VERSION = 1;
   static final int HEADER_LENGTH = 33;
 
@@ -54,6 +55,9 @@ final class Entries {
   static final int OPEN_SESSION = 10;
   static final int KEY_RESULT = 11;
   static final int KEY_EXPIRY = 12;
+
+  /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
+  static final int OPERATION_FLAG = 4;
 
   private static final int VERSION_OFFSET = 8;
   private static final int TIMESTAMP_OFFSET = 9;

@@ -1,10 +1,10 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.schema.Column;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
@@ -102,10 +102,16 @@ final class EntryBuilder {
     records.writeLong(maxStamp);
   }
 
-  void addResult(WriteStatus status, long offset, String error) {
+  /**
+   * {@code batchIndex} is that of the last evaluated operation of a batch, or -1 for a single one.
+   */
+  void addResult(WriteStatus status, long offset, int batchIndex, String error) {
+    boolean namesOperation = status.isUnmetCondition() && batchIndex >= 0;
     records.writeByte(Entries.RESULT);
-    records.writeByte(status.getCode());
-    if (status == WriteStatus.APPLIED) {
+    records.writeByte(status.getCode() | (namesOperation ? Entries.OPERATION_FLAG : 0));
+    if (namesOperation) {
+      records.writeVarLong(batchIndex + 1L);
+    } else if (status == WriteStatus.APPLIED) {
       records.writeVarLong(offset - baseOffset);
     } else if (status == WriteStatus.REJECTED) {
       records.writeString(error);

@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.protocol.OperationErrors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
@@ -49,6 +50,7 @@ final class Evaluator {
     long firstOffset = entry.getEndOffset();
     WriteStatus status;
     String error = "";
+    int batchIndex = -1;
     try {
       int count = operation.wrap(array, offset, length);
       if (count > 1) {
@@ -57,6 +59,7 @@ final class Evaluator {
       }
       status = WriteStatus.APPLIED;
       for (int index = 0; status == WriteStatus.APPLIED && operation.next(); index++) {
+        batchIndex = count > 1 ? index : -1;
         status = evaluateOperation(target, firstOffset + index);
         OperationWriter.checkOperationLength(output.getLength() - outputStart);
       }
@@ -65,14 +68,17 @@ final class Evaluator {
       }
     } catch (IllegalArgumentException | MalformedDataException e) {
       status = WriteStatus.REJECTED;
-      error = String.valueOf(e.getMessage());
+      error =
+          batchIndex < 0
+              ? String.valueOf(e.getMessage())
+              : OperationErrors.formatMessage("ops", batchIndex, e);
     }
     if (status != WriteStatus.APPLIED) {
       output.truncate(outputStart);
       target.overlay().rollBack(firstOffset);
     }
     if (status != null) {
-      entry.addResult(status, firstOffset, error);
+      entry.addResult(status, firstOffset, batchIndex, error);
     }
     return status != null;
   }
@@ -94,7 +100,7 @@ final class Evaluator {
     byte[] array = operation.getArray();
     int firstStart = -1;
     int firstEnd = -1;
-    while (operation.next()) {
+    for (int index = 0; operation.next(); index++) {
       int start = operation.getKeyOffset();
       int end = start + schema.getBucketKeyLength(array, start, operation.getKeyLength());
       if (firstStart < 0) {
@@ -103,7 +109,8 @@ final class Evaluator {
       }
       checkArgument(
           Arrays.equals(array, firstStart, firstEnd, array, start, end),
-          "the keys of a batch must share their bucket key %s",
+          "ops[%s]: the keys of a batch must share their bucket key %s",
+          index,
           schema.getBucketKey());
     }
   }

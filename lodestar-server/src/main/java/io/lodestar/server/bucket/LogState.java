@@ -12,7 +12,6 @@ import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,8 +220,9 @@ final class LogState {
       } else if (kind != Entries.RESULT) {
         break;
       } else {
-        WriteStatus status = WriteStatus.fromCode(input.readByte());
-        if (status == WriteStatus.APPLIED) {
+        int code = input.readByte();
+        WriteStatus status = decodeStatus(code);
+        if (status == WriteStatus.APPLIED || (code & Entries.OPERATION_FLAG) != 0) {
           input.readVarLong();
         } else if (status == WriteStatus.REJECTED) {
           break;
@@ -258,13 +258,14 @@ final class LogState {
     if (isOriginal) {
       checkState(
           input.readByte() == Entries.RESULT, "entry %s lacks a key's result", position.index());
-      WriteStatus status = WriteStatus.fromCode(input.readByte());
+      int code = input.readByte();
+      WriteStatus status = decodeStatus(code);
       result =
           new KeyResult(
               id,
               fingerprint,
               status,
-              readOffset(status, input, baseOffset),
+              readOffset(code, input, baseOffset),
               readError(status, input),
               false);
     } else {
@@ -277,8 +278,18 @@ final class LogState {
         nowNanos);
   }
 
-  private static long readOffset(WriteStatus status, ByteReader input, long baseOffset) {
-    return status == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;
+  private static WriteStatus decodeStatus(int code) {
+    return WriteStatus.fromCode(code & ~Entries.OPERATION_FLAG);
+  }
+
+  /**
+   * A failed batch has no offset, so its result stores the number of the failed operation there.
+   */
+  private static long readOffset(int code, ByteReader input, long baseOffset) {
+    if ((code & Entries.OPERATION_FLAG) != 0) {
+      return input.readVarLong();
+    }
+    return decodeStatus(code) == WriteStatus.APPLIED ? baseOffset + input.readVarLong() : 0;
   }
 
   private static String readError(WriteStatus status, ByteReader input) {
@@ -298,9 +309,10 @@ final class LogState {
                   session, firstSequence - input.readVarLong(), firstSequence, nowNanos);
         }
         case Entries.RESULT -> {
-          WriteStatus status = WriteStatus.fromCode(input.readByte());
+          int code = input.readByte();
+          WriteStatus status = decodeStatus(code);
           requireNonNull(session)
-              .addResult(status, readOffset(status, input, baseOffset), readError(status, input));
+              .addResult(status, readOffset(code, input, baseOffset), readError(status, input));
         }
         case Entries.SESSION -> {
           long id = input.readLong();

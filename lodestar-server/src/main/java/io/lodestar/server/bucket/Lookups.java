@@ -1,8 +1,11 @@
 package io.lodestar.server.bucket;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.row.RowValidator;
@@ -15,6 +18,7 @@ import io.lodestar.storage.index.IndexRow;
 import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.RowLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookups {
   private static final int PAGE_BYTES = 1 << 20;
+  private static final int MIN_READ_BYTES = 4 << 10;
+  private static final long ESTIMATED_ROW_BYTES = 256;
 
   private abstract class Lookup implements ReadListener {
     final Responder responder;
@@ -138,37 +144,67 @@ final class Lookups {
   private final class PrefixLookup extends Lookup {
     private final byte[] prefix;
     private final byte[] afterKey;
+    private final int maxRowCount;
 
     PrefixLookup(
-        Responder responder, long tag, long hash, byte[] prefix, byte[] afterKey, int cost) {
+        Responder responder, long tag, long hash, byte[] prefix, PageRange range, int cost) {
       super(responder, tag, hash, cost);
       this.prefix = prefix;
-      this.afterKey = afterKey;
+      afterKey = range.afterKey();
+      maxRowCount = range.maxRowCount();
     }
 
     @Override
     void readIndex() {
-      // A batch ends at a change of sort key, so the next page starts at the next sort key.
-      long startSortKey =
-          afterKey.length == 0
-              ? Long.MIN_VALUE
-              : RowLayout.computeSortKey(afterKey, 0, afterKey.length, hash) + 1;
+      readPage(
+          afterKey.length == 0 ? Long.MIN_VALUE : computeSortKey(afterKey),
+          Math.clamp(maxRowCount * ESTIMATED_ROW_BYTES, MIN_READ_BYTES, PAGE_BYTES));
+    }
+
+    private long computeSortKey(byte[] key) {
+      return RowLayout.computeSortKey(key, 0, key.length, hash);
+    }
+
+    /** Returns whether a row at or above the sort key of {@code afterKey} follows that key. */
+    private boolean followsAfterKey(byte[] key) {
+      return afterKey.length == 0
+          || Arrays.compareUnsigned(key, afterKey) > 0
+          || computeSortKey(key) != computeSortKey(afterKey);
+    }
+
+    /**
+     * Answers, or reads again. It keeps no rows between reads, because no budget would cover them.
+     */
+    private void handleBatch(RowBatch rows, boolean isLast, long startSortKey, int readBytes) {
+      List<Responses.VersionedRow> page = new ArrayList<>();
+      while (page.size() < maxRowCount && rows.readRow(row)) {
+        byte[] key = Keys.copyKey(row);
+        if (!page.isEmpty() || followsAfterKey(key)) {
+          page.add(new Responses.VersionedRow(key, Keys.copyValue(row), row.getVersion()));
+        }
+      }
+      boolean hasMore = !isLast || (page.size() == maxRowCount && rows.readRow(row));
+      row.clear();
+      if (hasMore && page.size() < maxRowCount && readBytes < PAGE_BYTES) {
+        readPage(startSortKey, Math.min(PAGE_BYTES, 8 * readBytes));
+      } else if (hasMore && page.isEmpty()) {
+        // The rows up to afterKey filled the batch, which ends only at a change of sort key.
+        readPage(startSortKey + 1, readBytes);
+      } else {
+        Responses.writePage(finish(), tag, page, hasMore);
+      }
+    }
+
+    private void readPage(long startSortKey, int readBytes) {
       IndexCursor cursor = index.openScan(prefix, 0, prefix.length, hash, startSortKey);
       cursor.readBatch(
-          PAGE_BYTES,
+          readBytes,
           new IndexCursor.Callback() {
             @Override
             public void onBatch(RowBatch rows, boolean isLast) {
               cursor.close();
               if (checkAnswerable()) {
-                List<Responses.VersionedRow> page = new ArrayList<>();
-                while (rows.readRow(row)) {
-                  page.add(
-                      new Responses.VersionedRow(
-                          Keys.copyKey(row), Keys.copyValue(row), row.getVersion()));
-                }
-                row.clear();
-                Responses.writePage(finish(), tag, page, !isLast);
+                handleBatch(rows, isLast, startSortKey, readBytes);
               }
             }
 
@@ -205,31 +241,32 @@ final class Lookups {
     this.isServing = isServing;
   }
 
-  /** Looks up a key or, if {@code afterKey} is not null, a page of the rows of a bucket key. */
-  void submit(Responder responder, long tag, byte[] key, byte @Nullable [] afterKey, int cost) {
+  /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
+  void submit(Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
     Schema schema = table.schema();
     long hash;
     try {
       validator.validateKey(
           schema,
-          afterKey == null ? schema.getKeyColumnCount() : schema.getBucketKeyColumnCount(),
+          page == null ? schema.getKeyColumnCount() : schema.getBucketKeyColumnCount(),
           key,
           0,
           key.length);
       hash = schema.hashBucketKey(key, 0, key.length);
       Keys.checkBucket(table, bucket, hash);
+      checkArgument(page == null || page.maxRowCount() > 0, "maxRowCount is not positive");
     } catch (IllegalArgumentException | MalformedDataException e) {
       Responses.writeLookupRefusal(
           responder.getFrame(), tag, Refusal.INVALID, 0, String.valueOf(e.getMessage()));
       responder.finishLookup(replica.getGroupId(), cost);
       return;
     }
-    if (afterKey == null) {
+    if (page == null) {
       // A disk read then overlaps the confirmation of leadership.
       index.preload(key, hash);
       replica.confirmLeadership(new KeyLookup(responder, tag, hash, key, cost));
     } else {
-      replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, afterKey, cost));
+      replica.confirmLeadership(new PrefixLookup(responder, tag, hash, key, page, cost));
     }
   }
 }

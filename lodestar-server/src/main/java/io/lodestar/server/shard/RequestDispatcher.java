@@ -7,6 +7,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.CreditRequest;
 import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
@@ -24,7 +25,6 @@ import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,11 +160,14 @@ final class RequestDispatcher {
       long groupId = input.readVarLong();
       int schemaId = input.readVarInt();
       byte[] key = input.readSizedBytes();
-      byte[] afterKey = kind == LookupRequests.PREFIX ? input.readSizedBytes() : null;
+      PageRange page =
+          kind == LookupRequests.PREFIX
+              ? new PageRange(input.readSizedBytes(), input.readVarInt())
+              : null;
       int cost =
-          afterKey == null
+          page == null
               ? CreditRequest.getKeyLookupCost(key)
-              : CreditRequest.getPageLookupCost(key, afterKey);
+              : CreditRequest.getPageLookupCost(key, page.afterKey());
       if (!client.tryCharge(RequestKind.LOOKUP, groupId, cost)) {
         overloadRefusalCount++;
         Responses.writeLookupRefusal(
@@ -185,7 +188,7 @@ final class RequestDispatcher {
       } else if (schemaId != bucket.getTable().schema().getId()) {
         refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
       } else {
-        bucket.submitLookup(client, tag, key, afterKey, cost);
+        bucket.submitLookup(client, tag, key, page, cost);
         continue;
       }
       client.finishLookup(groupId, cost);

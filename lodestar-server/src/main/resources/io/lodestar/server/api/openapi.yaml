@@ -66,13 +66,46 @@ paths:
           description: The outcome is durable on a majority of the bucket's replicas.
           content:
             application/json:
+              schema: {$ref: "#/components/schemas/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/multi-write:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: multiWrite
+      summary: Applies many independent operations or batches, each bucket's in order. Needs the write permission.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: >
+            As for write, with one key for each index of the array. The writes are then unordered,
+            so two of them must not have the same primary key.
+          schema: {type: string, minLength: 1, maxLength: 255}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                oneOf:
+                  - $ref: "#/components/schemas/Operation"
+                  - $ref: "#/components/schemas/Batch"
+      responses:
+        "200":
+          description: One result per write, in order. Check each status.
+          content:
+            application/json:
               schema:
                 type: object
-                required: [status, bucket, offset]
+                required: [results]
                 properties:
-                  status: {enum: [applied, condition_failed, not_found]}
-                  bucket: {type: integer}
-                  offset: {type: [integer, "null"], format: int64}
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - $ref: "#/components/schemas/WriteResult"
+                        - $ref: "#/components/schemas/WriteFailure"
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/lookup:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -112,6 +145,31 @@ paths:
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/scan-bucket-key:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: scanBucketKey
+      summary: Returns a page of the rows that share a bucket key, from the index. Needs the read permission.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: after, in: query, description: The previous page's next., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Row"}
+      responses:
+        "200":
+          description: At most limit rows and about 1 MiB, in a fixed order that is not that of the keys.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, next]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/LookupResult"}}
+                  next: {type: [string, "null"], description: Null on the last page.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/buckets:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:
@@ -147,6 +205,7 @@ paths:
           in: query
           schema: {type: string, examples: ["stock < 5 AND state = 'open'"]}
         - $ref: "#/components/parameters/columns"
+        - $ref: "#/components/parameters/buckets"
       responses:
         "200":
           description: One row per line. A failure cuts the connection before the final chunk.
@@ -164,11 +223,16 @@ paths:
           in: query
           description: earliest, latest, snapshot, a time, or BUCKET:OFFSET,... for only those buckets.
           schema: {type: string, default: earliest}
+        - name: reader
+          in: query
+          description: Starts at this named reader's offsets, and at from in the buckets without one. It commits nothing.
+          schema: {type: string}
         - name: follow
           in: query
           description: Whether to wait for new changes instead of stopping at the current end.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/columns"
+        - $ref: "#/components/parameters/buckets"
       responses:
         "200":
           description: >
@@ -181,12 +245,59 @@ paths:
                   - $ref: "#/components/schemas/Change"
                   - $ref: "#/components/schemas/Position"
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/readers:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: listReaders
+      summary: Lists the named readers. Needs the read permission.
+      responses:
+        "200":
+          description: The readers, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [readers]
+                properties:
+                  readers: {type: array, items: {$ref: "#/components/schemas/Reader"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/readers/{reader}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - {name: reader, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: commitPosition
+      summary: Commits the buckets of a position. Needs the read permission; the first committer owns the reader.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Position"}
+      responses:
+        "200":
+          description: The position is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Position"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteReader
+      summary: Forgets a reader. Needs the admin permission.
+      responses:
+        "200": {description: The reader does not exist.}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, bearerFormat: JWT}
     certificate: {type: mutualTLS}
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string}}
+    buckets:
+      name: buckets
+      in: query
+      description: Reads only these buckets.
+      explode: false
+      schema: {type: array, minItems: 1, items: {type: integer, minimum: 0}}
     columns:
       name: columns
       in: query
@@ -232,6 +343,30 @@ components:
       properties:
         op: {const: batch}
         ops: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Operation"}}
+    WriteResult:
+      type: object
+      required: [status, bucket, offset]
+      properties:
+        status: {enum: [applied, condition_failed, not_found]}
+        bucket: {type: integer}
+        offset: {type: [integer, "null"], format: int64}
+        failed_op: {type: integer, description: The index of the first operation that failed in a batch of several.}
+    WriteFailure:
+      type: object
+      description: A rejected write had no effect. An unknown one took effect at most once.
+      required: [status, error]
+      properties:
+        status: {enum: [rejected, unknown]}
+        error: {type: string}
+    Reader:
+      type: object
+      required: [name, position, lag, committed_at, owner]
+      properties:
+        name: {type: string}
+        position: {type: string}
+        lag: {type: [integer, "null"], format: int64, description: The changes after the position; null if a leader did not answer.}
+        committed_at: {type: string, format: date-time}
+        owner: {type: [string, "null"]}
     LookupResult:
       type: object
       required: [row, bucket, version]

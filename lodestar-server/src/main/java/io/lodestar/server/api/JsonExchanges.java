@@ -1,0 +1,79 @@
+package io.lodestar.server.api;
+
+import com.google.common.primitives.Longs;
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
+import io.lodestar.server.api.ByteBudget.Reservation;
+import io.lodestar.server.http.HttpCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Serves requests with a JSON body and a JSON result, within bounds on the memory of both. */
+final class JsonExchanges {
+  private static final int MAX_BODY_BYTES = 8 << 20;
+  private static final Duration BODY_BUDGET_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ByteBudget bodyBudget;
+  private final ByteBudget resultBudget;
+
+  JsonExchanges(MemoryBudget memory) {
+    bodyBudget =
+        new ByteBudget("request bodies", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
+    resultBudget = new ByteBudget("results", memory.openSharedAccount(MemoryPool.HTTP_REQUESTS, 2));
+  }
+
+  /** {@code handler} gets the body and the reservation for its result, and returns that result. */
+  void serveBody(
+      HttpCall call, BiFunction<byte[], Reservation, Object> handler, String... parameterNames)
+      throws IOException {
+    call.checkQueryParameters(parameterNames);
+    int maxBytes =
+        Math.clamp(
+            call.getHeader("Content-Length").map(Longs::tryParse).orElse((long) MAX_BODY_BYTES),
+            0,
+            MAX_BODY_BYTES);
+    try (Reservation results = resultBudget.new Reservation()) {
+      TableApi.sendValue(call, handleBody(call, maxBytes, body -> handler.apply(body, results)));
+    }
+  }
+
+  private Object handleBody(HttpCall call, int maxBytes, Function<byte[], Object> handler)
+      throws IOException {
+    try (Reservation reservation = bodyBudget.new Reservation()) {
+      reservation.resize(maxBytes, BODY_BUDGET_TIMEOUT);
+      byte[] body = call.readBody(maxBytes);
+      // A chunked body reserves the maximum, but only until its length is known.
+      reservation.resize(body.length, Duration.ZERO);
+      return handler.apply(body);
+    }
+  }
+
+  /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */
+  static Object await(CompletableFuture<Object> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  static Map<String, @Nullable Object> newResult(
+      String firstName,
+      @Nullable Object first,
+      @Nullable Integer bucket,
+      String lastName,
+      @Nullable Long last) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put(firstName, first);
+    fields.put("bucket", bucket);
+    fields.put(lastName, last);
+    return fields;
+  }
+}

@@ -1,0 +1,154 @@
+package io.lodestar.server.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.server.api.JsonExchanges.await;
+import static io.lodestar.server.api.JsonExchanges.newResult;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.RequestBuffer;
+import io.lodestar.client.Table;
+import io.lodestar.client.WriteCallback;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.protocol.OperationReader;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.http.HttpCall;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one write, or many independent ones. */
+final class WriteRoutes {
+  private static final int MAX_WRITE_COUNT = 1000;
+  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
+
+  private final JsonExchanges exchanges;
+
+  WriteRoutes(JsonExchanges exchanges) {
+    this.exchanges = exchanges;
+  }
+
+  void write(HttpCall call, Table table) throws IOException {
+    Optional<String> key = findIdempotencyKey(call);
+    exchanges.serveBody(
+        call,
+        (body, _) -> {
+          ByteWriter operation =
+              table.applyWithSchema(
+                  schema -> new JsonRequestParser(schema).parseOperation(body, 0, body.length));
+          var callback = new WriteResponse(new CompletableFuture<>());
+          RequestBuffer buffer = table.newRequestBuffer();
+          if (key.isPresent()) {
+            buffer.addIdempotentWrite(operation, key.get(), callback);
+          } else {
+            buffer.addWrite(operation, callback);
+          }
+          buffer.submit();
+          return await(callback.result());
+        });
+  }
+
+  void writeMany(HttpCall call, Table table) throws IOException {
+    Optional<String> key = findIdempotencyKey(call);
+    exchanges.serveBody(
+        call,
+        (body, _) -> {
+          // All are parsed first, so that an error status still means that nothing was written.
+          List<byte[]> writes =
+              table.applyWithSchema(
+                  schema -> new JsonRequestParser(schema).parseOperations(body, MAX_WRITE_COUNT));
+          if (key.isPresent()) {
+            checkDistinctRows(table.getSchema(), writes);
+          }
+          RequestBuffer buffer = table.newRequestBuffer();
+          List<CompletableFuture<Object>> results = new ArrayList<>();
+          for (byte[] write : writes) {
+            var callback = new WriteResponse(new CompletableFuture<>());
+            if (key.isPresent()) {
+              buffer.addIdempotentWrite(write, key.get() + "\n" + results.size(), callback);
+            } else {
+              buffer.addWrite(write, 0, write.length, callback);
+            }
+            results.add(callback.result().exceptionally(WriteRoutes::describeFailure));
+          }
+          buffer.submit();
+          return Map.of("results", results.stream().map(JsonExchanges::await).toList());
+        });
+  }
+
+  private static Optional<String> findIdempotencyKey(HttpCall call) {
+    return call.getHeader("Idempotency-Key")
+        .map(
+            text -> {
+              checkArgument(
+                  !text.isEmpty() && text.length() <= MAX_IDEMPOTENCY_KEY_LENGTH,
+                  "Idempotency-Key has %s characters; expected 1 to %s",
+                  text.length(),
+                  MAX_IDEMPOTENCY_KEY_LENGTH);
+              // The caller's name keeps one caller from reading or preempting another's results.
+              return call.getCaller().name() + "\n" + text;
+            });
+  }
+
+  /** Writes with idempotency keys apply in any order, which must not decide a row's value. */
+  private static void checkDistinctRows(Schema schema, List<byte[]> writes) {
+    var operation = new OperationReader(schema);
+    Map<ByteBuffer, Integer> indexesByKey = new HashMap<>();
+    for (int index = 0; index < writes.size(); index++) {
+      byte[] write = writes.get(index);
+      operation.wrap(write, 0, write.length);
+      while (operation.next()) {
+        Integer earlier =
+            indexesByKey.put(
+                ByteBuffer.wrap(write, operation.getKeyOffset(), operation.getKeyLength()), index);
+        checkArgument(
+            earlier == null || earlier == index,
+            "writes[%s] and writes[%s] have the same primary key, but writes with an Idempotency-Key are unordered; put them into one batch",
+            earlier,
+            index);
+      }
+    }
+  }
+
+  private static Object describeFailure(Throwable failure) {
+    Map<String, @Nullable Object> fields =
+        newResult(
+            "status",
+            failure instanceof OutcomeUnknownException ? "unknown" : "rejected",
+            null,
+            "offset",
+            null);
+    fields.put("error", failure.getMessage());
+    return fields;
+  }
+
+  private record WriteResponse(CompletableFuture<Object> result) implements WriteCallback {
+    @Override
+    public void onResult(WriteStatus status, int bucket, long offset) {
+      result.complete(newResult("status", status.getJsonName(), bucket, "offset", offset));
+    }
+
+    @Override
+    public void onUnmetCondition(WriteStatus status, int bucket, int operationIndex) {
+      Map<String, @Nullable Object> fields =
+          newResult("status", status.getJsonName(), bucket, "offset", null);
+      if (operationIndex >= 0) {
+        fields.put("failed_op", operationIndex);
+      }
+      result.complete(fields);
+    }
+
+    @Override
+    public void onFailure(LodestarException failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+}
