@@ -270,11 +270,9 @@ public final class LocalCluster {
 
   private NodePorts choosePorts(int nodeId) {
     int port = spec.firstPort() == 0 ? Ports.allocatePort() : spec.firstPort() + nodeId - 1;
-    // Only the default ports imply HTTP ports: a caller who picks ports may use the adjacent ones.
-    boolean usesDefaultPorts =
-        spec.firstPort() == Settings.DEFAULT_PORT && spec.nodeCount() <= Settings.HTTP_PORT_OFFSET;
-    return new NodePorts(
-        port, usesDefaultPorts ? port + Settings.HTTP_PORT_OFFSET : Ports.allocatePort());
+    // In a larger cluster, that offset would give the port of another node.
+    boolean derivesHttpPort = spec.firstPort() != 0 && spec.nodeCount() <= Settings.HTTP_PORT_OFFSET;
+    return new NodePorts(port, derivesHttpPort ? port + Settings.HTTP_PORT_OFFSET : Ports.allocatePort());
   }
 
   private LocalNode createNode(int nodeId, NodePorts ports) {
