@@ -1,5 +1,6 @@
 package io.lodestar.flink;
 
+import org.apache.flink.runtime.util.EnvironmentInformation;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.schema.Column;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public record ClusterAddress(
     String servers, @Nullable String credentialsDirectory, Duration requestTimeout)
     implements Serializable {
+
+public ClusterAddress {
+// Every catalog, source and sink starts with an address.
+FlinkVersions.checkSupported(EnvironmentInformation.getVersion());
+}
 
   public static ClusterAddress of(String servers) {
     return new ClusterAddress(servers, null, ClientConfig.of(servers).requestTimeout());

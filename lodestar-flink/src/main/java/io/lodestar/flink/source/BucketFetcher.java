@@ -1,5 +1,6 @@
 package io.lodestar.flink.source;
 
+import org.apache.flink.table.data.utils.JoinedRowData;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -54,6 +55,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   private final TableConnection connection;
   private final RowDataCodec codec;
   private final boolean followsChanges;
+private final List<MetadataColumn> metadata;
   private final Deque<BucketSplit> waitingSplits = new ArrayDeque<>();
   private final List<BucketSplit> scannedSplits = new ArrayList<>();
 
@@ -66,7 +68,8 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   private @Nullable ScanReader scan;
   private @Nullable ChangeStream stream;
 
-  BucketFetcher(TableBinding binding, boolean followsChanges) {
+  BucketFetcher(TableBinding binding, boolean followsChanges, List<MetadataColumn> metadata) {
+this.metadata = metadata;
     connection = binding.connect();
     codec = connection.codec();
     assignedEpochs = new int[connection.table().getInfo().bucketCount()];
@@ -158,7 +161,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
         scannedSplits.clear();
         return;
       }
-      RowData row = codec.decodeRow(rows.getRowReader(), RowKind.INSERT);
+      RowData row = appendMetadata(codec.decodeRow(rows.getRowReader(), RowKind.INSERT), rows.getBucket(), rows.getVersion(), rows.getTimestampMicros());
       batch.addElement(
           new Element(
               rows.getBucket(),
@@ -210,11 +213,18 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
       } else {
         row = codec.decodeRow(change.getBefore(), RowKind.DELETE);
       }
-      batch.addElement(
-          new Element(
-              bucket, epoch, change.getOffset(), change.getTimestampMicros() / 1000, before, row));
+      long offset = change.getOffset();
+long micros = change.getTimestampMicros();
+batch.addElement(new Element(bucket, epoch, offset, micros / 1000, before == null ? null : appendMetadata(before, bucket, offset, micros), appendMetadata(row, bucket, offset, micros)));
     }
   }
+
+private RowData appendMetadata(RowData row, int bucket, long offset, long timestampMicros) {
+if (metadata.isEmpty()) { return row; }
+var values = new GenericRowData(metadata.size());
+for (int field = 0; field < metadata.size(); field++) { values.setField(field, metadata.get(field).getValue(bucket, offset, timestampMicros)); }
+return new JoinedRowData(row.getRowKind(), row, values);
+}
 
   private void closeStream() {
     if (stream != null) {

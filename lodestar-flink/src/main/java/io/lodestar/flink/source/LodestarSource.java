@@ -1,5 +1,8 @@
 package io.lodestar.flink.source;
 
+import org.apache.flink.table.types.logical.RowType;
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LodestarSource
     implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
-  private static final long serialVersionUID = 3L;
+  private static final long serialVersionUID = 4L;
 
   private final TableBinding binding;
   private final StartupMode mode;
@@ -55,6 +58,7 @@ public final class LodestarSource
   private final boolean followsChanges;
   private final boolean emitsProgressMarkers;
   private final KeyValues keys;
+private final ImmutableList<MetadataColumn> metadata;
 
   /**
    * Kept for the enumerator that replaces this job's first one before any checkpoint. A newer start
@@ -68,7 +72,8 @@ public final class LodestarSource
       @Nullable Instant time,
       boolean followsChanges,
       boolean emitsProgressMarkers,
-      KeyValues keys) {
+      KeyValues keys, List<MetadataColumn> metadata) {
+this.metadata = ImmutableList.copyOf(metadata);
     this.keys = keys;
     TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
     this.binding = binding;
@@ -81,17 +86,17 @@ public final class LodestarSource
   /** Follows the changes. An update is an {@code UPDATE_BEFORE} and an {@code UPDATE_AFTER}. */
   public static LodestarSource forChanges(TableBinding binding, StartupMode mode) {
     checkArgument(mode != StartupMode.TIMESTAMP, "to start at a time, use forChangesSince");
-    return new LodestarSource(binding, mode, null, true, false, KeyValues.ANY);
+    return new LodestarSource(binding, mode, null, true, false, KeyValues.ANY, List.of());
   }
 
   /** Follows the changes from the first one at or after {@code time}. */
   public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
-    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY);
+    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY, List.of());
   }
 
   /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
   public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
-    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY);
+    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY, List.of());
   }
 
   /**
@@ -99,7 +104,7 @@ public final class LodestarSource
    * exactly. Use it with {@code WatermarkStrategy.noWatermarks()}.
    */
   public LodestarSource withProgressMarkers() {
-    return new LodestarSource(binding, mode, time, followsChanges, true, keys);
+    return new LodestarSource(binding, mode, time, followsChanges, true, keys, metadata);
   }
 
   /**
@@ -113,7 +118,12 @@ public final class LodestarSource
         time,
         followsChanges,
         emitsProgressMarkers,
-        new KeyValues(new TreeMap<>(values)));
+        new KeyValues(new TreeMap<>(values)), metadata);
+}
+
+/** Appends a field to each record for each of {@code columns}, such as {@code _offset}. */
+public LodestarSource withMetadata(List<MetadataColumn> columns) {
+return new LodestarSource(binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns);
   }
 
   public boolean emitsProgressMarkers() {
@@ -128,7 +138,7 @@ public final class LodestarSource
   @Override
   public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
     return new BucketSourceReader(
-        () -> new BucketFetcher(binding, followsChanges), emitsProgressMarkers, context);
+        () -> new BucketFetcher(binding, followsChanges, metadata), emitsProgressMarkers, context);
   }
 
   @Override
@@ -166,7 +176,9 @@ public final class LodestarSource
 
   @Override
   public TypeInformation<RowData> getProducedType() {
-    return InternalTypeInfo.of(binding.rowType());
+    List<RowType.RowField> fields = new ArrayList<>(binding.rowType().getFields());
+for (MetadataColumn column : metadata) { fields.add(new RowType.RowField("_" + column.getKey(), column.getDataType().getLogicalType())); }
+return InternalTypeInfo.of(new RowType(binding.rowType().isNullable(), fields));
   }
 
   synchronized List<BucketSplit> planSplits() {

@@ -1,5 +1,9 @@
 package io.lodestar.flink.table;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.flink.table.connector.source.abilities.SupportsReadingMetadata;
+import io.lodestar.flink.source.MetadataColumn;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.client.history.KeyValues;
@@ -25,11 +29,12 @@ final class LodestarTableSource
     implements ScanTableSource,
         LookupTableSource,
         SupportsProjectionPushDown,
-        SupportsFilterPushDown {
+        SupportsFilterPushDown, SupportsReadingMetadata {
   private final ScanOptions options;
   private final boolean isLookupAsync;
   private TableBinding binding;
   private KeyValues keys = KeyValues.ANY;
+private List<MetadataColumn> metadata = List.of();
 
   LodestarTableSource(TableBinding binding, ScanOptions options, boolean isLookupAsync) {
     this.binding = binding;
@@ -44,12 +49,13 @@ final class LodestarTableSource
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(options.createSource(binding).withBucketKeys(keys.byColumn()));
+    return SourceProvider.of(options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata));
   }
 
   @Override
   public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
     options.checkAllowsLookups(binding.tableName());
+checkArgument(metadata.isEmpty(), "a lookup join with table '%s' cannot read the metadata columns %s", binding.tableName(), metadata);
     RowType rowType = binding.rowType();
     var keyType =
         new RowType(
@@ -75,7 +81,21 @@ final class LodestarTableSource
 
   @Override
   public void applyProjection(int[][] projectedFields, DataType producedType) {
-    binding = binding.withRowType((RowType) producedType.getLogicalType());
+    // Any metadata columns follow the projected ones.
+var rowType = (RowType) producedType.getLogicalType();
+binding = binding.withRowType(new RowType(rowType.isNullable(), rowType.getFields().subList(0, projectedFields.length)));
+}
+
+@Override
+public Map<String, DataType> listReadableMetadata() {
+Map<String, DataType> types = new LinkedHashMap<>();
+for (MetadataColumn column : MetadataColumn.values()) { types.put(column.getKey(), column.getDataType()); }
+return types;
+}
+
+@Override
+public void applyReadableMetadata(List<String> metadataKeys, DataType producedType) {
+metadata = metadataKeys.stream().map(MetadataColumn::fromKey).toList();
   }
 
   /**
@@ -105,6 +125,7 @@ final class LodestarTableSource
   public DynamicTableSource copy() {
     var copy = new LodestarTableSource(binding, options, isLookupAsync);
     copy.keys = keys;
+copy.metadata = metadata;
     return copy;
   }
 
