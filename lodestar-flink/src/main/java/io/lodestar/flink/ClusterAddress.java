@@ -1,6 +1,5 @@
 package io.lodestar.flink;
 
-import org.apache.flink.runtime.util.EnvironmentInformation;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.schema.Column;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.table.types.logical.RowType;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +24,10 @@ public record ClusterAddress(
     String servers, @Nullable String credentialsDirectory, Duration requestTimeout)
     implements Serializable {
 
-public ClusterAddress {
-// Every catalog, source and sink starts with an address.
-FlinkVersions.checkSupported(EnvironmentInformation.getVersion());
-}
+  public ClusterAddress {
+    // Every catalog, source and sink starts with an address.
+    FlinkVersions.checkSupported(EnvironmentInformation.getVersion());
+  }
 
   public static ClusterAddress of(String servers) {
     return new ClusterAddress(servers, null, ClientConfig.of(servers).requestTimeout());

@@ -1,6 +1,5 @@
 package io.lodestar.flink;
 
-import io.lodestar.core.row.Timestamps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.lodestar.client.Assignment;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import java.io.File;
 import java.io.IOException;
@@ -131,31 +131,42 @@ class SqlIT {
   }
 
   @Test
-void readsMetadataColumns() throws Exception {
-Table table = cluster.client.createTable(TableSpec.of("stamped", Schema.parse("id INT, stock BIGINT", "id")).withBucketCount(4));
-int bucket = table.upsertRow(Row.of("id", 1).withValue("stock", 10)).bucket();
-table.upsertRow(Row.of("id", 1).withValue("stock", 20));
-Instant updateTime;
-try (var rows = table.newScan().plan().openReader()) {
-assertThat(rows.next()).isTrue();
-updateTime = Timestamps.toInstant(rows.getTimestampMicros());
-}
-String declaration = """
+  void readsMetadataColumns() throws Exception {
+    Table table =
+        cluster.client.createTable(
+            TableSpec.of("stamped", Schema.parse("id INT, stock BIGINT", "id")).withBucketCount(4));
+    int bucket = table.upsertRow(Row.of("id", 1).withValue("stock", 10)).bucket();
+    table.upsertRow(Row.of("id", 1).withValue("stock", 20));
+    Instant updateTime;
+    try (var rows = table.newScan().plan().openReader()) {
+      assertThat(rows.next()).isTrue();
+      updateTime = Timestamps.toInstant(rows.getTimestampMicros());
+    }
+    String declaration =
+        """
   CREATE TEMPORARY TABLE m (o BIGINT METADATA FROM 'offset' VIRTUAL, `bucket` INT METADATA VIRTUAL,
     t TIMESTAMP_LTZ(6) METADATA FROM 'timestamp' VIRTUAL) WITH ('table' = 'stamped') LIKE stamped
   """;
-streaming.executeSql(declaration);
-batch.executeSql(declaration);
+    streaming.executeSql(declaration);
+    batch.executeSql(declaration);
 
-assertThat(collectRows(batch, "SELECT * FROM m", 9)).containsExactly("+I[1, 20, 1, " + bucket + ", " + updateTime + "]");
-assertThat(collectRows(batch, "SELECT t FROM m", 9)).containsExactly("+I[" + updateTime + "]");
-assertThat(collectRows(streaming, "SELECT o, stock FROM m /*+ OPTIONS('scan.startup.mode'='earliest') */", 3)).containsExactly("+I[0, 10]", "-U[1, 10]", "+U[1, 20]");
-String join = "SELECT m.%s FROM (SELECT *, PROCTIME() p FROM (VALUES (1), (2)) v(id)) k JOIN m FOR SYSTEM_TIME AS OF k.p ON m.id = k.id";
-assertThat(collectRows(streaming, join.formatted("stock"), 9)).containsExactly("+I[20]");
-assertThatThrownBy(() -> collectRows(streaming, join.formatted("o"), 9)).hasStackTraceContaining("cannot read the metadata columns [OFFSET]");
-}
+    assertThat(collectRows(batch, "SELECT * FROM m", 9))
+        .containsExactly("+I[1, 20, 1, " + bucket + ", " + updateTime + "]");
+    assertThat(collectRows(batch, "SELECT t FROM m", 9)).containsExactly("+I[" + updateTime + "]");
+    assertThat(
+            collectRows(
+                streaming,
+                "SELECT o, stock FROM m /*+ OPTIONS('scan.startup.mode'='earliest') */",
+                3))
+        .containsExactly("+I[0, 10]", "-U[1, 10]", "+U[1, 20]");
+    String join =
+        "SELECT m.%s FROM (SELECT *, PROCTIME() p FROM (VALUES (1), (2)) v(id)) k JOIN m FOR SYSTEM_TIME AS OF k.p ON m.id = k.id";
+    assertThat(collectRows(streaming, join.formatted("stock"), 9)).containsExactly("+I[20]");
+    assertThatThrownBy(() -> collectRows(streaming, join.formatted("o"), 9))
+        .hasStackTraceContaining("cannot read the metadata columns [OFFSET]");
+  }
 
-@Test
+  @Test
   void partialSinkKeepsOtherColumnsOnUpdateAndDelete() throws Exception {
     Table prices = cluster.createTable("prices", "id INT, price BIGINT", "id");
     Table products = cluster.createTable("products", "id INT, name STRING, price BIGINT", "id");

@@ -42,7 +42,8 @@ public final class ClusterCommand {
       @Option(
               names = "--port",
               paramLabel = "PORT",
-              description = "The port of node 1, which the others follow. HTTP uses each port plus 80. Default: 7400.")
+              description =
+                  "The port of node 1, which the others follow. HTTP uses each port plus 80. Default: 7400.")
           @Nullable Integer firstPort,
       @Option(
               names = "--set",

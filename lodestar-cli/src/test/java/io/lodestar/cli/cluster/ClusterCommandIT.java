@@ -1,12 +1,12 @@
 package io.lodestar.cli.cluster;
 
-import io.lodestar.testkit.process.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.cli.CliRun;
 import io.lodestar.cli.FileModes;
 import io.lodestar.cli.Main;
 import io.lodestar.storage.wal.Witness;
+import io.lodestar.testkit.process.ClusterSpec;
 import io.lodestar.testkit.process.LocalCluster;
 import io.lodestar.testkit.process.LocalNode;
 import io.lodestar.testkit.process.Polling;
@@ -115,14 +115,17 @@ class ClusterCommandIT {
   }
 
   @Test
-void derivesHttpPortsFromNodePorts() {
-var cluster = LocalCluster.create(directory, ClusterSpec.ofNodes(2).withFirstPort(9100), LocalCluster.Lifetime.ATTACHED);
+  void derivesHttpPortsFromNodePorts() {
+    var cluster =
+        LocalCluster.create(
+            directory, ClusterSpec.ofNodes(2).withFirstPort(9100), LocalCluster.Lifetime.ATTACHED);
 
-assertThat(cluster.getNode(2).getAddress().port()).isEqualTo(9101);
-assertThat(runCommand("status").getField("http_address")).containsExactly("127.0.0.1:9180", "127.0.0.1:9181");
-}
+    assertThat(cluster.getNode(2).getAddress().port()).isEqualTo(9101);
+    assertThat(runCommand("status").getField("http_address"))
+        .containsExactly("127.0.0.1:9180", "127.0.0.1:9181");
+  }
 
-@Test
+  @Test
   void refusesInvalidSettingsBeforeStoringThem() {
     assertThat(runCommand("start", "--set", "repair.dealy=5s").expectExitCode(2).err())
         .contains("unknown setting 'repair.dealy'");

@@ -204,6 +204,20 @@ class HttpApiIT {
   }
 
   @Test
+  void conditionalUpdateAppliesOnlyWhileItsGuardHolds() {
+    Table table = createTable("guarded");
+    Row key = Row.of("id", 1);
+    var stock = Field.ofLong("n");
+    table.upsertRow(key.withValue("n", 3));
+
+    assertThat(table.updateColumnsIf(key, stock.isAtLeast(2L), stock.subtractValue(2L)))
+        .isEqualTo(new WriteResult.Applied(0, 1));
+    assertThat(table.updateColumnsIf(key, stock.isAtLeast(2L), stock.subtractValue(2L)))
+        .isEqualTo(new WriteResult.GuardFailed(0, -1));
+    assertThat(getJson(post(1, "guarded/lookup", "{`id`:1}")).at("/row/n").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void failedBatchNamesItsOperation() {
     Table table = createLinesTable("batches");
     table.upsertRow(createLine(7, 0).withValue("n", Long.MAX_VALUE));

@@ -1,6 +1,5 @@
 package io.lodestar.flink.source;
 
-import org.apache.flink.table.data.utils.JoinedRowData;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +37,7 @@ import org.apache.flink.connector.base.source.reader.splitreader.SplitsAddition;
 import org.apache.flink.connector.base.source.reader.splitreader.SplitsChange;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.utils.JoinedRowData;
 import org.apache.flink.types.RowKind;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   private final TableConnection connection;
   private final RowDataCodec codec;
   private final boolean followsChanges;
-private final List<MetadataColumn> metadata;
+  private final List<MetadataColumn> metadata;
   private final Deque<BucketSplit> waitingSplits = new ArrayDeque<>();
   private final List<BucketSplit> scannedSplits = new ArrayList<>();
 
@@ -69,7 +69,7 @@ private final List<MetadataColumn> metadata;
   private @Nullable ChangeStream stream;
 
   BucketFetcher(TableBinding binding, boolean followsChanges, List<MetadataColumn> metadata) {
-this.metadata = metadata;
+    this.metadata = metadata;
     connection = binding.connect();
     codec = connection.codec();
     assignedEpochs = new int[connection.table().getInfo().bucketCount()];
@@ -161,7 +161,12 @@ this.metadata = metadata;
         scannedSplits.clear();
         return;
       }
-      RowData row = appendMetadata(codec.decodeRow(rows.getRowReader(), RowKind.INSERT), rows.getBucket(), rows.getVersion(), rows.getTimestampMicros());
+      RowData row =
+          appendMetadata(
+              codec.decodeRow(rows.getRowReader(), RowKind.INSERT),
+              rows.getBucket(),
+              rows.getVersion(),
+              rows.getTimestampMicros());
       batch.addElement(
           new Element(
               rows.getBucket(),
@@ -214,17 +219,28 @@ this.metadata = metadata;
         row = codec.decodeRow(change.getBefore(), RowKind.DELETE);
       }
       long offset = change.getOffset();
-long micros = change.getTimestampMicros();
-batch.addElement(new Element(bucket, epoch, offset, micros / 1000, before == null ? null : appendMetadata(before, bucket, offset, micros), appendMetadata(row, bucket, offset, micros)));
+      long micros = change.getTimestampMicros();
+      batch.addElement(
+          new Element(
+              bucket,
+              epoch,
+              offset,
+              micros / 1000,
+              before == null ? null : appendMetadata(before, bucket, offset, micros),
+              appendMetadata(row, bucket, offset, micros)));
     }
   }
 
-private RowData appendMetadata(RowData row, int bucket, long offset, long timestampMicros) {
-if (metadata.isEmpty()) { return row; }
-var values = new GenericRowData(metadata.size());
-for (int field = 0; field < metadata.size(); field++) { values.setField(field, metadata.get(field).getValue(bucket, offset, timestampMicros)); }
-return new JoinedRowData(row.getRowKind(), row, values);
-}
+  private RowData appendMetadata(RowData row, int bucket, long offset, long timestampMicros) {
+    if (metadata.isEmpty()) {
+      return row;
+    }
+    var values = new GenericRowData(metadata.size());
+    for (int field = 0; field < metadata.size(); field++) {
+      values.setField(field, metadata.get(field).getValue(bucket, offset, timestampMicros));
+    }
+    return new JoinedRowData(row.getRowKind(), row, values);
+  }
 
   private void closeStream() {
     if (stream != null) {

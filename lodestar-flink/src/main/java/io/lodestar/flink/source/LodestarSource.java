@@ -1,11 +1,9 @@
 package io.lodestar.flink.source;
 
-import org.apache.flink.table.types.logical.RowType;
-import com.google.common.collect.ImmutableList;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
@@ -22,6 +20,7 @@ import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +36,7 @@ import org.apache.flink.api.java.typeutils.ResultTypeQueryable;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.RowType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ public final class LodestarSource
   private final boolean followsChanges;
   private final boolean emitsProgressMarkers;
   private final KeyValues keys;
-private final ImmutableList<MetadataColumn> metadata;
+  private final ImmutableList<MetadataColumn> metadata;
 
   /**
    * Kept for the enumerator that replaces this job's first one before any checkpoint. A newer start
@@ -72,8 +72,9 @@ private final ImmutableList<MetadataColumn> metadata;
       @Nullable Instant time,
       boolean followsChanges,
       boolean emitsProgressMarkers,
-      KeyValues keys, List<MetadataColumn> metadata) {
-this.metadata = ImmutableList.copyOf(metadata);
+      KeyValues keys,
+      List<MetadataColumn> metadata) {
+    this.metadata = ImmutableList.copyOf(metadata);
     this.keys = keys;
     TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
     this.binding = binding;
@@ -91,12 +92,14 @@ this.metadata = ImmutableList.copyOf(metadata);
 
   /** Follows the changes from the first one at or after {@code time}. */
   public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
-    return new LodestarSource(binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY, List.of());
+    return new LodestarSource(
+        binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY, List.of());
   }
 
   /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
   public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
-    return new LodestarSource(binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY, List.of());
+    return new LodestarSource(
+        binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY, List.of());
   }
 
   /**
@@ -118,12 +121,14 @@ this.metadata = ImmutableList.copyOf(metadata);
         time,
         followsChanges,
         emitsProgressMarkers,
-        new KeyValues(new TreeMap<>(values)), metadata);
-}
+        new KeyValues(new TreeMap<>(values)),
+        metadata);
+  }
 
-/** Appends a field to each record for each of {@code columns}, such as {@code _offset}. */
-public LodestarSource withMetadata(List<MetadataColumn> columns) {
-return new LodestarSource(binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns);
+  /** Appends a field to each record for each of {@code columns}, such as {@code _offset}. */
+  public LodestarSource withMetadata(List<MetadataColumn> columns) {
+    return new LodestarSource(
+        binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns);
   }
 
   public boolean emitsProgressMarkers() {
@@ -177,8 +182,11 @@ return new LodestarSource(binding, mode, time, followsChanges, emitsProgressMark
   @Override
   public TypeInformation<RowData> getProducedType() {
     List<RowType.RowField> fields = new ArrayList<>(binding.rowType().getFields());
-for (MetadataColumn column : metadata) { fields.add(new RowType.RowField("_" + column.getKey(), column.getDataType().getLogicalType())); }
-return InternalTypeInfo.of(new RowType(binding.rowType().isNullable(), fields));
+    for (MetadataColumn column : metadata) {
+      fields.add(
+          new RowType.RowField("_" + column.getKey(), column.getDataType().getLogicalType()));
+    }
+    return InternalTypeInfo.of(new RowType(binding.rowType().isNullable(), fields));
   }
 
   synchronized List<BucketSplit> planSplits() {

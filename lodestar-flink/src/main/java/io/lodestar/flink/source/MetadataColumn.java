@@ -1,10 +1,11 @@
 package io.lodestar.flink.source;
 
-import org.apache.flink.table.data.TimestampData;
-import org.apache.flink.table.types.DataType;
-import org.apache.flink.table.api.DataTypes;
 import io.lodestar.core.row.Timestamps;
 import java.util.Locale;
+import org.apache.flink.table.api.DataTypes;
+import org.apache.flink.table.data.TimestampData;
+import org.apache.flink.table.types.DataType;
+
 /** A property of the change that produced a record; for a snapshot row, of its last change. */
 public enum MetadataColumn {
   TIMESTAMP,
@@ -12,9 +13,13 @@ public enum MetadataColumn {
   OFFSET;
 
   /** Returns the key in {@code METADATA FROM 'key'}. */
-  public String getKey() { return name().toLowerCase(Locale.ROOT); }
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 
-  public static MetadataColumn fromKey(String key) { return valueOf(key.toUpperCase(Locale.ROOT)); }
+  public static MetadataColumn fromKey(String key) {
+    return valueOf(key.toUpperCase(Locale.ROOT));
+  }
 
   public DataType getDataType() {
     return switch (this) {

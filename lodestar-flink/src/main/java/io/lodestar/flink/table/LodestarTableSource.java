@@ -1,17 +1,16 @@
 package io.lodestar.flink.table;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.apache.flink.table.connector.source.abilities.SupportsReadingMetadata;
-import io.lodestar.flink.source.MetadataColumn;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.client.history.KeyValues;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.source.MetadataColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
@@ -19,6 +18,7 @@ import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.SourceProvider;
 import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
+import org.apache.flink.table.connector.source.abilities.SupportsReadingMetadata;
 import org.apache.flink.table.connector.source.lookup.LookupFunctionProvider;
 import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.types.DataType;
@@ -29,12 +29,13 @@ final class LodestarTableSource
     implements ScanTableSource,
         LookupTableSource,
         SupportsProjectionPushDown,
-        SupportsFilterPushDown, SupportsReadingMetadata {
+        SupportsFilterPushDown,
+        SupportsReadingMetadata {
   private final ScanOptions options;
   private final boolean isLookupAsync;
   private TableBinding binding;
   private KeyValues keys = KeyValues.ANY;
-private List<MetadataColumn> metadata = List.of();
+  private List<MetadataColumn> metadata = List.of();
 
   LodestarTableSource(TableBinding binding, ScanOptions options, boolean isLookupAsync) {
     this.binding = binding;
@@ -49,13 +50,18 @@ private List<MetadataColumn> metadata = List.of();
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata));
+    return SourceProvider.of(
+        options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata));
   }
 
   @Override
   public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
     options.checkAllowsLookups(binding.tableName());
-checkArgument(metadata.isEmpty(), "a lookup join with table '%s' cannot read the metadata columns %s", binding.tableName(), metadata);
+    checkArgument(
+        metadata.isEmpty(),
+        "a lookup join with table '%s' cannot read the metadata columns %s",
+        binding.tableName(),
+        metadata);
     RowType rowType = binding.rowType();
     var keyType =
         new RowType(
@@ -82,20 +88,25 @@ checkArgument(metadata.isEmpty(), "a lookup join with table '%s' cannot read the
   @Override
   public void applyProjection(int[][] projectedFields, DataType producedType) {
     // Any metadata columns follow the projected ones.
-var rowType = (RowType) producedType.getLogicalType();
-binding = binding.withRowType(new RowType(rowType.isNullable(), rowType.getFields().subList(0, projectedFields.length)));
-}
+    var rowType = (RowType) producedType.getLogicalType();
+    binding =
+        binding.withRowType(
+            new RowType(
+                rowType.isNullable(), rowType.getFields().subList(0, projectedFields.length)));
+  }
 
-@Override
-public Map<String, DataType> listReadableMetadata() {
-Map<String, DataType> types = new LinkedHashMap<>();
-for (MetadataColumn column : MetadataColumn.values()) { types.put(column.getKey(), column.getDataType()); }
-return types;
-}
+  @Override
+  public Map<String, DataType> listReadableMetadata() {
+    Map<String, DataType> types = new LinkedHashMap<>();
+    for (MetadataColumn column : MetadataColumn.values()) {
+      types.put(column.getKey(), column.getDataType());
+    }
+    return types;
+  }
 
-@Override
-public void applyReadableMetadata(List<String> metadataKeys, DataType producedType) {
-metadata = metadataKeys.stream().map(MetadataColumn::fromKey).toList();
+  @Override
+  public void applyReadableMetadata(List<String> metadataKeys, DataType producedType) {
+    metadata = metadataKeys.stream().map(MetadataColumn::fromKey).toList();
   }
 
   /**
@@ -125,7 +136,7 @@ metadata = metadataKeys.stream().map(MetadataColumn::fromKey).toList();
   public DynamicTableSource copy() {
     var copy = new LodestarTableSource(binding, options, isLookupAsync);
     copy.keys = keys;
-copy.metadata = metadata;
+    copy.metadata = metadata;
     return copy;
   }
 

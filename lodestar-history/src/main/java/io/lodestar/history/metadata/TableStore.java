@@ -15,6 +15,7 @@ import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -375,7 +376,11 @@ public final class TableStore {
     try (var gzip = new GZIPInputStream(bytes)) {
       return Json.decode(gzip.readAllBytes(), type);
     } catch (IOException e) {
-      throw new MalformedDataException(getLocation(name) + " is damaged: " + e.getMessage(), e);
+      throw new MalformedDataException(
+          getLocation(name)
+              + " is damaged: "
+              + (e instanceof EOFException ? "it is truncated" : e.getMessage()),
+          e);
     }
   }
 }

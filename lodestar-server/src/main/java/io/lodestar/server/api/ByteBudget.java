@@ -40,7 +40,15 @@ final class ByteBudget {
           && !Uninterruptibles.tryAcquireUninterruptibly(
               availableBytes, neededBytes - heldBytes, timeout)) {
         throw new HttpException(
-            503, "the node is at its limit of " + totalBytes + " bytes of " + description);
+            503,
+            "the node is at its limit of "
+                + totalBytes
+                + " bytes of "
+                + description
+                + ": "
+                + (totalBytes - availableBytes.availablePermits())
+                + " are in use, and the request needs "
+                + neededBytes);
       }
       memory.acquire((long) HEAP_BYTES_PER_BYTE * (neededBytes - heldBytes));
       heldBytes = neededBytes;

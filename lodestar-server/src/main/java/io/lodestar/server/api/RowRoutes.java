@@ -1,6 +1,5 @@
 package io.lodestar.server.api;
 
-import io.lodestar.core.json.JsonValues;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.server.api.JsonExchanges.await;
 import static io.lodestar.server.api.JsonExchanges.newResult;
@@ -13,6 +12,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.RowPage;
 import io.lodestar.client.Table;
 import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.json.JsonValues;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;

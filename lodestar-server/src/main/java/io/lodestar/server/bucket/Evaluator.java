@@ -1,12 +1,12 @@
 package io.lodestar.server.bucket;
 
-import io.lodestar.core.protocol.OperationErrors;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.change.ChangeWriter;
+import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteStatus;

@@ -63,6 +63,10 @@ final class ClientEndpoint implements Responder {
     return getAccount(kind).tryCharge(groupId, cost);
   }
 
+  String describeCreditLimit(RequestKind kind) {
+    return getAccount(kind).describeLimit();
+  }
+
   /** Queues runs that have been charged for their evaluation. */
   void scheduleRuns(List<WriteRun> runs) {
     int cost = 0;

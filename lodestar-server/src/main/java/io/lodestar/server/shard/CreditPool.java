@@ -85,6 +85,15 @@ final class CreditPool {
       return true;
     }
 
+    /** Returns why {@link #tryCharge} has just failed. */
+    String describeLimit() {
+      return receivedBytes > maxLimitBytes
+          ? "the connection has no credit: it sent %d bytes of requests, and its limit is %d"
+              .formatted(receivedBytes, maxLimitBytes)
+          : "the connection has no credit: the shard holds %d bytes of requests, and its limit is %d"
+              .formatted(getUsedBytes(), capacityBytes);
+    }
+
     void requestCredit(CreditRequest request) {
       // The totals are equal unless a side has miscounted, which must not block the connection.
       long correctionBytes = request.spentBytes() - receivedBytes;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * bucket.
  */
 final class RequestDispatcher {
-  private static final String NO_CREDIT_MESSAGE = "the connection has no credit for the request";
+
   private static final String UNKNOWN_BUCKET_MESSAGE = "this shard has no replica of the bucket";
 
   private final LongFunction<@Nullable Bucket> buckets;
@@ -107,7 +107,12 @@ final class RequestDispatcher {
       return true;
     }
     overloadRefusalCount++;
-    Responses.writeWriteRefusal(client.getFrame(), run, Refusal.OVERLOADED, 0, NO_CREDIT_MESSAGE);
+    Responses.writeWriteRefusal(
+        client.getFrame(),
+        run,
+        Refusal.OVERLOADED,
+        0,
+        client.describeCreditLimit(RequestKind.WRITE));
     return false;
   }
 
@@ -130,18 +135,16 @@ final class RequestDispatcher {
             caller.formatDenial(Permission.WRITE, bucket.getTable().name()));
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
-        client.refuseRun(
-            run,
-            Refusal.OVERLOADED,
-            0,
-            "the write-ahead log has reached wal.max-size, or its disk is full");
+        client.refuseRun(run, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
       } else if (census.getLogIndexes().isFull() && bucket.isLeader()) {
         overloadRefusalCount++;
         client.refuseRun(
             run,
             Refusal.OVERLOADED,
             0,
-            "the write-ahead log has more entries than memory.budget can index");
+            "the write-ahead log has more entries than memory.budget can index: the index takes %d of at most %d bytes"
+                .formatted(
+                    census.getLogIndexes().getUsedBytes(), census.getLogIndexes().getLimitBytes()));
       } else {
         bucket.submitWrites(client, run);
       }
@@ -171,7 +174,11 @@ final class RequestDispatcher {
       if (!client.tryCharge(RequestKind.LOOKUP, groupId, cost)) {
         overloadRefusalCount++;
         Responses.writeLookupRefusal(
-            client.getFrame(), tag, Refusal.OVERLOADED, 0, NO_CREDIT_MESSAGE);
+            client.getFrame(),
+            tag,
+            Refusal.OVERLOADED,
+            0,
+            client.describeCreditLimit(RequestKind.LOOKUP));
         continue;
       }
       Bucket bucket = buckets.apply(groupId);

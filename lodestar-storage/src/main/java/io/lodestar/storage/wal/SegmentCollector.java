@@ -93,6 +93,17 @@ final class SegmentCollector {
         : SpacePressure.NONE;
   }
 
+  String describeSpaceLimit() {
+    if (committer.isWriteFailing()) {
+      return "the write-ahead log cannot be written; its disk has " + usableBytes + " bytes free";
+    }
+    return getSpacePressure() == SpacePressure.MAX_SIZE
+        ? "the shard's write-ahead log has %d bytes; its share of wal.max-size is %d"
+            .formatted(log.getSizeBytes(), config.maxSize())
+        : "the disk is full: it has %d bytes free, and writes need %d"
+            .formatted(usableBytes, (long) RESERVED_SEGMENT_COUNT * config.segmentSize());
+  }
+
   /** Blocks to measure the free space, which decides whether anything may be appended or moved. */
   void start() throws IOException {
     usableBytes = files.getFreeBytes() + files.getSpareBytes();

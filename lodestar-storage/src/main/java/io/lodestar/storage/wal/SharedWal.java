@@ -168,6 +168,11 @@ public final class SharedWal implements Wal {
   }
 
   @Override
+  public String describeSpaceLimit() {
+    return collector.describeSpaceLimit();
+  }
+
+  @Override
   public boolean hasReserveFor(int byteCount) {
     return getSpacePressure() != SpacePressure.RESERVE_ONLY
         || reserve.getSizeBytes() - getUnsyncedBytes() - byteCount >= config.segmentSize() / 2;

@@ -62,6 +62,9 @@ public interface Wal {
     return getSpacePressure().isAtLeast(SpacePressure.MAX_SIZE);
   }
 
+  /** Returns why {@link #isFull} holds, with the value and its limit. */
+  String describeSpaceLimit();
+
   /** Returns whether {@code byteCount} more bytes would leave enough of the reserve to compact. */
   boolean hasReserveFor(int byteCount);
 

@@ -271,8 +271,10 @@ public final class LocalCluster {
   private NodePorts choosePorts(int nodeId) {
     int port = spec.firstPort() == 0 ? Ports.allocatePort() : spec.firstPort() + nodeId - 1;
     // In a larger cluster, that offset would give the port of another node.
-    boolean derivesHttpPort = spec.firstPort() != 0 && spec.nodeCount() <= Settings.HTTP_PORT_OFFSET;
-    return new NodePorts(port, derivesHttpPort ? port + Settings.HTTP_PORT_OFFSET : Ports.allocatePort());
+    boolean derivesHttpPort =
+        spec.firstPort() != 0 && spec.nodeCount() <= Settings.HTTP_PORT_OFFSET;
+    return new NodePorts(
+        port, derivesHttpPort ? port + Settings.HTTP_PORT_OFFSET : Ports.allocatePort());
   }
 
   private LocalNode createNode(int nodeId, NodePorts ports) {
