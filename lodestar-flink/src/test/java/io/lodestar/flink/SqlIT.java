@@ -10,6 +10,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.parquet.ScanMemory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,7 +139,7 @@ class SqlIT {
     int bucket = table.upsertRow(Row.of("id", 1).withValue("stock", 10)).bucket();
     table.upsertRow(Row.of("id", 1).withValue("stock", 20));
     Instant updateTime;
-    try (var rows = table.newScan().plan().openReader()) {
+    try (var rows = table.newScan().plan().openReader(ScanMemory.MIN)) {
       assertThat(rows.next()).isTrue();
       updateTime = Timestamps.toInstant(rows.getTimestampMicros());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.cli.CliRun;
+import io.lodestar.client.Field;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.RowPage;

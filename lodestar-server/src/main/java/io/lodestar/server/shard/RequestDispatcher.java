@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * bucket.
  */
 final class RequestDispatcher {
-
   private static final String UNKNOWN_BUCKET_MESSAGE = "this shard has no replica of the bucket";
 
   private final LongFunction<@Nullable Bucket> buckets;

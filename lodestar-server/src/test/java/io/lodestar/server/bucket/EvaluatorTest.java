@@ -157,12 +157,17 @@ class EvaluatorTest {
     }
     Map<Integer, ModelRow> changed = new HashMap<>(model);
     WriteStatus status = WriteStatus.APPLIED;
+    int evaluatedCount = 0;
     for (int index = 0; index < count; index++) {
       WriteStatus operationStatus = drawOperation(output, changed, modelEndOffset + index);
-      status = status == WriteStatus.APPLIED ? operationStatus : status;
+      if (status == WriteStatus.APPLIED) {
+        status = operationStatus;
+        evaluatedCount++;
+      }
     }
     if (status != WriteStatus.APPLIED) {
-      return new Result(status, 0);
+      // The result of a batch has the number of its failed operation instead of an offset.
+      return new Result(status, count > 1 && status != WriteStatus.REJECTED ? evaluatedCount : 0);
     }
     model = changed;
     modelEndOffset += count;

@@ -141,7 +141,7 @@ class SessionEpochTest {
     var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(newRun(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
-    entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), "");
+    entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), -1, "");
     entry.addChangeCount(1);
     sessions.getKeys().logCommit(state.getPosition().index(), entry);
     apply(entry.seal(NOW_MICROS));

@@ -115,7 +115,7 @@ class SessionOverlayTest {
 
   private void commitWrite(WriteRun run) {
     entry.startSession(run, run.firstSequence());
-    entry.addResult(WriteStatus.NOT_FOUND, 0, "");
+    entry.addResult(WriteStatus.NOT_FOUND, 0, -1, "");
     commitEntry();
   }
 
