@@ -1,5 +1,6 @@
 package io.lodestar.cli;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Lodestar;
@@ -7,11 +8,11 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
-import io.lodestar.client.history.KeyLocator;
 import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.history.KeyLocator;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
@@ -63,7 +64,7 @@ class LargeBucketIT {
           .forEach(CompletableFuture::join);
     }
     table.deleteRow(Row.of("k", "rare"));
-    ClientContext context = client.getContext();
+    ClientContext context = getContext(client);
     var reference = HistoryRpcs.TableReference.of(table.getInfo());
     Polling.waitUntil(
         "the bucket is tiered",

@@ -32,7 +32,7 @@ class ModuleBoundaryTest {
     "io.lodestar.server.network..",
     "io.lodestar.server.stream..",
     "io.lodestar.server.tiering..",
-    "io.lodestar.client.dispatch.."
+    "io.lodestar.client.internal.dispatch.."
   };
 
   /** The server's packages, lowest layer first. docs/architecture.md names the layers. */

@@ -1,5 +1,6 @@
 package io.lodestar.cli;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +17,7 @@ import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
@@ -118,7 +119,7 @@ class ScanIT {
 
   @BeforeEach
   void restoreFileOpener() {
-    client.getContext().setFileOpener(FileOpener.newDefault());
+    getContext(client).setFileOpener(FileOpener.newDefault());
   }
 
   @Test
@@ -184,8 +185,7 @@ class ScanIT {
     FileOpener files = FileOpener.newDefault();
     AtomicInteger openCount = new AtomicInteger();
     SplittableRandom random = new SplittableRandom(2);
-    client
-        .getContext()
+    getContext(client)
         .setFileOpener(
             (location, length) -> {
               synchronized (random) {
@@ -214,8 +214,7 @@ class ScanIT {
     try (Lodestar other =
         Lodestar.connectToCluster(
             ClientConfig.of(cluster.getServers()).withRequestTimeout(Duration.ofSeconds(5)))) {
-      other
-          .getContext()
+      getContext(other)
           .setFileOpener(
               (_, _) -> {
                 throw new IOException("connection refused");
@@ -239,7 +238,7 @@ class ScanIT {
   }
 
   private static long[] fetchTieredOffsets() {
-    ClientContext context = client.getContext();
+    ClientContext context = getContext(client);
     return context
         .await(
             () ->

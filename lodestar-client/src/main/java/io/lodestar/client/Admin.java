@@ -3,7 +3,7 @@ package io.lodestar.client;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.DiskRpcs;

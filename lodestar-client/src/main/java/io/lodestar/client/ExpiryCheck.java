@@ -4,8 +4,8 @@ import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.lodestar.client.routing.TableContext;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.admin.ClockRpcs;
 import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.row.Timestamps;

@@ -1,6 +1,6 @@
 package io.lodestar.client;
 
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.AdminRpcs.Generation;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.lodestar.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.client.dispatch.Dispatcher;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.dispatch.Dispatcher;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * blocking method called there throws {@link IllegalStateException}.
  */
 public final class Lodestar implements AutoCloseable {
+  /** {@code ClientInternals} reads this field by name. */
   private final ClientContext context;
+
   private final Dispatcher dispatcher;
   private final Admin admin;
   private final @Nullable NettyEnvironment ownedEnvironment;
@@ -92,11 +94,6 @@ public final class Lodestar implements AutoCloseable {
 
   public Admin getAdmin() {
     return admin;
-  }
-
-  /** Returns the internals on which streams, scans and tools are built. Not a stable API. */
-  public ClientContext getContext() {
-    return context;
   }
 
   /**

@@ -2,12 +2,12 @@ package io.lodestar.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.client.dispatch.Dispatcher;
-import io.lodestar.client.dispatch.KeyLookup;
-import io.lodestar.client.dispatch.Request;
-import io.lodestar.client.dispatch.WriteBatch;
-import io.lodestar.client.dispatch.WriteRequest;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.dispatch.Dispatcher;
+import io.lodestar.client.internal.dispatch.KeyLookup;
+import io.lodestar.client.internal.dispatch.Request;
+import io.lodestar.client.internal.dispatch.WriteBatch;
+import io.lodestar.client.internal.dispatch.WriteRequest;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Condition;

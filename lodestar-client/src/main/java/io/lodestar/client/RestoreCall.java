@@ -1,9 +1,9 @@
 package io.lodestar.client;
 
 import com.google.common.primitives.Longs;
-import io.lodestar.client.routing.ClientContext;
-import io.lodestar.client.routing.TableContext;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.RestoreTable;

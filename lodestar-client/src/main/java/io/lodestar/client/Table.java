@@ -1,13 +1,15 @@
 package io.lodestar.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.client.dispatch.Dispatcher;
-import io.lodestar.client.dispatch.KeyLookup;
-import io.lodestar.client.dispatch.PageLookup;
-import io.lodestar.client.dispatch.Request;
-import io.lodestar.client.dispatch.WriteRequest;
 import io.lodestar.client.history.TableScan;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.dispatch.Dispatcher;
+import io.lodestar.client.internal.dispatch.KeyLookup;
+import io.lodestar.client.internal.dispatch.PageLookup;
+import io.lodestar.client.internal.dispatch.Request;
+import io.lodestar.client.internal.dispatch.WriteRequest;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.NamedReaderClient;
+import io.lodestar.client.internal.stream.SessionStream;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
@@ -34,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * know.
  */
 public final class Table {
+  /** {@code ClientInternals} reads this field by name. */
   private final TableContext context;
+
   private final Dispatcher dispatcher;
 
   Table(TableContext context, Dispatcher dispatcher) {
@@ -218,14 +222,9 @@ public final class Table {
     return new RequestBuffer(context, dispatcher);
   }
 
-  /** Returns the internals on which streams, scans and tools are built. Not a stable API. */
-  public TableContext getContext() {
-    return context;
-  }
-
   /** Returns the committed offsets of this table's named stream readers. */
   public NamedReaders getReaders() {
-    return new NamedReaders(context);
+    return new NamedReaderClient(context);
   }
 
   /** Opens a stream of this table's changes. Its start and end are fixed when this returns. */
@@ -238,8 +237,8 @@ public final class Table {
     // Old changes do not reveal an added column, so a stream of all columns needs the current
     // schema.
     return columns != null && columns.stream().allMatch(getSchema()::hasColumn)
-        ? ChangeStream.open(context, options)
-        : context.refreshInfo().thenCompose(unused -> ChangeStream.open(context, options));
+        ? SessionStream.open(context, options)
+        : context.refreshInfo().thenCompose(unused -> SessionStream.open(context, options));
   }
 
   private <T> T applyToRefreshedSchema(Schema schema, Function<Schema, T> function) {

@@ -1,13 +1,14 @@
 package io.lodestar.flink;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Assignment;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.testkit.process.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,7 +139,7 @@ class ExactlyOnceIT {
   }
 
   private static void waitUntilAllChangesAreCold(Table table) {
-    var finder = new OffsetFinder(table.getContext());
+    var finder = new OffsetFinder(getContext(table));
     List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
     Polling.waitUntil(
         "the hot log is empty",

@@ -1,6 +1,7 @@
 package io.lodestar.bench.lodestar;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -23,10 +24,10 @@ import io.lodestar.client.WriteCallback;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
-import io.lodestar.client.routing.ShardAddress;
-import io.lodestar.client.routing.TableContext;
-import io.lodestar.client.stream.BucketStatus;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.routing.ShardAddress;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.BucketStatus;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
@@ -73,7 +74,7 @@ final class LodestarTable implements StoreTable {
     converter = new RowConverter(definition);
     requests = table.newRequestBuffer();
     builder = new RowBuilder(table.getSchema());
-    offsetFinder = new OffsetFinder(table.getContext());
+    offsetFinder = new OffsetFinder(getContext(table));
     allColumns = IntStream.range(0, definition.getColumnCount()).toArray();
     keyColumns = Arrays.copyOf(allColumns, definition.keyColumnCount());
     buckets = IntStream.range(0, definition.bucketCount()).boxed().toList();
@@ -172,7 +173,7 @@ final class LodestarTable implements StoreTable {
 
   @Override
   public List<ReplicaSummary> summarizeReplicas(int bucket) {
-    TableContext context = table.getContext();
+    TableContext context = getContext(table);
     List<CompletableFuture<ReplicaSummary>> summaries =
         waitForResult(
             CompletableFuture.supplyAsync(
@@ -264,7 +265,7 @@ final class LodestarTable implements StoreTable {
   }
 
   private <T> T waitForResult(CompletableFuture<T> future) {
-    return table.getContext().getClient().await(() -> future);
+    return getContext(table).getClient().await(() -> future);
   }
 
   private record WriteForwarder(WriteListener listener) implements WriteCallback {

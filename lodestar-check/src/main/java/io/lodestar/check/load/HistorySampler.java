@@ -1,5 +1,7 @@
 package io.lodestar.check.load;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
@@ -8,8 +10,8 @@ import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.check.event.Event.TieredOffset;
 import io.lodestar.check.event.EventLog;
 import io.lodestar.client.Table;
-import io.lodestar.client.stream.BucketStatus;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.BucketStatus;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.TablePosition;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +33,7 @@ final class HistorySampler {
     this.log = log;
     this.table = table;
     this.command = command;
-    finder = new OffsetFinder(table.getContext());
+    finder = new OffsetFinder(getContext(table));
     buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
   }
 

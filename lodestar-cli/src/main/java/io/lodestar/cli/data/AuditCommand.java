@@ -1,15 +1,16 @@
 package io.lodestar.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
-import io.lodestar.client.routing.ClientContext;
-import io.lodestar.client.routing.ShardAddress;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.ShardAddress;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.rpc.RpcError;
@@ -63,7 +64,7 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Lodestar client = clientOptions.connect()) {
-      TableContext table = client.openTable(name).getContext();
+      TableContext table = getContext(client.openTable(name));
       List<Integer> buckets = selectBuckets(table.getInfo().bucketCount());
       try (ResultPrinter printer =
           output.openPrinter(

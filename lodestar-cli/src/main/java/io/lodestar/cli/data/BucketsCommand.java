@@ -1,13 +1,15 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import io.lodestar.cli.ClientOptions;
 import io.lodestar.cli.ExitCodes;
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
 import io.lodestar.client.Lodestar;
-import io.lodestar.client.routing.TableContext;
-import io.lodestar.client.stream.BucketStatus;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.BucketStatus;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.history.HistoryRpcs;
 import java.time.Duration;
 import java.util.List;
@@ -39,11 +41,10 @@ final class BucketsCommand implements Callable<Integer> {
   public Integer call() {
     try (Lodestar client = clientOptions.connect()) {
       TableContext table =
-          client.getContext().await(() -> client.getContext().openUnconfirmedTable(tableName));
+          getContext(client).await(() -> getContext(client).openUnconfirmedTable(tableName));
       List<Integer> buckets = IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
       var history =
-          client
-              .getContext()
+          getContext(client)
               .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()))
               .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       Map<Integer, BucketStatus> statuses =
@@ -60,7 +61,7 @@ final class BucketsCommand implements Callable<Integer> {
       List<List<Integer>> replicas =
           CompletableFuture.supplyAsync(
                   () -> buckets.stream().map(table::getReplicas).toList(),
-                  client.getContext().getLoop())
+                  getContext(client).getLoop())
               .join();
       printBuckets(replicas, statuses, earliestOffsets);
     }

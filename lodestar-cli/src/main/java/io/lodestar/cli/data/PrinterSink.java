@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.cli.output.OutputOptions;
 import io.lodestar.cli.output.ResultPrinter;
-import io.lodestar.client.query.PositionThrottle;
-import io.lodestar.client.query.ResultSink;
+import io.lodestar.client.internal.query.PositionThrottle;
+import io.lodestar.client.internal.query.ResultSink;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;

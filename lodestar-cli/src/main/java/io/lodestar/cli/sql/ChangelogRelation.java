@@ -1,13 +1,14 @@
 package io.lodestar.cli.sql;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.lodestar.client.Table;
-import io.lodestar.client.history.KeyLocator;
+import io.lodestar.client.internal.history.KeyLocator;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
@@ -104,10 +105,9 @@ record ChangelogRelation(
 
   private Stream<StreamOptions> divideByMatches(
       StreamOptions options, List<Integer> buckets, Map<Integer, Long> ends) {
-    var finder = new OffsetFinder(table.getContext());
+    var finder = new OffsetFinder(getContext(table));
     Map<Integer, Long> starts =
-        table
-            .getContext()
+        getContext(table)
             .getClient()
             .await(
                 () ->

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.lodestar.client.history.KeyValues;
+import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.schema.Schema;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

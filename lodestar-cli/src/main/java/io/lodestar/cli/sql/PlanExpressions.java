@@ -3,7 +3,7 @@ package io.lodestar.cli.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
-import io.lodestar.client.history.KeyValues;
+import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;

@@ -1,13 +1,14 @@
 package io.lodestar.cli.sql;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.common.base.Suppliers;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.history.TableScan;
-import io.lodestar.client.routing.ClientContext;
-import io.lodestar.client.routing.TableDefinition;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableDefinition;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -62,7 +63,7 @@ final class SqlCatalog {
   /** Defines the tables that {@code query} can observe. */
   void defineTables(String query) throws SQLException {
     QueryWords words = new QueryWords(query);
-    ClientContext context = client.getContext();
+    ClientContext context = getContext(client);
     AdminRpcs.TableList tableList =
         context.await(() -> context.call(AdminRpcs.LIST_TABLES, Empty.INSTANCE));
     isTableListUnconfirmed = tableList.unconfirmed();
@@ -124,7 +125,7 @@ final class SqlCatalog {
 
   private boolean hasUnconfirmedSchema() {
     return tables.values().stream()
-        .anyMatch(open -> open.table().getContext().getDefinition().isUnconfirmed());
+        .anyMatch(open -> getContext(open.table()).getDefinition().isUnconfirmed());
   }
 
   private void defineRelation(

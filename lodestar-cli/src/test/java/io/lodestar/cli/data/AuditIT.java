@@ -1,5 +1,6 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,7 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.lodestar.cli.CliRun;
 import io.lodestar.client.Lodestar;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.change.ChangeBatch;
@@ -198,7 +199,7 @@ final class AuditIT {
     waitUntilTiered(table, 1);
     runAudit("tiered").expectExitCode(0);
 
-    ClientContext context = client.openTable("tiered").getContext().getClient();
+    ClientContext context = getContext(client.openTable("tiered")).getClient();
     var request =
         new HistoryRpcs.PlanRequest(
             HistoryRpcs.TableReference.of(table), List.of(new OffsetRange(0, 0, 1)), 10);

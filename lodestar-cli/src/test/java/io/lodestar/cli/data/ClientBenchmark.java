@@ -1,5 +1,6 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.ClientConfig;
@@ -12,7 +13,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteCallback;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.protocol.WriteStatus;
@@ -259,7 +260,7 @@ class ClientBenchmark {
         "the node to lead",
         Duration.ofMinutes(1),
         () ->
-            new OffsetFinder(table.getContext())
+            new OffsetFinder(getContext(table))
                 .findStatuses(buckets, Duration.ofSeconds(5)).join().values().stream()
                     .anyMatch(status -> status.leaderId() == nodeId));
     List<CompletableFuture<Long>> latencies = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.lodestar.cli.data;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +14,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
@@ -338,7 +339,7 @@ class HttpApiIT {
                 .asInt())
         .isEqualTo(1);
     int leaderId =
-        new OffsetFinder(table.getContext())
+        new OffsetFinder(getContext(table))
             .findStatuses(List.of(0), Duration.ofSeconds(30))
             .join()
             .get(0)

@@ -1,5 +1,6 @@
 package io.lodestar.cli.history;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.ClientConfig;
@@ -10,9 +11,9 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.history.HistoryRpcs;
@@ -128,12 +129,12 @@ final class ModelTable implements AutoCloseable {
 
   HistoryRpcs.HistoryOffsets fetchHistoryOffsets() {
     var reference = HistoryRpcs.TableReference.of(table.getInfo());
-    return client.getContext().call(HistoryRpcs.GET_OFFSETS, reference).join();
+    return getContext(client).call(HistoryRpcs.GET_OFFSETS, reference).join();
   }
 
   /** Waits until every acknowledged write is in history and has left the leaders' hot logs. */
   void awaitColdOnly() {
-    var finder = new OffsetFinder(table.getContext());
+    var finder = new OffsetFinder(getContext(table));
     Polling.waitUntil(
         "the hot log is empty",
         TIMEOUT,

@@ -1,5 +1,6 @@
 package io.lodestar.cli.history;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.history.blob.BlobStore;
@@ -52,9 +53,7 @@ class S3HistoryIT {
       var opener = new HttpFileOpener(Duration.ofMillis(500));
       var openCount = new AtomicInteger();
       String silentUrl = "http://127.0.0.1:" + silentServer.getLocalPort() + "/file";
-      model
-          .getClient()
-          .getContext()
+      getContext(model.getClient())
           .setFileOpener(
               (location, length) ->
                   switch (openCount.incrementAndGet()) {

@@ -1,5 +1,6 @@
 package io.lodestar.cli.security;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,7 +167,7 @@ class SecureClusterIT {
     assertDenied(run("writer", "", "sql", "SELECT * FROM orders"), "read");
     try (Lodestar client = connect("writer")) {
       var reference = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
-      assertThatThrownBy(() -> client.getContext().call(HistoryRpcs.GET_OFFSETS, reference).join())
+      assertThatThrownBy(() -> getContext(client).call(HistoryRpcs.GET_OFFSETS, reference).join())
           .hasMessageContaining("lacks the read permission");
     }
   }
@@ -197,7 +198,7 @@ class SecureClusterIT {
     try (Lodestar client = connect("admin")) {
       var method =
           RpcMethod.of("node.getReport", Empty.class, Empty.class, Permission.AUTHENTICATED);
-      assertThatThrownBy(() -> client.getContext().call(method, Empty.INSTANCE).join())
+      assertThatThrownBy(() -> getContext(client).call(method, Empty.INSTANCE).join())
           .hasMessageContaining("lacks the node permission");
     }
   }
@@ -427,7 +428,7 @@ class SecureClusterIT {
       var request =
           new HistoryRpcs.PlanRequest(table, List.of(new OffsetRange(0, 0, 1)), 1, new TreeMap<>());
       return Duration.ofMillis(
-          client.getContext().call(HistoryRpcs.PLAN_CHANGES, request).join().lifetimeMillis());
+          getContext(client).call(HistoryRpcs.PLAN_CHANGES, request).join().lifetimeMillis());
     }
   }
 

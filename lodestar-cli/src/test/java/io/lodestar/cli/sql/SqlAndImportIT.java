@@ -1,5 +1,6 @@
 package io.lodestar.cli.sql;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -9,7 +10,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.testkit.process.Polling;
@@ -94,7 +95,7 @@ class SqlAndImportIT {
         runQuery("SELECT max(_timestamp) AS time FROM inventory_changelog")
             .getField("time")
             .getFirst();
-    ClientContext context = client.getContext();
+    ClientContext context = getContext(client);
     Polling.waitUntil(
         "the import is tiered",
         Duration.ofSeconds(60),

@@ -1,5 +1,6 @@
 package io.lodestar.cli.stream;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,9 +8,9 @@ import io.lodestar.client.ClientConfig;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
@@ -65,7 +66,7 @@ class HotColdBoundaryIT {
     table =
         client.createTable(
             TableSpec.of("counters", CounterWorkload.SCHEMA).withBucketCount(BUCKETS.size()));
-    finder = new OffsetFinder(table.getContext());
+    finder = new OffsetFinder(getContext(table));
     workload = new CounterWorkload(table);
   }
 

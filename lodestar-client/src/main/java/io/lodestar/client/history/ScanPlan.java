@@ -1,6 +1,7 @@
 package io.lodestar.client.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -10,7 +11,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.VersionRange;
@@ -82,7 +83,7 @@ public final class ScanPlan {
     if (endOffsets.values().stream().allMatch(offset -> offset == 0)) {
       return List.of();
     }
-    ClientContext client = table.getContext().getClient();
+    ClientContext client = getContext(table).getClient();
     var request =
         new HistoryRpcs.SplitRequest(
             HistoryRpcs.TableReference.of(table.getInfo()), new TreeMap<>(endOffsets), splitCount);

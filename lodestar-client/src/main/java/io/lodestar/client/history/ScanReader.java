@@ -1,12 +1,15 @@
 package io.lodestar.client.history;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.history.ClusterScanSource;
+import io.lodestar.client.internal.history.HistoryErrors;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.row.ColumnPredicate;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
@@ -36,7 +39,7 @@ public final class ScanReader implements AutoCloseable {
   }
 
   public ScanReader(Table table, ScanSplit split, ScanMemory memory) {
-    this.table = table.getContext();
+    this.table = getContext(table);
     this.split = split;
     if (!table.getInfo().uuid().equals(split.tableUuid())) {
       throw new LodestarException(

@@ -1,16 +1,17 @@
 package io.lodestar.client.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.routing.ClientContext;
-import io.lodestar.client.routing.TableContext;
-import io.lodestar.client.stream.OffsetFinder;
-import io.lodestar.client.stream.PositionVerifier;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.PositionVerifier;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
@@ -165,7 +166,7 @@ public final class TableScan {
               filters.stream().flatMap(parser -> parser.apply(schema).stream()).toList();
           List<Integer> buckets =
               BucketPruner.findBuckets(schema, table.getInfo().bucketCount(), filter);
-          TablePosition endOffsets = position.findEndOffsets(table.getContext(), buckets);
+          TablePosition endOffsets = position.findEndOffsets(getContext(table), buckets);
           return new ScanPlan(
               table,
               schema,
@@ -206,7 +207,7 @@ public final class TableScan {
             .toList();
     return excluded.isEmpty()
         ? endOffsets
-        : position.findEndOffsets(table.getContext(), excluded).merge(endOffsets);
+        : position.findEndOffsets(getContext(table), excluded).merge(endOffsets);
   }
 
   /**

@@ -1,2 +1,2 @@
-/** Scans of a table at any offset vector, and reads of changes from the blob store. */
+/** Scans of a table at any offset vector. */
 package io.lodestar.client.history;

@@ -7,7 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lodestar.client.Table;
-import io.lodestar.client.history.KeyValues;
+import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;

@@ -1,6 +1,6 @@
 package io.lodestar.flink.table;
 
-import io.lodestar.client.history.KeyValues;
+import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import java.math.BigDecimal;

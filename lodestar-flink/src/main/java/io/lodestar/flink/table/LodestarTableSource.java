@@ -2,7 +2,7 @@ package io.lodestar.flink.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.lodestar.client.history.KeyValues;
+import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.source.MetadataColumn;

@@ -1,10 +1,11 @@
 package io.lodestar.modeltest.harness;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.lodestar.client.stream.BucketStatus;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.BucketStatus;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
@@ -70,7 +71,7 @@ public record StorageInspector(RandomTable table) {
 
   private Map<Integer, Long> fetchOffsets(ToLongFunction<BucketStatus> getOffset) {
     Map<Integer, BucketStatus> statuses =
-        new OffsetFinder(table.getHandle(ClientRole.ADMIN).getContext())
+        new OffsetFinder(getContext(table.getHandle(ClientRole.ADMIN)))
             .findStatuses(table.model().getSchema().listBuckets(), ModelCluster.TIMEOUT)
             .join();
     return new TreeMap<>(Maps.transformValues(statuses, getOffset::applyAsLong));

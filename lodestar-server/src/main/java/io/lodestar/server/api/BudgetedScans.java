@@ -1,7 +1,7 @@
 package io.lodestar.server.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.lodestar.client.query.ScanAdmission;
+import io.lodestar.client.internal.query.ScanAdmission;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.parquet.ScanMemory;
 import io.lodestar.server.http.HttpException;

@@ -1,11 +1,12 @@
 package io.lodestar.server.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.client.Table;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.PositionVerifier;
 import io.lodestar.client.stream.NamedReaders;
-import io.lodestar.client.stream.PositionVerifier;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.json.JsonRequestParser;
@@ -56,7 +57,7 @@ final class ReaderRoutes {
           TablePosition parsed =
               TablePosition.parse(JsonRequestParser.parseStringField(body, "position"));
           checkArgument(!parsed.isEmpty(), "the position has no BUCKET:OFFSET");
-          TableContext context = table.getContext();
+          TableContext context = getContext(table);
           TablePosition position =
               context.getClient().await(() -> PositionVerifier.fillEpochs(context, parsed));
           editReader(

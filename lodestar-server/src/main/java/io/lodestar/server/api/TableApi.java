@@ -1,5 +1,7 @@
 package io.lodestar.server.api;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import com.google.common.io.Resources;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
@@ -156,7 +158,7 @@ public final class TableApi {
     Table cached = tables.get(name);
     ClusterMetadata metadata = node.metadata().get();
     if (cached != null
-        && cached.getContext().getFailure() == null
+        && getContext(cached).getFailure() == null
         && metadata.findTable(cached.getInfo().id()) != null) {
       return cached;
     }

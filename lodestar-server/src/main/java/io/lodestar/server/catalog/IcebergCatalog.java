@@ -1,12 +1,13 @@
 package io.lodestar.server.catalog;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
-import io.lodestar.client.routing.TableContext;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.security.Permission;
@@ -235,7 +236,7 @@ public final class IcebergCatalog implements HttpHandler {
 
   private void checkLag(String name, TableInfo table, RangeIndex index) {
     try {
-      TableContext context = client.get().openTable(table.name()).getContext();
+      TableContext context = getContext(client.get().openTable(table.name()));
       if (!context.getInfo().uuid().equals(table.uuid())) {
         throw CatalogException.newUnavailable("table " + table.uuid() + " was dropped");
       }

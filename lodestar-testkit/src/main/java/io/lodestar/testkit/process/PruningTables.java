@@ -1,6 +1,7 @@
 package io.lodestar.testkit.process;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
@@ -8,7 +9,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.Values;
@@ -116,7 +117,7 @@ public final class PruningTables {
             Row.of("k", Values.parse(table.getSchema().getColumn(0), key)).withValue("v", ++value));
       }
     }
-    ClientContext context = client.getContext();
+    ClientContext context = getContext(client);
     for (KeyCase keyCase : CASES) {
       Table table = client.openTable(keyCase.table());
       long[] endOffsets = Longs.toArray(table.newScan().plan().getEndOffsets().values());

@@ -1,9 +1,11 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.OffsetRange;
@@ -40,7 +42,7 @@ final class HistoryScanner {
     this.simulation = simulation;
     this.table = table;
     this.history = history;
-    client = table.getContext().getClient();
+    client = getContext(table).getClient();
   }
 
   CompletableFuture<long[]> fetchTieredOffsets() {

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 import static java.util.Objects.requireNonNull;
 
@@ -13,9 +14,9 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.Change;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.testkit.simulation.Simulation;
@@ -148,7 +149,7 @@ public final class KeyedLoad {
 
   private Map<Integer, List<WriteResult>> readChanges(Table table) {
     long[] remainingCount = {0};
-    await(new OffsetFinder(table.getContext()).findEndOffsets(BUCKETS))
+    await(new OffsetFinder(getContext(table)).findEndOffsets(BUCKETS))
         .forEach((_, endOffset) -> remainingCount[0] += endOffset);
     Map<Integer, List<WriteResult>> changesByKey = new HashMap<>();
     try (ChangeStream stream =

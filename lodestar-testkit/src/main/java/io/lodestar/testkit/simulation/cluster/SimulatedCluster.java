@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -121,7 +122,7 @@ public final class SimulatedCluster {
             ClientConfig.of(addresses).withRequestTimeout(requestTimeout),
             process,
             process.newEventLoop("client"));
-    client.getContext().setFileOpener(this::openBlob);
+    getContext(client).setFileOpener(this::openBlob);
     return new SimulatedClient(host, process, client);
   }
 

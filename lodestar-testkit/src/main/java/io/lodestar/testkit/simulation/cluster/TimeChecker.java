@@ -1,11 +1,12 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.core.admin.ClockRpcs.MAX_SKEW_MICROS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.shard.Shard;
@@ -103,7 +104,7 @@ public final class TimeChecker {
   /** Completes with false if the time was refused. */
   @CanIgnoreReturnValue
   private CompletableFuture<Boolean> checkRead(long timeMicros) {
-    var finder = new OffsetFinder(permanent.getTable().getContext());
+    var finder = new OffsetFinder(getContext(permanent.getTable()));
     return (random.nextBoolean()
             ? finder.findOffsetsAsOf(TimedTable.BUCKETS, timeMicros)
             : finder.findOffsetsAt(TimedTable.BUCKETS, timeMicros))

@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.cluster;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Row;
@@ -79,8 +81,7 @@ public final class TimedTable {
   }
 
   public CompletableFuture<HistoryRpcs.HistoryOffsets> fetchHistoryOffsets() {
-    return table
-        .getContext()
+    return getContext(table)
         .getClient()
         .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo()));
   }

@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,7 +9,7 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Schema;
@@ -272,7 +273,7 @@ public final class Workload {
   }
 
   private Map<Integer, Long> awaitReaders() {
-    var finder = new OffsetFinder(auditor.getTable().getContext());
+    var finder = new OffsetFinder(getContext(auditor.getTable()));
     Map<Integer, Long> endOffsets =
         new TreeMap<>(await("the end offsets are known", finder.findEndOffsets(buckets)));
     for (RecordingReader reader : readers) {

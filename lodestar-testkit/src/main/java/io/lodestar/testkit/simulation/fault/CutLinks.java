@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.admin.NodeStatus;
@@ -177,7 +179,7 @@ final class CutLinks {
         }
       }
     }
-    Duration interval = getContext(cluster.getNode(1)).config().get(Settings.TIERING_INTERVAL);
+    Duration interval = getNodeContext(cluster.getNode(1)).config().get(Settings.TIERING_INTERVAL);
     Duration maxLag = interval.multipliedBy(MAX_LAG_INTERVAL_COUNT).plus(CALL_TIMEOUT);
     long deadlineNanos = simulation.getNanoTime() + maxLag.toNanos();
     while (!isTiered(endOffsets)) {
@@ -204,12 +206,10 @@ final class CutLinks {
     ClusterStatus status =
         workload.await(
             "the status is known",
-            workload
-                .getAdminClient()
-                .getContext()
+            getContext(workload.getAdminClient())
                 .getRpc()
                 .call(
-                    getContext(node).self().address(),
+                    getNodeContext(node).self().address(),
                     AdminRpcs.GET_CLUSTER_STATUS,
                     Empty.INSTANCE,
                     SimulatedCluster.TIMEOUT.toNanos()));
@@ -218,7 +218,7 @@ final class CutLinks {
     }
   }
 
-  private static NodeContext getContext(SimulatedNode node) {
+  private static NodeContext getNodeContext(SimulatedNode node) {
     return node.getNode().findContext().orElseThrow();
   }
 }

@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import io.lodestar.client.Admin;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.admin.AdminRpcs;
@@ -278,6 +280,6 @@ public final class FaultSchedule {
 
   /** The call may be refused, such as a drain without a spare node; that is no violation. */
   private <Q> void callAdmin(RpcMethod<Q, Empty> method, Q request) {
-    workload.getAdminClient().getContext().callMutation(method, _ -> request);
+    getContext(workload.getAdminClient()).callMutation(method, _ -> request);
   }
 }

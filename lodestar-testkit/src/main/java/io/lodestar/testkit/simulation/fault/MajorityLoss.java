@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import com.google.common.collect.Sets;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
@@ -129,7 +131,7 @@ final class MajorityLoss {
     var request = new AdminRpcs.RemoveNode(node.getId(), true);
     workload.await(
         node + " is declared lost",
-        workload.getAdminClient().getContext().callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
+        getContext(workload.getAdminClient()).callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
   }
 
   private void scheduleCrash() {

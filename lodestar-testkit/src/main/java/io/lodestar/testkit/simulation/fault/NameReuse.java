@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -7,7 +8,7 @@ import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
@@ -181,7 +182,7 @@ final class NameReuse {
                   simulation.fail(
                       "table id %d accepted the position %s".formatted(tableId, position), null));
     }
-    return new OffsetFinder(table.getContext())
+    return new OffsetFinder(getContext(table))
         .findEndOffsets(List.of(0))
         .thenAccept(position -> savedPositions.putIfAbsent(tableId, position));
   }

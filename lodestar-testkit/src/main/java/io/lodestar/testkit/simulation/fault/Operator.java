@@ -1,5 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
 import io.lodestar.client.Lodestar;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
@@ -106,13 +108,13 @@ final class Operator {
     var request = new AdminRpcs.RemoveNode(node.getId(), true);
     workload.await(
         node + " is declared lost",
-        client.getContext().callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
+        getContext(client).callMutation(AdminRpcs.REMOVE_NODE, _ -> request));
     cluster.makeAllNodesSeeds();
   }
 
   private ClusterStatus fetchStatus() {
     return workload.await(
         "the status is known",
-        client.getContext().call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+        getContext(client).call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
   }
 }

@@ -4,7 +4,7 @@ import io.lodestar.client.Admin;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.TableSpec;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.testkit.simulation.check.NameReuseChecker;

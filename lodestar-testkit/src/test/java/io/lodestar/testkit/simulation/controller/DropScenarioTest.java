@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.controller;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.controller.SimulatedAdmin.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -340,8 +341,7 @@ class DropScenarioTest {
     simulation.runFor(Duration.ofSeconds(20));
     for (SimulatedNode node : cluster.getNodes()) {
       admin.await(
-          startClient(node.getId())
-              .getContext()
+          getContext(startClient(node.getId()))
               .call(HistoryRpcs.GET_OFFSETS, HistoryRpcs.TableReference.of(table.getInfo())));
     }
     admin.await(writeKey(table, 1));

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.controller;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -47,7 +48,7 @@ final class SimulatedAdmin {
 
   @CanIgnoreReturnValue
   <Q, R> R call(RpcMethod<Q, R> method, Q request) {
-    return await(client.getContext().call(method, request));
+    return await(getContext(client).call(method, request));
   }
 
   @CanIgnoreReturnValue

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,7 +43,7 @@ class AddedColumnScenarioTest {
 
   @Test
   void refreshLearnsTheColumnFromOtherNodes() {
-    assertThat(await(table.getContext().refreshInfo()).schema().hasColumn("note")).isTrue();
+    assertThat(await(getContext(table).refreshInfo()).schema().hasColumn("note")).isTrue();
   }
 
   @Test

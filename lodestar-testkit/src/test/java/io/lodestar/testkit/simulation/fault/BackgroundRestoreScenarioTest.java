@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -142,8 +143,7 @@ class BackgroundRestoreScenarioTest {
 
     TableInfo copy = await(admin.restoreTableAsync("copy", "dropped", null, 0));
     await(
-        client
-            .getContext()
+        getContext(client)
             .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("dropped", dropped.uuid())));
     completeRestores();
 
@@ -274,10 +274,7 @@ class BackgroundRestoreScenarioTest {
     simulation.getNetwork().heal();
     for (SimulatedNode node : lost) {
       await(
-          cluster
-              .startClient(SimulatedCluster.TIMEOUT, survivor)
-              .client()
-              .getContext()
+          getContext(cluster.startClient(SimulatedCluster.TIMEOUT, survivor).client())
               .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), true)));
     }
   }

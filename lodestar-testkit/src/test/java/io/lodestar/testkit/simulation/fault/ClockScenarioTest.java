@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.cluster.TimedTable.BUCKETS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Table;
 import io.lodestar.client.UnconfirmedExpiryException;
-import io.lodestar.client.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.server.bucket.Bucket;
@@ -105,7 +106,7 @@ class ClockScenarioTest {
   @Test
   void clientWhoseClockIsAheadWritesButCannotReadAtItsOwnTime() {
     simulation.getNetwork().getHost(client.hostName()).setClockOffset(Duration.ofDays(30));
-    var finder = new OffsetFinder(createTable(3, Map.of()).getTable().getContext());
+    var finder = new OffsetFinder(getContext(createTable(3, Map.of()).getTable()));
     long clientMicros = client.getLoop().getCurrentTimeMicros();
 
     assertThatThrownBy(() -> await(finder.findOffsetsAsOf(BUCKETS, clientMicros)))
@@ -228,7 +229,7 @@ class ClockScenarioTest {
   }
 
   private void assertResolved(Table table, Checkpoint checkpoint) {
-    var finder = new OffsetFinder(table.getContext());
+    var finder = new OffsetFinder(getContext(table));
     assertThat(await(finder.findOffsetsAsOf(BUCKETS, checkpoint.timeMicros())))
         .containsAllEntriesOf(checkpoint.offsets());
     assertThat(await(finder.findOffsetsAt(BUCKETS, checkpoint.timeMicros())))
@@ -236,7 +237,7 @@ class ClockScenarioTest {
   }
 
   private void assertRefused(Table table, Checkpoint checkpoint) {
-    var finder = new OffsetFinder(table.getContext());
+    var finder = new OffsetFinder(getContext(table));
     assertThatThrownBy(() -> await(finder.findOffsetsAsOf(BUCKETS, checkpoint.timeMicros())))
         .hasMessageContaining(REFUSAL);
     assertThatThrownBy(() -> await(finder.findOffsetsAt(BUCKETS, checkpoint.timeMicros())))
@@ -244,7 +245,7 @@ class ClockScenarioTest {
   }
 
   private Map<Integer, Long> findEndOffsets(Table table) {
-    return Map.copyOf(await(new OffsetFinder(table.getContext()).findEndOffsets(BUCKETS)));
+    return Map.copyOf(await(new OffsetFinder(getContext(table)).findEndOffsets(BUCKETS)));
   }
 
   private TimedTable createTable(int replicaCount, Map<String, String> options) {

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,10 +27,7 @@ class ConfirmDiskDuringMoveScenarioTest {
   void cutPowerAtStartOfMove() {
     List<SimulatedNode> candidates = survivors.stream().filter(node -> !isHost(node)).toList();
     int drainedId = scenario.listFollowers().getFirst().getId();
-    scenario
-        .workload
-        .getAdminClient()
-        .getContext()
+    getContext(scenario.workload.getAdminClient())
         .callMutation(
             AdminRpcs.DRAIN_NODE,
             requestId -> new AdminRpcs.DrainNode(requestId, drainedId, false, Long.MAX_VALUE));

@@ -1,10 +1,11 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.DiskRpcs;
 import io.lodestar.core.metadata.GroupIds;
@@ -30,7 +31,7 @@ class ConfirmDiskScenarioTest {
   private final SimulatedNode dead = scenario.awaitLeader();
   private final SimulatedNode rebooted = scenario.listFollowers().getFirst();
   private final SimulatedNode other = scenario.listFollowers().getLast();
-  private final ClientContext context = scenario.workload.getAdminClient().getContext();
+  private final ClientContext context = getContext(scenario.workload.getAdminClient());
 
   @Test
   void confirmedDiskServesWriteThatNoOtherSurvivorHas() {

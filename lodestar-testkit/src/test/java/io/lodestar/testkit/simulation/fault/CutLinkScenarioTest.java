@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,9 +76,7 @@ class CutLinkScenarioTest {
         .getNetwork()
         .partition(operatorNode.getHostName(), List.of(cluster.getNode(2).getHostName()));
     var call =
-        workload
-            .getAdminClient()
-            .getContext()
+        getContext(workload.getAdminClient())
             .getRpc()
             .call(
                 operatorNode.getNode().findContext().orElseThrow().self().address(),

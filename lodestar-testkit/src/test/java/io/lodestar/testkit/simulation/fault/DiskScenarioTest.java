@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,7 +164,7 @@ class DiskScenarioTest {
     scenario.runMillis(15_000);
 
     assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
-    var context = scenario.workload.getAdminClient().getContext();
+    var context = getContext(scenario.workload.getAdminClient());
     ClusterStatus status =
         scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
     assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -260,10 +261,7 @@ class FullDiskScenarioTest {
   private static void expireChanges(Scenario scenario, long endOffset) {
     TableInfo table = scenario.workload.getTable();
     scenario.await(
-        scenario
-            .workload
-            .getAdminClient()
-            .getContext()
+        getContext(scenario.workload.getAdminClient())
             .callMutation(
                 AdminRpcs.SET_TABLE_OPTIONS,
                 id ->

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -245,9 +246,7 @@ class HistoryScenarioTest {
     TableInfo table = workload.getTable();
     workload.await(
         "the retention is set",
-        workload
-            .getAdminClient()
-            .getContext()
+        getContext(workload.getAdminClient())
             .callMutation(
                 AdminRpcs.SET_TABLE_OPTIONS,
                 id ->
@@ -397,10 +396,10 @@ class HistoryScenarioTest {
 
   private CompletableFuture<Void> verifyLag() {
     return LagCheck.verifyLag(
-        scenario.client.getTable().getContext(),
+        getContext(scenario.client.getTable()),
         openReader().openIndex(scenario.workload.getTable()).getHead().tiered(),
         Duration.ofSeconds(30),
-        scenario.client.getTable().getContext().getClient().getLoop().getCurrentTimeMicros());
+        getContext(scenario.client.getTable()).getClient().getLoop().getCurrentTimeMicros());
   }
 
   private HistoryReader openReader() {

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -128,7 +129,7 @@ class IdempotencyScenarioTest {
     for (SimulatedNode victim : victims) {
       var request = new AdminRpcs.RemoveNode(victim.getId(), true);
       scenario.await(
-          scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, request));
+          getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
     }
     scenario.runMillis(8000);
   }

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,7 +156,7 @@ class LiveRestoreScenarioTest {
   }
 
   private Instant getCurrentTime() {
-    return Timestamps.toInstant(client.getContext().getLoop().getCurrentTimeMicros());
+    return Timestamps.toInstant(getContext(client).getLoop().getCurrentTimeMicros());
   }
 
   @CanIgnoreReturnValue

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -206,8 +207,7 @@ class LostColumnScenarioTest {
   }
 
   private CompletableFuture<?> declareLost(SimulatedNode node) {
-    return startClient(survivor)
-        .getContext()
+    return getContext(startClient(survivor))
         .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), true));
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,7 +51,7 @@ class LostNodeScenarioTest {
     scenario.runMillis(10_000);
 
     assertThat(scenario.cluster.findLeader(scenario.groupId)).isEmpty();
-    var context = scenario.workload.getAdminClient().getContext();
+    var context = getContext(scenario.workload.getAdminClient());
     ClusterStatus status =
         scenario.await(context.call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
     assertThat(status.warnings()).anyMatch(warning -> warning.contains("--lost"));
@@ -99,7 +100,7 @@ class LostNodeScenarioTest {
     scenario.client.getClient().client().getAdmin().addColumnAsync(name, Column.parse("price INT"));
     scenario.runMillis(100);
     Table table = scenario.otherClient.getTable();
-    scenario.await(table.getContext().refreshInfo());
+    scenario.await(getContext(table).refreshInfo());
     scenario.await(scenario.otherClient.write(Scenario.setStock(KEY, 5)));
     scenario.runMillis(100);
     assertThat(
@@ -248,10 +249,7 @@ class LostNodeScenarioTest {
     assertThat(
             scenario
                 .await(
-                    scenario
-                        .workload
-                        .getAdminClient()
-                        .getContext()
+                    getContext(scenario.workload.getAdminClient())
                         .call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE))
                 .nodes())
         .map(status -> status.node().id())
@@ -334,7 +332,7 @@ class LostNodeScenarioTest {
           new AdminRpcs.DrainNode(
               new UUID(0, victim.getId()), victim.getId(), false, Long.MAX_VALUE);
       scenario.await(
-          scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
+          getContext(scenario.workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain));
       scenario.cluster.pollUntil(
           victim + " is drained",
           () ->
@@ -393,7 +391,7 @@ class LostNodeScenarioTest {
     SimulatedNode drained = followers.getFirst();
     SimulatedNode survivor = followers.getLast();
     var drain = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false, Long.MAX_VALUE);
-    scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain);
+    getContext(scenario.workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain);
     Replica leaderReplica = leader.findReplica(groupId).orElseThrow();
     scenario.simulation.runUntil(
         "the new replica is a voter",
@@ -432,7 +430,7 @@ class LostNodeScenarioTest {
     SimulatedNode leader = scenario.awaitLeader();
     var drain = new AdminRpcs.DrainNode(new UUID(0, 1), follower.getId(), false, Long.MAX_VALUE);
     scenario.await(
-        scenario.workload.getAdminClient().getContext().call(AdminRpcs.DRAIN_NODE, drain));
+        getContext(scenario.workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain));
     Supplier<Optional<Replica>> newReplica =
         () ->
             spares.stream()
@@ -502,7 +500,7 @@ class LostNodeScenarioTest {
     for (SimulatedNode victim : victims) {
       var request = new AdminRpcs.RemoveNode(victim.getId(), true);
       scenario.await(
-          scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, request));
+          getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
     }
     scenario.runMillis(8000);
   }

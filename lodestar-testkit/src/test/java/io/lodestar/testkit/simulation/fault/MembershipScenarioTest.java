@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
@@ -104,7 +105,7 @@ class MembershipScenarioTest {
     var request = new AdminRpcs.DrainNode(new UUID(0, 1), drained.getId(), false, Long.MAX_VALUE);
     workload.await(
         "the drain starts",
-        workload.getAdminClient().getContext().callMutation(AdminRpcs.DRAIN_NODE, _ -> request));
+        getContext(workload.getAdminClient()).callMutation(AdminRpcs.DRAIN_NODE, _ -> request));
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(cluster.listVoters(groupId)).hasSize(3).contains(drained);
     assertThat(countBuckets(BucketHealth.MOVING)).isOne();
@@ -202,9 +203,7 @@ class MembershipScenarioTest {
     return workload
         .await(
             "the status is known",
-            workload
-                .getAdminClient()
-                .getContext()
+            getContext(workload.getAdminClient())
                 .call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE))
         .countBuckets(health);
   }

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,7 +81,7 @@ class RefusalScenarioTest {
     var restore = startRestore(client, 3);
     waitForCopy();
     simulation.runFor(Duration.ofMillis(20));
-    client.client().getContext().close();
+    getContext(client.client()).close();
 
     assertErrorCode(restore, ErrorCode.OUTCOME_UNKNOWN);
   }

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +65,7 @@ class RequestScenarioTest {
     SimulatedClient client = scenario.client.getClient();
     scenario.network.partition(client.hostName(), List.of("node1", "node2", "node3"));
 
-    var refresh = scenario.client.getTable().getContext().refreshInfo();
+    var refresh = getContext(scenario.client.getTable()).refreshInfo();
     var opening = client.client().openTableAsync(scenario.workload.getTable().name());
     scenario.runMillis(20_000);
     scenario.network.heal();

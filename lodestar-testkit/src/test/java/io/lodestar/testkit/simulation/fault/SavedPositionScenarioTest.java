@@ -1,12 +1,13 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
@@ -100,7 +101,7 @@ class SavedPositionScenarioTest {
   private void declareLost(SimulatedNode node) {
     var request = new AdminRpcs.RemoveNode(node.getId(), true);
     scenario.await(
-        scenario.workload.getAdminClient().getContext().call(AdminRpcs.REMOVE_NODE, request));
+        getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
   }
 
   /** Returns the end position after the writes. */
@@ -110,7 +111,7 @@ class SavedPositionScenarioTest {
     for (int index = 0; index < changeCount; index++) {
       scenario.await(client.write(Scenario.setStock(KEY, index)));
     }
-    return scenario.await(new OffsetFinder(table.getContext()).findEndOffsets(List.of(bucket)));
+    return scenario.await(new OffsetFinder(getContext(table)).findEndOffsets(List.of(bucket)));
   }
 
   /** Returns the end position of the old epoch. */

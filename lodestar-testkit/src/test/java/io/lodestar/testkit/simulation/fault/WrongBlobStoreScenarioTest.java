@@ -1,11 +1,12 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.TableSpec;
-import io.lodestar.client.routing.ClientContext;
+import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
@@ -84,7 +85,7 @@ class WrongBlobStoreScenarioTest {
       node.start();
     }
     scenario.runMillis(4000);
-    ClientContext client = scenario.workload.getAdminClient().getContext();
+    ClientContext client = getContext(scenario.workload.getAdminClient());
     Address address = node.findMetadata().orElseThrow().getNode(2).address();
     var reference = HistoryRpcs.TableReference.of(scenario.workload.getTable());
     CompletableFuture<?> call =

@@ -1,5 +1,6 @@
 package io.lodestar.testkit.simulation.fuzz;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Field;
@@ -10,8 +11,8 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.admin.AdminRpcs;
@@ -105,7 +106,7 @@ final class UncheckedLoad {
 
   private void submitCall() {
     Lodestar admin = client.client();
-    var context = admin.getContext();
+    var context = getContext(admin);
     var reference = HistoryRpcs.TableReference.of(table.getInfo());
     var plan = new HistoryRpcs.PlanRequest(reference, List.of(new OffsetRange(0, 0, 3)), 100);
     String name = "other" + random.nextInt(2);
@@ -123,7 +124,7 @@ final class UncheckedLoad {
       case 7 -> context.call(HistoryRpcs.PLAN_CHANGES, plan);
       case 8 -> table.getReaders().commitOffsetsAsync(name, Map.of(0, 1L));
       case 9 -> table.getReaders().findOffsetsAsync(name);
-      case 10 -> new OffsetFinder(table.getContext()).findEndOffsets(List.of(0, 1));
+      case 10 -> new OffsetFinder(getContext(table)).findEndOffsets(List.of(0, 1));
       default -> openStream();
     }
   }

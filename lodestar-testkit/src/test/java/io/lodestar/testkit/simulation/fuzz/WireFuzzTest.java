@@ -1,11 +1,12 @@
 package io.lodestar.testkit.simulation.fuzz;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
-import io.lodestar.client.stream.OffsetFinder;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -139,13 +140,13 @@ class WireFuzzTest {
   private void verifyFuzzedTable() {
     cluster.awaitHealthy();
     Map<Integer, Long> endOffsets =
-        new TreeMap<>(await(new OffsetFinder(table.getContext()).findEndOffsets(List.of(0, 1))));
+        new TreeMap<>(await(new OffsetFinder(getContext(table)).findEndOffsets(List.of(0, 1))));
     var reference = HistoryRpcs.TableReference.of(table.getInfo());
     cluster.pollUntil(
         "history holds " + endOffsets,
         () -> {
           long[] tieredOffsets =
-              await(table.getContext().getClient().call(HistoryRpcs.GET_OFFSETS, reference))
+              await(getContext(table).getClient().call(HistoryRpcs.GET_OFFSETS, reference))
                   .tieredOffsets();
           return tieredOffsets[0] >= endOffsets.get(0) && tieredOffsets[1] >= endOffsets.get(1);
         });

@@ -1,2 +1,0 @@
-/** Internal: batches writes and lookups per shard, and retries them until their deadlines. */
-package io.lodestar.client.dispatch;

@@ -1,0 +1,51 @@
+package io.lodestar.client.internal.dispatch;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.LookupCallback;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.LookupRequests;
+import io.lodestar.core.row.RowReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the row of one primary key. */
+public final class KeyLookup extends Lookup {
+  private final LookupCallback callback;
+
+  public KeyLookup(TableContext table, byte[] key, LookupCallback callback) {
+    super(table, key);
+    this.callback = callback;
+  }
+
+  @Override
+  int getCreditCost() {
+    return CreditRequest.getKeyLookupCost(payload);
+  }
+
+  @Override
+  void encode(ByteWriter frame, long tag, long groupId, int schemaId) {
+    LookupRequests.writeKeyLookup(frame, tag, groupId, schemaId, payload, 0, payload.length);
+  }
+
+  /** {@code row} is null if the key is absent. */
+  void complete(@Nullable RowReader row, long version) {
+    if (!markCompleted()) {
+      return;
+    }
+    try {
+      if (row == null) {
+        callback.onNoRow(bucket);
+      } else {
+        callback.onRow(row, bucket, version);
+      }
+    } catch (Throwable e) {
+      logCallbackFailure(e);
+    }
+  }
+
+  @Override
+  void deliverFailure(LodestarException failure) {
+    callback.onFailure(failure);
+  }
+}

@@ -1,0 +1,68 @@
+package io.lodestar.client.internal.dispatch;
+
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.runtime.Connection;
+
+/** The write frame and the lookup frame that a link is filling. All links of a client share it. */
+final class RequestFrames {
+  /** A frame is sent at this size, so that the shard starts on it while the next one travels. */
+  private static final int TARGET_FRAME_BYTES = 128 << 10;
+
+  private final int maxRowCount;
+  private final ByteWriter writeFrame = new ByteWriter();
+  private final ByteWriter lookupFrame = new ByteWriter();
+  private int writeCount;
+  private int lookupCount;
+
+  RequestFrames(int maxRowCount) {
+    this.maxRowCount = maxRowCount;
+    writeFrame.writeByte(FrameType.WRITE);
+    lookupFrame.writeByte(FrameType.LOOKUP);
+  }
+
+  ByteWriter getWriteFrame() {
+    return writeFrame;
+  }
+
+  ByteWriter getLookupFrame() {
+    return lookupFrame;
+  }
+
+  /** Returns whether one more write fits after those of a run that is not yet encoded. */
+  boolean hasWriteSpace(int runCount, int runBytes) {
+    return writeCount + runCount < maxRowCount
+        && writeFrame.getLength() + runBytes < TARGET_FRAME_BYTES;
+  }
+
+  boolean hasSpace(RequestKind kind) {
+    return kind == RequestKind.WRITE
+        ? hasWriteSpace(0, 0)
+        : lookupCount < maxRowCount && lookupFrame.getLength() < TARGET_FRAME_BYTES;
+  }
+
+  void recordWrites(int count) {
+    writeCount += count;
+  }
+
+  void recordLookup() {
+    lookupCount++;
+  }
+
+  /** Sends and empties the frames, lookups first, and returns the number of writes. */
+  int send(Connection connection) {
+    if (lookupCount > 0) {
+      connection.send(lookupFrame);
+    }
+    if (writeCount > 0) {
+      connection.send(writeFrame);
+    }
+    int sentWriteCount = writeCount;
+    lookupFrame.truncate(1);
+    writeFrame.truncate(1);
+    lookupCount = 0;
+    writeCount = 0;
+    return sentWriteCount;
+  }
+}

@@ -1,0 +1,247 @@
+package io.lodestar.client.internal.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.internal.routing.ShardAddress;
+import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.protocol.FrameType;
+import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one shard. It gathers the requests of all its buckets into frames, and detects
+ * a shard that has gone silent. Requests are sent only after the shard has answered a ping, so
+ * those that waited for a failed connection attempt are known to have had no effect.
+ */
+final class ShardLink implements ConnectionListener {
+  private enum State {
+    /** No connection. The next attempt is due at {@code reconnectNanos}. */
+    DISCONNECTED,
+    /** The first connection attempt, for which queues wait. */
+    CONNECTING,
+    READY,
+    /**
+     * Connected or connecting, but not answering. Queues try other replicas. The connection stays
+     * open, because a slow shard may still answer, and any frame makes it ready again.
+     */
+    SUSPECT
+  }
+
+  // Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed
+  // on the shard.
+  private static final int PING_TICK_COUNT = 3;
+  private static final int SUSPECT_TICK_COUNT = 10;
+  private static final int CLOSE_TICK_COUNT = 100;
+
+  private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_ADAPTIVE_COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A client with fewer unanswered writes would wait for little gain. */
+  private static final int MIN_ADAPTIVE_WRITE_COUNT = 4;
+
+  private static final byte[] PING = {FrameType.PING};
+
+  private final Dispatcher dispatcher;
+  private final EventLoop loop;
+  private final ShardAddress address;
+  private final ResponseHandler responses;
+  private final LinkCredit lookupCredit = new LinkCredit(this, RequestKind.LOOKUP);
+  private final LinkCredit writeCredit = new LinkCredit(this, RequestKind.WRITE);
+  private final long coalescingNanos;
+  private State state = State.DISCONNECTED;
+  private @Nullable Connection connection;
+  private String failureReason = "";
+  private long reconnectNanos;
+  private long reconnectDelayNanos;
+  private int silentTickCount;
+  private boolean flushRequested;
+  private EventLoop.@Nullable Timer coalescingTimer;
+  private long lastWriteNanos;
+
+  ShardLink(Dispatcher dispatcher, ShardAddress address) {
+    this.dispatcher = dispatcher;
+    this.address = address;
+    loop = dispatcher.getLoop();
+    responses = new ResponseHandler(dispatcher, this);
+    coalescingNanos = dispatcher.getConfig().writeCoalescingInterval().toNanos();
+    reconnectNanos = loop.getNanoTime();
+  }
+
+  int getNodeId() {
+    return address.nodeId();
+  }
+
+  String getFailureReason() {
+    return failureReason;
+  }
+
+  boolean isAvailable() {
+    return state == State.READY || state == State.CONNECTING;
+  }
+
+  void connectIfDue() {
+    if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
+      state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
+      silentTickCount = 0;
+      connection = dispatcher.getNetwork().connect(loop, address.address(), address.shard(), this);
+      connection.send(PING, 0, PING.length);
+    }
+  }
+
+  /** Returns the tag of a lookup that is being sent. */
+  long registerLookup(Lookup lookup) {
+    return responses.registerLookup(lookup);
+  }
+
+  int getTicksWithoutResult() {
+    return responses.getTicksWithoutResult();
+  }
+
+  void handleCredit(RequestKind kind, long limitBytes, long[] fullGroupIds) {
+    if (getCredit(kind).handleAnnouncement(limitBytes, fullGroupIds)) {
+      requestFlush();
+    }
+  }
+
+  void enqueue(BucketQueue queue) {
+    LinkCredit credit = getCredit(queue.getKind());
+    credit.addQueue(queue);
+    if (flushRequested || state != State.READY || !credit.isFlushNeeded()) {
+      return;
+    }
+    if (queue instanceof WriteQueue && responses.getAwaitedWriteCount() > 0) {
+      if (coalescingTimer != null) {
+        return;
+      }
+      long delayNanos = lastWriteNanos + getCoalescingNanos() - loop.getNanoTime();
+      if (delayNanos > 0) {
+        coalescingTimer = loop.schedule(delayNanos, this::flush);
+        return;
+      }
+    }
+    requestFlush();
+  }
+
+  /** Called every {@link Dispatcher#TICK_NANOS} while the client has requests. */
+  void tick(long nowNanos, boolean inUse) {
+    responses.tick(nowNanos);
+    if (connection == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
+      silentTickCount = 0;
+    } else if (++silentTickCount == PING_TICK_COUNT) {
+      connection.send(PING, 0, PING.length);
+    } else if (silentTickCount == SUSPECT_TICK_COUNT) {
+      fail(State.SUSPECT, "the node is not responding");
+    } else if (silentTickCount == CLOSE_TICK_COUNT) {
+      disconnect("the node is not responding");
+    }
+  }
+
+  void disconnect(String reason) {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    reconnectNanos = loop.getNanoTime() + reconnectDelayNanos;
+    reconnectDelayNanos =
+        Math.min(
+            Math.max(2 * reconnectDelayNanos, MIN_RECONNECT_DELAY_NANOS),
+            MAX_RECONNECT_DELAY_NANOS);
+    fail(State.DISCONNECTED, reason);
+  }
+
+  @Override
+  public void onFrame(Connection source, byte[] frame) {
+    if (!source.equals(connection)) {
+      return;
+    }
+    silentTickCount = 0;
+    if (state != State.READY) {
+      state = State.READY;
+      reconnectDelayNanos = 0;
+      requestFlush();
+    }
+    if (frame[0] == FrameType.RESPONSE) {
+      Responses.read(frame, responses);
+      dispatcher.publishReleasedBytes();
+    } else if (frame[0] != FrameType.PONG) {
+      throw new MalformedDataException("frame type " + frame[0] + " is not a response");
+    }
+  }
+
+  @Override
+  public void onWritable(Connection source) {
+    requestFlush();
+  }
+
+  @Override
+  public void onClose(Connection source, @Nullable Throwable cause) {
+    if (source.equals(connection)) {
+      disconnect(cause == null ? "the connection was closed" : String.valueOf(cause.getMessage()));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+
+  private LinkCredit getCredit(RequestKind kind) {
+    return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
+  }
+
+  /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
+  private long getCoalescingNanos() {
+    return coalescingNanos == 0 || responses.getAwaitedWriteCount() < MIN_ADAPTIVE_WRITE_COUNT
+        ? coalescingNanos
+        : Math.max(
+            coalescingNanos,
+            Math.min(responses.getWriteLatencyNanos() / 2, MAX_ADAPTIVE_COALESCING_NANOS));
+  }
+
+  private void fail(State newState, String reason) {
+    state = newState;
+    failureReason = reason;
+    lookupCredit.reset(connection != null);
+    writeCredit.reset(connection != null);
+    responses.abandonRequests(connection != null);
+    dispatcher.handleLinkFailure(this, reason);
+  }
+
+  /** The flush follows the tasks that are queued already, so a busy client sends larger frames. */
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    if (coalescingTimer != null) {
+      coalescingTimer.cancel();
+      coalescingTimer = null;
+    }
+    // A queue that fills a frame enqueues itself again, which must not request another flush.
+    flushRequested = true;
+    RequestFrames frames = dispatcher.getFrames();
+    while (state == State.READY
+        && (lookupCredit.isFlushNeeded() || writeCredit.isFlushNeeded())
+        && requireNonNull(connection).isWritable()) {
+      lookupCredit.encodeRequests(frames);
+      writeCredit.encodeRequests(frames);
+      int writeCount = frames.send(connection);
+      lookupCredit.requestCreditIfExhausted(connection);
+      writeCredit.requestCreditIfExhausted(connection);
+      if (writeCount > 0) {
+        responses.recordSentWrites(writeCount);
+        lastWriteNanos = loop.getNanoTime();
+      }
+    }
+    flushRequested = false;
+  }
+}

@@ -1,0 +1,305 @@
+package io.lodestar.client.internal.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.Refusal;
+import io.lodestar.core.protocol.RequestKind;
+import io.lodestar.core.protocol.WriteRequestWriter;
+import io.lodestar.core.protocol.WriteStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session with one bucket. It numbers the writes, keeps each until its result arrives, and
+ * after any failure resends from the oldest, which the bucket deduplicates. See {@link
+ * WriteRequestWriter}.
+ */
+final class WriteQueue extends BucketQueue {
+  static final int EPOCH_BITS = 7;
+
+  /** With the cost of the smallest write, this stays far below the limit on unconfirmed writes. */
+  private static final int MAX_WINDOW_BYTES = 1 << 20;
+
+  private static final int MIN_WINDOW_BYTES = 4 << 10;
+  private static final int STALL_TICK_COUNT = 50;
+  private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final long id;
+
+  /** Whether the session id comes from an idempotency key, and the queue holds that one write. */
+  final boolean idempotent;
+
+  /** A ring indexed by sequence, which holds {@code [headSequence, tailSequence)}. */
+  private @Nullable WriteRequest[] writes = new WriteRequest[4];
+
+  /** The oldest write without a result. Invariant: headSequence <= sendSequence <= tailSequence. */
+  private long headSequence;
+
+  private long sendSequence;
+  private long tailSequence;
+
+  /** The values of {@link #tailSequence} at the last tick and at the one before. */
+  private long lastTickSequence;
+
+  private long detachedSequence;
+
+  /** Counts rewinds, so that the refusals of earlier transmissions cause no further one. */
+  private int epoch;
+
+  private final long fingerprint;
+  private long sessionId;
+  private long sessionStamp;
+  private int windowBytes = MAX_WINDOW_BYTES;
+  private int inFlightBytes;
+  private int stalledTickCount;
+
+  WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
+    super(dispatcher, first.table, first.bucket);
+    this.id = id;
+    String key = first.idempotencyKey;
+    idempotent = key != null;
+    fingerprint = first.fingerprint;
+    sessionId =
+        key == null
+            ? dispatcher.getLoop().getRandom().nextLong()
+            : Hashing.sha256().hashString(key, StandardCharsets.UTF_8).asLong();
+    sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
+  }
+
+  void add(WriteRequest write) {
+    if (tailSequence - headSequence == writes.length) {
+      WriteRequest[] grown = new WriteRequest[2 * writes.length];
+      for (long sequence = headSequence; sequence < tailSequence; sequence++) {
+        grown[(int) sequence & (grown.length - 1)] = getWrite(sequence);
+      }
+      writes = grown;
+    }
+    writes[getIndex(tailSequence++)] = write;
+  }
+
+  @Override
+  boolean isEmpty() {
+    return headSequence == tailSequence;
+  }
+
+  @Override
+  boolean hasInFlightRequests() {
+    return headSequence < sendSequence;
+  }
+
+  @Override
+  boolean canSend() {
+    return sendSequence < tailSequence && inFlightBytes < windowBytes;
+  }
+
+  @Override
+  RequestKind getKind() {
+    return RequestKind.WRITE;
+  }
+
+  @Override
+  int countUnsentCost(int maxBytes) {
+    int cost = CreditRequest.OVERHEAD_BYTES;
+    long sequence = sendSequence;
+    do {
+      cost += getWrite(sequence++).getEncodedLength();
+    } while (cost < maxBytes && sequence < tailSequence);
+    return cost;
+  }
+
+  @Override
+  void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames) {
+    long firstSequence = sendSequence;
+    int count = 0;
+    int byteCount = 0;
+    while (canSend() && frames.hasWriteSpace(count, byteCount)) {
+      WriteRequest write = getWrite(sendSequence);
+      if (!credit.canSpend(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
+        break;
+      }
+      sendSequence++;
+      write.openTransmissionCount++;
+      inFlightBytes += write.getCost();
+      byteCount += write.getEncodedLength();
+      count++;
+    }
+    if (count == 0) {
+      return;
+    }
+    credit.spend(CreditRequest.OVERHEAD_BYTES + byteCount);
+    ByteWriter frame = frames.getWriteFrame();
+    WriteRequestWriter.writeRunHeader(
+        frame,
+        getTag(),
+        groupId,
+        table.getInfo().schema().getId(),
+        sessionId,
+        sessionStamp,
+        fingerprint,
+        headSequence,
+        firstSequence,
+        count);
+    for (long sequence = firstSequence; sequence < sendSequence; sequence++) {
+      getWrite(sequence).encode(frame);
+    }
+    frames.recordWrites(count);
+  }
+
+  /** Accepts the result of any transmission, since all of them get the same one. */
+  void handleResult(long sequence, WriteStatus status, long offset, String error) {
+    if (sequence < headSequence || sequence >= tailSequence || getWrite(sequence).completed) {
+      return;
+    }
+    WriteRequest write = getWrite(sequence);
+    recordSuccess();
+    stalledTickCount = 0;
+    windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + 2 * write.getCost());
+    write.complete(status, offset, error);
+    removeCompletedWrites();
+    requestSend();
+  }
+
+  void handleRefusal(
+      ShardLink source,
+      long tag,
+      long firstSequence,
+      int count,
+      Refusal refusal,
+      long detail,
+      String message) {
+    long endSequence = Math.min(firstSequence + count, tailSequence);
+    if (refusal != Refusal.LEADERSHIP_LOST) {
+      for (long sequence = Math.max(firstSequence, headSequence);
+          sequence < endSequence;
+          sequence++) {
+        getWrite(sequence).openTransmissionCount--;
+      }
+    }
+    if (tag != getTag() || endSequence <= headSequence) {
+      return;
+    }
+    LodestarException permanentFailure = toPermanentFailure(refusal, message);
+    // Only a prefix may fail: the bucket skips a sequence only below the confirmed one.
+    if (permanentFailure != null && firstSequence <= headSequence) {
+      while (headSequence < endSequence) {
+        abandonHead(permanentFailure);
+      }
+      requestSend();
+    } else if (refusal != Refusal.SESSION_EXPIRED) {
+      handleRefusal(source, refusal, detail, message);
+    } else if (endSequence >= sendSequence) {
+      replaceSession(detail);
+    } else {
+      // The runs that follow must be refused too before their writes may move to a new session.
+      pause(REFUSAL_TIMEOUT_NANOS, this::rewind);
+    }
+  }
+
+  @Override
+  void rewind() {
+    epoch++;
+    sendSequence = headSequence;
+    inFlightBytes = 0;
+    windowBytes = MIN_WINDOW_BYTES;
+    stalledTickCount = 0;
+  }
+
+  @Override
+  void tick(long nowNanos) {
+    long endSequence = Math.min(lastTickSequence, tailSequence);
+    for (long sequence = Math.max(headSequence, detachedSequence);
+        sequence < endSequence;
+        sequence++) {
+      getWrite(sequence).detachFromBatch();
+    }
+    detachedSequence = endSequence;
+    lastTickSequence = tailSequence;
+    if (getWrite(headSequence).isExpired(nowNanos)) {
+      LodestarException timeout = newTimeoutException();
+      while (!isEmpty() && getWrite(headSequence).isExpired(nowNanos)) {
+        abandonHead(timeout);
+      }
+      requestSend();
+    }
+    // A shard that commits other writes is busy, and a second transmission would only add to that.
+    if (link != null
+        && hasInFlightRequests()
+        && ++stalledTickCount >= STALL_TICK_COUNT
+        && link.getTicksWithoutResult() >= STALL_TICK_COUNT) {
+      handleLinkFailure(link, "the writes are not being committed");
+    }
+  }
+
+  @Override
+  void failAll(LodestarException failure) {
+    while (!isEmpty()) {
+      abandonHead(failure);
+    }
+  }
+
+  /** Moves the writes that cannot have applied to a new session, and gives up the others. */
+  private void replaceSession(long newStamp) {
+    var expiry =
+        new LodestarException(
+            ErrorCode.UNAVAILABLE, "the session with bucket " + bucket + " expired");
+    List<WriteRequest> movable = new ArrayList<>();
+    for (long sequence = headSequence; sequence < tailSequence; sequence++) {
+      WriteRequest write = getWrite(sequence);
+      writes[getIndex(sequence)] = null;
+      if (write.openTransmissionCount == 0 && !write.completed) {
+        movable.add(write);
+      } else {
+        write.abandon(expiry);
+        dispatcher.release(write);
+      }
+    }
+    sessionStamp = newStamp;
+    if (idempotent) {
+      tailSequence = 0;
+    } else {
+      // The new session continues the numbering, so a late response cannot match a moved write.
+      sessionId = dispatcher.getLoop().getRandom().nextLong();
+    }
+    headSequence = tailSequence;
+    movable.forEach(this::add);
+    backOff(expiry.getMessage());
+  }
+
+  private void abandonHead(LodestarException failure) {
+    getWrite(headSequence).abandon(failure);
+    removeCompletedWrites();
+  }
+
+  private void removeCompletedWrites() {
+    while (!isEmpty() && getWrite(headSequence).completed) {
+      WriteRequest write = getWrite(headSequence);
+      if (hasInFlightRequests()) {
+        inFlightBytes -= write.getCost();
+      } else {
+        sendSequence++;
+      }
+      writes[getIndex(headSequence++)] = null;
+      dispatcher.release(write);
+    }
+  }
+
+  private long getTag() {
+    return (id << EPOCH_BITS) | (epoch & ((1 << EPOCH_BITS) - 1));
+  }
+
+  private WriteRequest getWrite(long sequence) {
+    return requireNonNull(writes[getIndex(sequence)]);
+  }
+
+  private int getIndex(long sequence) {
+    return (int) sequence & (writes.length - 1);
+  }
+}

@@ -1,0 +1,140 @@
+package io.lodestar.client.internal.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.WriteCallback;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.bytes.Bytes;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriteFingerprints;
+import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One operation or atomic batch. */
+public final class WriteRequest extends Request {
+  final @Nullable String idempotencyKey;
+  final long fingerprint;
+  private final WriteCallback callback;
+
+  /** Holds the operation at {@link #offset}. If it is null, {@link #operation} does. */
+  private @Nullable WriteBatch batch;
+
+  private final int offset;
+  private byte @Nullable [] operation;
+
+  /**
+   * The transmissions that were not refused without effect. At 0, the write cannot have applied.
+   */
+  int openTransmissionCount;
+
+  boolean completed;
+
+  public WriteRequest(
+      TableContext table,
+      byte[] operation,
+      @Nullable String idempotencyKey,
+      WriteCallback callback) {
+    super(table, getBucket(table.getInfo(), operation, 0), operation.length);
+    OperationWriter.checkOperationLength(operation.length);
+    this.idempotencyKey = idempotencyKey;
+    fingerprint =
+        idempotencyKey == null
+            ? WriteFingerprints.NONE
+            : WriteFingerprints.computeFingerprint(table.getInfo().schema(), operation);
+    this.callback = callback;
+    this.operation = operation;
+    offset = 0;
+  }
+
+  /** Takes the operation from {@code offset} to the end of {@code batch}. */
+  public WriteRequest(TableContext table, WriteBatch batch, int offset, WriteCallback callback) {
+    super(
+        table,
+        getBucket(table.getInfo(), batch.getWriter().getArray(), offset),
+        batch.getWriter().getLength() - offset);
+    OperationWriter.checkOperationLength(length);
+    idempotencyKey = null;
+    fingerprint = WriteFingerprints.NONE;
+    this.callback = callback;
+    this.batch = batch;
+    this.offset = offset;
+    batch.retain();
+  }
+
+  /** Appends the operation with its length. */
+  void encode(ByteWriter frame) {
+    if (batch != null) {
+      frame.writeSizedBytes(batch.getArray(), offset, length);
+    } else {
+      frame.writeSizedBytes(requireNonNull(operation, "the write has been released"));
+    }
+  }
+
+  /** Copies the operation, so that a slow write does not keep its whole batch in memory. */
+  void detachFromBatch() {
+    if (batch != null) {
+      operation = Arrays.copyOfRange(batch.getArray(), offset, offset + length);
+      batch.release();
+      batch = null;
+    }
+  }
+
+  @Override
+  void releaseBuffer() {
+    if (batch != null) {
+      batch.release();
+    }
+    batch = null;
+    operation = null;
+  }
+
+  /** Returns the bytes that this write adds to a run. */
+  int getEncodedLength() {
+    return Bytes.getVarIntLength(length) + length;
+  }
+
+  void complete(WriteStatus status, long offset, String error) {
+    completed = true;
+    if (status == WriteStatus.REJECTED) {
+      fail(new LodestarException(ErrorCode.INVALID_ARGUMENT, error));
+      return;
+    }
+    try {
+      if (status == WriteStatus.APPLIED) {
+        callback.onResult(status, bucket, offset);
+      } else {
+        callback.onUnmetCondition(status, bucket, (int) offset - 1);
+      }
+    } catch (Throwable e) {
+      logCallbackFailure(e);
+    }
+  }
+
+  /** Gives up, with {@code failure} only if the write certainly had no effect. */
+  void abandon(LodestarException failure) {
+    if (!completed) {
+      completed = true;
+      fail(
+          openTransmissionCount == 0
+              ? failure
+              : new OutcomeUnknownException("outcome unknown: " + failure.getMessage()));
+    }
+  }
+
+  @Override
+  void deliverFailure(LodestarException failure) {
+    callback.onFailure(failure);
+  }
+
+  private static int getBucket(TableInfo info, byte[] array, int offset) {
+    return Schema.getBucket(
+        OperationWriter.hashBucketKey(info.schema(), array, offset), info.bucketCount());
+  }
+}

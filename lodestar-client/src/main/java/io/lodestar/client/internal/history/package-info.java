@@ -1,0 +1,2 @@
+/** Reads of cold history from the blob store, with their plans and retries. */
+package io.lodestar.client.internal.history;

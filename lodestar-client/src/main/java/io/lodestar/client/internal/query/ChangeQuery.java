@@ -1,0 +1,183 @@
+package io.lodestar.client.internal.query;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.history.ScanPlan;
+import io.lodestar.client.internal.stream.PositionVerifier;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.json.JsonValues.Projection;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.stream.ChangeCursor;
+import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of a table, with the fields {@link #FIELD_NAMES}.
+ *
+ * @param from {@code earliest}, {@code latest}, a time, or the first offset of each bucket to read;
+ *     or {@code snapshot}, for the current rows as inserts and then every later change
+ * @param columns null for all
+ * @param follow whether to wait for new changes, instead of stopping at the current end
+ * @param buckets null for all, or for those that {@code from} names
+ * @param readerName resumes from this named reader's offsets instead of {@code from}, where it has
+ *     any
+ * @param commitsOffsets whether the named reader commits the results that the sink has flushed
+ */
+public record ChangeQuery(
+    String from,
+    @Nullable List<String> columns,
+    boolean follow,
+    @Nullable List<Integer> buckets,
+    @Nullable String readerName,
+    boolean commitsOffsets) {
+  public static final List<String> FIELD_NAMES =
+      List.of("bucket", "offset", "timestamp", "op", "before", "after");
+
+  /** With all six fraction digits, timestamps sort as text. */
+  private static final DateTimeFormatter FIXED_WIDTH_TIME =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
+
+  public void run(Table table, ResultSink sink, ScanAdmission admission) {
+    checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
+    boolean fromSnapshot =
+        from.equalsIgnoreCase("snapshot")
+            && (readerName == null
+                || table.getReaders().findOffsets(readerName).keySet().stream()
+                    .noneMatch(bucket -> buckets == null || buckets.contains(bucket)));
+    var formatter = new ChangeFormatter(sink);
+    StreamStart start =
+        fromSnapshot ? emitSnapshot(table, sink, admission, formatter) : parseStart(table);
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
+            .withEnd(follow ? StreamEnd.NEVER : StreamEnd.CURRENT)
+            .withBuckets(buckets)
+            .withColumns(columns);
+    try (ChangeStream stream = table.openStream(options)) {
+      if (!fromSnapshot) {
+        sink.begin(FIELD_NAMES);
+      }
+      emitStream(table, stream, sink, formatter);
+    }
+  }
+
+  private StreamStart parseStart(Table table) {
+    // A reader that has resumed takes no second snapshot.
+    if (from.equalsIgnoreCase("earliest") || from.equalsIgnoreCase("snapshot")) {
+      return StreamStart.EARLIEST;
+    }
+    if (from.equalsIgnoreCase("latest")) {
+      return StreamStart.LATEST;
+    }
+    if (Positions.isTime(from)) {
+      return new StreamStart.AtTime(Timestamps.parseArgument(from));
+    }
+    TablePosition position =
+        Positions.parseOffsets(from, "earliest, latest, snapshot, an ISO 8601 time");
+
+    // The sink gets its first position before any leader has served the stream.
+    return new StreamStart.AtOffsets(
+        getContext(table)
+            .getClient()
+            .await(() -> PositionVerifier.fillEpochs(getContext(table), position)));
+  }
+
+  private StreamStart emitSnapshot(
+      Table table, ResultSink sink, ScanAdmission admission, ChangeFormatter formatter) {
+    ScanPlan plan = new ScanQuery(null, columns, null, buckets).plan(table);
+    int[] indexes =
+        plan.getColumns().stream()
+            .map(Column::name)
+            .mapToInt(table.getSchema()::getColumnIndex)
+            .toArray();
+    ScanQuery.forEachRow(
+        plan,
+        admission,
+        () -> sink.begin(FIELD_NAMES),
+        reader ->
+            formatter.emit(
+                reader.getBucket(),
+                reader.getVersion(),
+                reader.getTimestampMicros(),
+                ChangeType.INSERT,
+                null,
+                new Projection(reader.getRowReader(), indexes)));
+    return new StreamStart.AtOffsets(plan.getEndOffsets());
+  }
+
+  private void emitStream(
+      Table table, ChangeStream stream, ResultSink sink, ChangeFormatter formatter) {
+    EventLoop clock = getContext(table).getClient().getLoop();
+    var committer = new OffsetCommitter(table, commitsOffsets ? readerName : null, stream);
+    Supplier<String> position = () -> stream.getPositions().toString();
+    sink.checkpoint(position);
+    committer.commitIfDue();
+    long checkpointNanos = clock.getNanoTime();
+    Duration timeout = CHECKPOINT_INTERVAL;
+    while (!stream.isFinished()) {
+      ChangeCursor cursor = stream.poll(timeout);
+      int[] indexes = stream.getColumns();
+      boolean idle = true;
+      while (cursor.next()) {
+        idle = false;
+        ChangeType type = cursor.getType();
+        formatter.emit(
+            cursor.getBucket(),
+            cursor.getOffset(),
+            cursor.getTimestampMicros(),
+            type,
+            type == ChangeType.INSERT ? null : new Projection(cursor.getBefore(), indexes),
+            type == ChangeType.DELETE ? null : new Projection(cursor.getAfter(), indexes));
+      }
+      timeout = idle ? CHECKPOINT_INTERVAL : Duration.ZERO;
+      if (idle
+          || stream.isFinished()
+          || clock.getNanoTime() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
+        sink.checkpoint(position);
+        committer.commitIfDue();
+        checkpointNanos = clock.getNanoTime();
+      }
+    }
+  }
+
+  /** Formats a timestamp once for the consecutive changes that share it. */
+  private static final class ChangeFormatter {
+    private final ResultSink sink;
+    private long lastMicros = Long.MIN_VALUE;
+    private String lastTimestamp = "";
+
+    ChangeFormatter(ResultSink sink) {
+      this.sink = sink;
+    }
+
+    void emit(
+        int bucket,
+        long offset,
+        long timestampMicros,
+        ChangeType type,
+        @Nullable Projection before,
+        @Nullable Projection after) {
+      if (timestampMicros != lastMicros) {
+        lastMicros = timestampMicros;
+        lastTimestamp = FIXED_WIDTH_TIME.format(Timestamps.toInstant(timestampMicros));
+      }
+      sink.accept(new Object[] {bucket, offset, lastTimestamp, type.getLabel(), before, after});
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.lodestar.client.internal.query;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+
+import io.lodestar.client.Table;
+import io.lodestar.client.stream.ChangeStream;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Commits a stream's positions under a reader name, at a limited rate and at the stream's end. */
+final class OffsetCommitter {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Table table;
+  private final @Nullable String readerName;
+  private final ChangeStream stream;
+  private Map<Integer, Long> committedOffsets = Map.of();
+  private long lastCommitNanos;
+
+  /** Without a {@code readerName}, nothing is committed. */
+  OffsetCommitter(Table table, @Nullable String readerName, ChangeStream stream) {
+    this.table = table;
+    this.readerName = readerName;
+    this.stream = stream;
+  }
+
+  /** Requires that every change that the stream has returned is processed. */
+  void commitIfDue() {
+    long nowNanos = getContext(table).getClient().getLoop().getNanoTime();
+    boolean isDue =
+        committedOffsets.isEmpty()
+            || stream.isFinished()
+            || nowNanos - lastCommitNanos >= INTERVAL_NANOS;
+    if (readerName != null && isDue && !stream.getPositions().equals(committedOffsets)) {
+      committedOffsets = stream.getPositions();
+      lastCommitNanos = nowNanos;
+      table.getReaders().commitOffsets(readerName, committedOffsets);
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package io.lodestar.client.internal.routing;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.ClientConfig;
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.UnconfirmedExpiryException;
+import io.lodestar.client.internal.stream.StreamConnections;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.RpcClient;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.Environment;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.parquet.FileOpener;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the parts of one client share. Its methods may be called from any thread unless they say
+ * otherwise. Its futures complete on the event loop, and fail with {@link LodestarException}.
+ */
+public final class ClientContext {
+  private final ClientConfig config;
+  private final Environment environment;
+  private final EventLoop loop;
+  private final RpcClient rpc;
+  private final StreamConnections streamConnections;
+  private final NodeSelector nodes;
+  private final Supplier<Executor> blockingExecutor;
+  private final Map<UUID, TableContext> tables = new ConcurrentHashMap<>();
+  private final Set<Runnable> closeListeners = Collections.synchronizedSet(new LinkedHashSet<>());
+  private volatile FileOpener fileOpener = FileOpener.newDefault();
+  private volatile boolean closed;
+
+  public ClientContext(ClientConfig config, Environment environment, EventLoop loop) {
+    this.config = config;
+    this.environment = environment;
+    this.loop = loop;
+    rpc = new RpcClient(environment.getNetwork(), loop);
+    streamConnections = new StreamConnections(environment.getNetwork(), loop);
+    nodes = new NodeSelector(config.servers());
+    blockingExecutor =
+        Suppliers.memoize(
+            () ->
+                environment.newBlockingExecutor(
+                    "lodestar-io", Math.max(4, Runtime.getRuntime().availableProcessors())));
+  }
+
+  public static LodestarException newClosedException() {
+    return new LodestarException(ErrorCode.FAILED_PRECONDITION, "the client is closed");
+  }
+
+  /** Converts the failure of a future, or of a call that must not be retried. */
+  public static LodestarException convertFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    if (cause instanceof LodestarException known) {
+      return known;
+    }
+    RpcException rpcFailure = RpcException.from(cause);
+    return new LodestarException(
+        ControlCall.toErrorCode(rpcFailure.getError()), rpcFailure.getMessage(), cause);
+  }
+
+  public ClientConfig getConfig() {
+    return config;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /**
+   * Returns the client for single attempts at one endpoint, which fail with {@link RpcException}.
+   */
+  public RpcClient getRpc() {
+    return rpc;
+  }
+
+  public StreamConnections getStreamConnections() {
+    return streamConnections;
+  }
+
+  /** Returns the executor for reading and decoding files. */
+  public Executor getBlockingExecutor() {
+    return blockingExecutor.get();
+  }
+
+  public FileOpener getFileOpener() {
+    return fileOpener;
+  }
+
+  /** Replaces the way in which history files are read, for a simulated blob store. */
+  public void setFileOpener(FileOpener opener) {
+    fileOpener = opener;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Calls a read-only method on the control endpoint of any node, until the request timeout. */
+  public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
+    return startCall(method, () -> request, false, () -> {});
+  }
+
+  /**
+   * Like {@link #call}, for an idempotent change. {@code newRequest} receives a random request id.
+   */
+  public <Q, R> CompletableFuture<R> callMutation(
+      RpcMethod<Q, R> method, Function<UUID, Q> newRequest) {
+    return callMutation(method, newRequest, () -> {});
+  }
+
+  /**
+   * For one call of a multi-call mutation. Runs {@code onUnansweredAttempt} before a successful
+   * completion if another attempt got no response, and so may still reach a server.
+   */
+  public <Q, R> CompletableFuture<R> callMutation(
+      RpcMethod<Q, R> method, Function<UUID, Q> newRequest, Runnable onUnansweredAttempt) {
+    return startCall(method, () -> newRequest.apply(newRandomUuid()), true, onUnansweredAttempt);
+  }
+
+  /** Fetches a table's current routing. Opening a table again returns the same context. */
+  public CompletableFuture<TableContext> openTable(String name) {
+    return new TableOpener(this, name).openTable();
+  }
+
+  /** Like {@link #openTable}, for diagnostics: during an outage, it may return a dropped table. */
+  public CompletableFuture<TableContext> openUnconfirmedTable(String name) {
+    return fetchRouting(name).thenApplyAsync(this::adoptRouting, loop);
+  }
+
+  /**
+   * Tells an open table about a definition that an administration call returned. On the loop only.
+   */
+  public TableInfo updateTableInfo(TableInfo info) {
+    TableContext table = tables.get(info.uuid());
+    if (table != null) {
+      table.getDefinition().updateInfo(info);
+    }
+    return info;
+  }
+
+  /** Returns the UUIDs of the tables that are open now. It may be called on any thread. */
+  public Set<UUID> getOpenTableUuids() {
+    return Set.copyOf(tables.keySet());
+  }
+
+  /**
+   * Starts a call and waits for it.
+   *
+   * @throws IllegalStateException on an event loop, before the call is started
+   */
+  @CanIgnoreReturnValue
+  public <T> T await(Supplier<CompletableFuture<T>> call) {
+    checkState(
+        environment.isBlockingAllowed(),
+        "a blocking method was called on an event loop; use its asynchronous form");
+    try {
+      return call.get().get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LodestarException(ErrorCode.UNAVAILABLE, "interrupted while waiting", e);
+    } catch (ExecutionException e) {
+      throw copyFailure(requireNonNull(e.getCause()));
+    }
+  }
+
+  /** Like {@link #await}, but an interrupt leaves the outcome of {@code call} unknown. */
+  @CanIgnoreReturnValue
+  public <T> T awaitMutation(Supplier<CompletableFuture<T>> call) {
+    try {
+      return await(call);
+    } catch (LodestarException e) {
+      if (e.getCause() instanceof InterruptedException) {
+        throw new OutcomeUnknownException(
+            "interrupted while waiting; the call may still take effect", e.getCause());
+      }
+      throw e;
+    }
+  }
+
+  /** Runs {@code listener} on the event loop when the client closes. */
+  public void addCloseListener(Runnable listener) {
+    closeListeners.add(listener);
+  }
+
+  public void removeCloseListener(Runnable listener) {
+    closeListeners.remove(listener);
+  }
+
+  public void close() {
+    closed = true;
+    loop.execute(() -> List.copyOf(closeListeners).forEach(Runnable::run));
+    rpc.close();
+  }
+
+  CompletableFuture<TableRouting> fetchRouting(String name) {
+    return call(AdminRpcs.GET_ROUTING, new AdminRpcs.GetRouting(name, 0, true));
+  }
+
+  TableContext adoptRouting(TableRouting routing) {
+    TableContext table =
+        tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
+    table.updateRouting(routing);
+    table.getDefinition().setUnconfirmed(routing.unconfirmed());
+    // A view that the routing invalidates removes itself from the map.
+    return table.getFailure() == null ? table : adoptRouting(routing);
+  }
+
+  NodeSelector getNodes() {
+    return nodes;
+  }
+
+  void removeTable(TableContext table) {
+    tables.remove(table.getInfo().uuid(), table);
+  }
+
+  private <Q, R> CompletableFuture<R> startCall(
+      RpcMethod<Q, R> method, Supplier<Q> request, boolean mutation, Runnable onUnansweredAttempt) {
+    var result = new CompletableFuture<R>();
+    Runnable abort =
+        () ->
+            result.completeExceptionally(
+                mutation
+                    ? new OutcomeUnknownException("the client was closed during " + method.name())
+                    : newClosedException());
+    addCloseListener(abort);
+    result.whenComplete((response, failure) -> removeCloseListener(abort));
+    if (closed) {
+      result.completeExceptionally(newClosedException());
+    } else {
+      loop.execute(
+          () ->
+              new ControlCall<>(this, method, request.get(), mutation, onUnansweredAttempt, result)
+                  .startAttempt());
+    }
+    return result;
+  }
+
+  /** Returns a version 4 UUID from the event loop's generator. */
+  private UUID newRandomUuid() {
+    RandomGenerator random = loop.getRandom();
+    return new UUID(
+        (random.nextLong() & ~0xf000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
+  }
+
+  /** Gives the failure the stack trace of the waiting thread, instead of the event loop's. */
+  private static RuntimeException copyFailure(Throwable failure) {
+    if (failure instanceof UnconfirmedExpiryException unconfirmed) {
+      return new UnconfirmedExpiryException(unconfirmed.getEffect());
+    }
+    if (failure instanceof OutcomeUnknownException unknown) {
+      return new OutcomeUnknownException(unknown.getMessage(), failure);
+    }
+    if (failure instanceof LodestarException known) {
+      return new LodestarException(known.getCode(), known.getMessage(), failure);
+    }
+    return failure instanceof RuntimeException unchecked
+        ? unchecked
+        : new LodestarException(ErrorCode.INTERNAL, failure.toString(), failure);
+  }
+}

@@ -1,0 +1,11 @@
+package io.lodestar.client.internal.routing;
+
+import io.lodestar.core.runtime.Address;
+
+/** One shard of one node: {@code shard} is the endpoint to connect to at {@code address}. */
+public record ShardAddress(int nodeId, Address address, int shard) {
+  @Override
+  public String toString() {
+    return "node " + nodeId + " (" + address + ")";
+  }
+}

@@ -1,0 +1,146 @@
+package io.lodestar.client.internal.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Fetches the routing and definition of an open table. On the event loop only. */
+final class TableRefresher {
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_QUERIED_HOST_COUNT = 7;
+  private static final long HOST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ClientContext client;
+  private final TableContext table;
+  private final TableDefinition definition;
+  private boolean refreshing;
+  private long lastRefreshNanos;
+
+  TableRefresher(ClientContext client, TableContext table, TableDefinition definition) {
+    this.client = client;
+    this.table = table;
+    this.definition = definition;
+    lastRefreshNanos = client.getLoop().getNanoTime() - MIN_REFRESH_INTERVAL_NANOS;
+  }
+
+  CompletableFuture<TableInfo> refreshInfo() {
+    return fetchRouting(true).thenCompose(unused -> fetchUnconfirmedColumns());
+  }
+
+  /** Refreshes in the background, at a limited rate. {@code fresh} involves the controller. */
+  void requestRefresh(boolean fresh) {
+    if (refreshing
+        || definition.getFailure() != null
+        || client.getLoop().getNanoTime() - lastRefreshNanos < MIN_REFRESH_INTERVAL_NANOS) {
+      return;
+    }
+    refreshing = true;
+    long knownVersion = table.getRouting().version();
+    fetchRouting(fresh)
+        .whenComplete(
+            (unused, cause) -> {
+              refreshing = false;
+              lastRefreshNanos = client.getLoop().getNanoTime();
+              if (table.getRouting().version() == knownVersion) {
+                // The node that answered may be cut off from the controller.
+                client.getNodes().preferNextNode();
+              }
+            });
+  }
+
+  /** A node without a controller may have missed a column that the table's other hosts know. */
+  CompletableFuture<TableInfo> fetchUnconfirmedColumns() {
+    if (!definition.isUnconfirmed()) {
+      return completedFuture(definition.getInfo());
+    }
+    return CompletableFuture.allOf(
+            table.getRouting().nodes().values().stream()
+                .limit(MAX_QUERIED_HOST_COUNT)
+                .map(this::fetchColumns)
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((unused, cause) -> definition.getInfo());
+  }
+
+  private CompletableFuture<Void> fetchColumns(NodeInfo host) {
+    return client
+        .getRpc()
+        .call(host.address(), AdminRpcs.GET_ROUTING, newRequest(false), HOST_TIMEOUT_NANOS)
+        .thenAccept(
+            delta -> {
+              if (isSameTable(delta) && delta.version() > table.getRouting().version()) {
+                definition.updateInfo(delta.table());
+              }
+            });
+  }
+
+  private CompletableFuture<TableInfo> fetchRouting(boolean fresh) {
+    int knownColumnCount = countColumns();
+    return client
+        .call(AdminRpcs.GET_ROUTING, newRequest(fresh))
+        .handle(
+            (delta, cause) ->
+                cause == null
+                    ? handleRouting(delta, fresh, knownColumnCount)
+                    : handleFetchFailure(cause, fresh))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<TableInfo> handleRouting(
+      TableRouting delta, boolean fresh, int knownColumnCount) {
+    if (isSameTable(delta)) {
+      // A routing that may be older than a column does not prove that it was lost.
+      boolean lacksColumn = table.lacksColumnAfterRecovery(delta);
+      if (lacksColumn && (!fresh || countColumns() > knownColumnCount)) {
+        return fetchRouting(true);
+      }
+      if (!lacksColumn || !delta.unconfirmed()) {
+        table.updateRouting(delta);
+      }
+      if (fresh) {
+        definition.setUnconfirmed(delta.unconfirmed());
+      }
+    } else if (delta.version() > table.getRouting().version()) {
+      definition.markDropped();
+    }
+    return getResult();
+  }
+
+  private CompletableFuture<TableInfo> handleFetchFailure(Throwable cause, boolean fresh) {
+    if (!(cause instanceof LodestarException known) || known.getCode() != ErrorCode.NOT_FOUND) {
+      return failedFuture(cause);
+    }
+    if (!fresh) {
+      // A node with old metadata does not know a new table either.
+      return fetchRouting(true);
+    }
+    definition.markDropped();
+    return getResult();
+  }
+
+  private CompletableFuture<TableInfo> getResult() {
+    LodestarException failure = definition.getFailure();
+    return failure == null ? completedFuture(definition.getInfo()) : failedFuture(failure);
+  }
+
+  private AdminRpcs.GetRouting newRequest(boolean fresh) {
+    return new AdminRpcs.GetRouting(
+        definition.getInfo().name(), table.getRouting().version(), fresh);
+  }
+
+  private boolean isSameTable(TableRouting delta) {
+    return delta.table().uuid().equals(definition.getInfo().uuid());
+  }
+
+  private int countColumns() {
+    return definition.getInfo().schema().getColumnCount();
+  }
+}

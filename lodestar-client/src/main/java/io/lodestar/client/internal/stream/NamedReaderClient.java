@@ -1,0 +1,165 @@
+package io.lodestar.client.internal.stream;
+
+import com.google.common.base.Strings;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.NamedReaders;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.history.HistoryRpcs.TableReference;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Reads and edits a table's named readers through calls to the controller. */
+public final class NamedReaderClient implements NamedReaders {
+
+  private static final int MAX_CONFLICT_COUNT = 100;
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TableContext table;
+  private final ClientContext client;
+  private final TableReference reference;
+
+  public NamedReaderClient(TableContext table) {
+    this.table = table;
+    client = table.getClient();
+    reference = TableReference.of(table.getInfo());
+  }
+
+  @Override
+  public void commitOffsets(String name, Map<Integer, Long> offsets) {
+    client.awaitMutation(() -> commitOffsetsAsync(name, offsets));
+  }
+
+  @Override
+  public CompletableFuture<?> commitOffsetsAsync(String name, Map<Integer, Long> offsets) {
+    return CompletableFuture.completedFuture(TablePosition.copyOf(offsets))
+        .thenCompose(copy -> PositionVerifier.fillEpochs(table, copy))
+        .thenCompose(
+            position ->
+                editReader(
+                    ReaderRpcs.COMMIT,
+                    version ->
+                        new ReaderRpcs.Commit(
+                            reference, name, position, position.getEpochs(), version),
+                    0));
+  }
+
+  @Override
+  public TablePosition findOffsets(String name) {
+    return client.await(() -> findOffsetsAsync(name));
+  }
+
+  @Override
+  public CompletableFuture<TablePosition> findOffsetsAsync(String name) {
+    return fetchOffsets(ReaderRpcs.LIST, name);
+  }
+
+  /** Like {@link #findOffsetsAsync}, but fails unless the caller may commit to the reader. */
+  CompletableFuture<TablePosition> resumeReader(String name) {
+    return fetchOffsets(ReaderRpcs.RESUME, name);
+  }
+
+  private CompletableFuture<TablePosition> fetchOffsets(
+      RpcMethod<ReaderRpcs.Selection, ReaderRpcs.ReaderList> method, String name) {
+    ReaderRpcs.checkReaderName(name);
+    return client
+        .call(method, new ReaderRpcs.Selection(reference, name))
+        .thenApply(
+            list ->
+                list.readers().isEmpty()
+                    ? TablePosition.of(reference.uuid(), Map.of(), Map.of())
+                    : toPosition(list.readers().get(0)));
+  }
+
+  @Override
+  public List<ReaderLag> listLags() {
+    List<ReaderOffsets> readers =
+        client
+            .await(() -> client.call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, null)))
+            .readers();
+    List<Integer> buckets =
+        readers.stream().flatMap(reader -> reader.offsets().keySet().stream()).distinct().toList();
+    Map<Integer, BucketStatus> statuses =
+        client.await(() -> new OffsetFinder(table).findStatuses(buckets, LEADER_TIMEOUT));
+    return readers.stream().map(reader -> computeLag(reader, statuses)).toList();
+  }
+
+  @Override
+  public void setOwner(String name, String owner) {
+    client.awaitMutation(
+        () ->
+            editReader(
+                ReaderRpcs.SET_OWNER,
+                version -> new ReaderRpcs.OwnerChange(reference, name, owner, version),
+                0));
+  }
+
+  @Override
+  public void deleteReader(String name) {
+    client.awaitMutation(
+        () ->
+            editReader(
+                ReaderRpcs.DELETE,
+                version -> new ReaderRpcs.Deletion(reference, name, version),
+                0));
+  }
+
+  /** Repeats the edit after a conflict, which may be with an applied copy of the same call. */
+  private <Q> CompletableFuture<Void> editReader(
+      RpcMethod<Q, ReaderRpcs.EditResult> method, LongFunction<Q> newRequest, int conflictCount) {
+    if (conflictCount == MAX_CONFLICT_COUNT) {
+      return CompletableFuture.failedFuture(
+          new OutcomeUnknownException(
+              method.name() + " conflicted with " + conflictCount + " edits of the same offsets"));
+    }
+    return client
+        .call(ReaderRpcs.GET_VERSION, Empty.INSTANCE)
+        .thenCompose(
+            base -> client.callMutation(method, unused -> newRequest.apply(base.version())))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    conflictCount == 0
+                        ? failure
+                        : new OutcomeUnknownException(
+                            method.name() + " failed after a conflict", failure.getCause())))
+        .thenCompose(
+            result ->
+                result.applied()
+                    ? CompletableFuture.completedFuture(null)
+                    : editReader(method, newRequest, conflictCount + 1));
+  }
+
+  private TablePosition toPosition(ReaderOffsets reader) {
+    return TablePosition.of(reference.uuid(), reader.offsets(), reader.epochs())
+        .bindToTable(table.getInfo());
+  }
+
+  private ReaderLag computeLag(ReaderOffsets reader, Map<Integer, BucketStatus> statuses) {
+    List<BucketLag> buckets = new ArrayList<>();
+    reader
+        .offsets()
+        .forEach(
+            (bucket, offset) -> {
+              BucketStatus status = statuses.get(bucket);
+              buckets.add(
+                  new BucketLag(bucket, offset, status == null ? null : status.endOffset()));
+            });
+    return new ReaderLag(
+        reader.name(),
+        Strings.emptyToNull(reader.owner()),
+        Timestamps.toInstant(reader.commitTimeMicros()),
+        toPosition(reader),
+        buckets);
+  }
+}

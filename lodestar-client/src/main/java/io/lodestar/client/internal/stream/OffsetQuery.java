@@ -1,0 +1,149 @@
+package io.lodestar.client.internal.stream;
+
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.client.internal.routing.ShardAddress;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.stream.StreamRpcs;
+import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
+import io.lodestar.core.stream.StreamRpcs.OffsetKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks the leader of each of several buckets for an offset, with one call per shard and retries.
+ */
+final class OffsetQuery {
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final TableContext table;
+  private final EventLoop loop;
+  private final OffsetKind kind;
+  private final long timestampMicros;
+  private final long deadlineNanos;
+  private final SortedMap<Integer, BucketOffsets> answers = new TreeMap<>();
+  private final CompletableFuture<SortedMap<Integer, BucketOffsets>> result =
+      new CompletableFuture<>();
+  private int activeCallCount;
+
+  private OffsetQuery(TableContext table, OffsetKind kind, long timestampMicros, Duration timeout) {
+    this.table = table;
+    this.kind = kind;
+    this.timestampMicros = timestampMicros;
+    loop = table.getClient().getLoop();
+    deadlineNanos = loop.getNanoTime() + timeout.toNanos();
+  }
+
+  /** Returns the answers of the leaders that were reached within {@code timeout}. */
+  static CompletableFuture<SortedMap<Integer, BucketOffsets>> run(
+      TableContext table,
+      List<Integer> buckets,
+      OffsetKind kind,
+      long timestampMicros,
+      Duration timeout) {
+    ClientContext client = table.getClient();
+    var query = new OffsetQuery(table, kind, timestampMicros, timeout);
+    Runnable abort = () -> query.result.completeExceptionally(ClientContext.newClosedException());
+    client.addCloseListener(abort);
+    query.result.whenComplete((unused, failure) -> client.removeCloseListener(abort));
+    if (client.isClosed()) {
+      abort.run();
+    } else {
+      query.activeCallCount++;
+      query.loop.execute(() -> query.replaceCall(buckets, 0));
+    }
+    return query.result;
+  }
+
+  /** Ends one active call, and starts those that {@code buckets} still need. */
+  private void replaceCall(List<Integer> buckets, int attemptCount) {
+    LodestarException failure = table.getFailure();
+    if (failure != null) {
+      result.completeExceptionally(failure);
+    }
+    if (!result.isDone() && deadlineNanos - loop.getNanoTime() > 0) {
+      Map<ShardAddress, List<Integer>> bucketsByLeader = new LinkedHashMap<>();
+      for (int bucket : buckets) {
+        bucketsByLeader
+            .computeIfAbsent(table.getLeader(bucket), unused -> new ArrayList<>())
+            .add(bucket);
+      }
+      bucketsByLeader.forEach((leader, group) -> callLeader(leader, group, attemptCount + 1));
+    }
+    if (--activeCallCount == 0) {
+      result.complete(answers);
+    }
+  }
+
+  private void callLeader(ShardAddress leader, List<Integer> buckets, int attemptCount) {
+    activeCallCount++;
+    var request =
+        new StreamRpcs.OffsetRequest(
+            HistoryRpcs.TableReference.of(table.getInfo()), buckets, kind, timestampMicros);
+    table
+        .getClient()
+        .getRpc()
+        .call(
+            leader.address(),
+            leader.shard(),
+            StreamRpcs.FIND_OFFSETS,
+            request,
+            ATTEMPT_TIMEOUT_NANOS)
+        .whenComplete(
+            (response, failure) -> {
+              List<Integer> remaining =
+                  failure == null
+                      ? handleResponse(leader, response)
+                      : handleFailure(leader, buckets, RpcException.from(failure));
+              if (remaining.isEmpty() || attemptCount == 1) {
+                replaceCall(remaining, attemptCount);
+              } else {
+                loop.schedule(RETRY_DELAY_NANOS, () -> replaceCall(remaining, attemptCount));
+              }
+            });
+  }
+
+  private List<Integer> handleResponse(ShardAddress leader, StreamRpcs.OffsetResponse response) {
+    List<Integer> remaining = new ArrayList<>();
+    for (BucketOffsets answer : response.buckets()) {
+      switch (answer.outcome()) {
+        case FOUND, IN_HISTORY, IN_FUTURE -> answers.put(answer.bucket(), answer);
+        case UNVERIFIED -> {
+          answers.put(answer.bucket(), answer);
+          remaining.add(answer.bucket());
+        }
+        case NOT_LEADER, UNKNOWN_BUCKET -> {
+          if (answer.outcome() == StreamRpcs.Outcome.UNKNOWN_BUCKET) {
+            table.requestRoutingRefresh();
+          }
+          table.reportNotLeader(answer.bucket(), leader.nodeId(), answer.leaderId());
+          remaining.add(answer.bucket());
+        }
+      }
+    }
+    return remaining;
+  }
+
+  private List<Integer> handleFailure(
+      ShardAddress leader, List<Integer> buckets, RpcException failure) {
+    if (!failure.getError().isRetriable()) {
+      result.completeExceptionally(ClientContext.convertFailure(failure));
+      return List.of();
+    }
+    buckets.forEach(bucket -> table.reportNotLeader(bucket, leader.nodeId(), NodeInfo.NO_NODE));
+    table.requestRoutingRefresh();
+    return buckets;
+  }
+}

@@ -1,0 +1,198 @@
+package io.lodestar.client.internal.stream;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.UnknownColumnException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stream options, resolved against a table.
+ *
+ * @param end empty if the stream never ends
+ * @param ranges one per bucket; a range that never ends has the end offset {@link Long#MAX_VALUE}
+ * @param projection column indexes, or null for all
+ */
+record StreamPlan(
+    StreamOptions options,
+    TablePosition start,
+    TablePosition end,
+    List<OffsetRange> ranges,
+    int @Nullable [] projection) {
+  static CompletableFuture<StreamPlan> resolve(TableContext table, StreamOptions options) {
+    try {
+      List<Integer> buckets = selectBuckets(table.getInfo(), options);
+      List<String> names = options.columns();
+      int[] projection =
+          names == null
+              ? null
+              : names.stream().mapToInt(table.getInfo().schema()::getColumnIndex).toArray();
+      // The end is found second, so that it is not below a start at the latest change.
+      return findStartOffsets(table, buckets, options.start(), options.prefersHistory())
+          .thenCompose(
+              starts ->
+                  findEndOffsets(table, buckets, options.end())
+                      .thenCompose(
+                          ends ->
+                              verifyEmptyRanges(table, starts, ends)
+                                  .thenApply(
+                                      verified ->
+                                          new StreamPlan(
+                                              options,
+                                              verified,
+                                              ends,
+                                              toRanges(buckets, verified, ends, options.end()),
+                                              projection))));
+    } catch (LodestarException e) {
+      return CompletableFuture.failedFuture(e);
+    } catch (IllegalArgumentException e) {
+      if (e instanceof UnknownColumnException unknown
+          && table.getDefinition().toUnknownColumnFailure(unknown)
+              instanceof LodestarException failure) {
+        return CompletableFuture.failedFuture(failure);
+      }
+      return CompletableFuture.failedFuture(
+          new LodestarException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e));
+    }
+  }
+
+  /** Returns the columns to subscribe to, which include future ones if all are requested. */
+  BitSet getColumnSet() {
+    var columns = new BitSet();
+    if (projection == null) {
+      columns.set(0, Limits.MAX_COLUMN_COUNT);
+    } else {
+      Arrays.stream(projection).forEach(columns::set);
+    }
+    return columns;
+  }
+
+  BitSet getBucketSet() {
+    var buckets = new BitSet();
+    ranges.forEach(range -> buckets.set(range.bucket()));
+    return buckets;
+  }
+
+  static LodestarException newBeyondEndException(int bucket, long offset, long endOffset) {
+    return new LodestarException(
+        ErrorCode.INVALID_ARGUMENT,
+        "offset " + offset + " is beyond the end offset " + endOffset + " of bucket " + bucket);
+  }
+
+  private static List<Integer> selectBuckets(TableInfo table, StreamOptions options) {
+    List<Integer> buckets = options.buckets();
+    StreamStart initialStart =
+        options.start() instanceof StreamStart.Committed committed
+            ? committed.fallback()
+            : options.start();
+    if (initialStart instanceof StreamStart.AtOffsets start) {
+      buckets =
+          buckets != null ? buckets : List.copyOf(bindOffsets(table, start.offsets()).keySet());
+      checkCovered(start.offsets(), buckets, "start");
+    } else if (buckets == null) {
+      buckets = IntStream.range(0, table.bucketCount()).boxed().toList();
+    }
+    if (options.end() instanceof StreamEnd.AtOffsets end) {
+      checkCovered(end.offsets(), buckets, "end");
+    }
+    buckets.forEach(table::checkBucket);
+    return buckets;
+  }
+
+  private static void checkCovered(Map<Integer, Long> offsets, List<Integer> buckets, String kind) {
+    for (int bucket : buckets) {
+      checkArgument(offsets.containsKey(bucket), "bucket %s has no %s offset", bucket, kind);
+    }
+  }
+
+  private static CompletableFuture<TablePosition> findStartOffsets(
+      TableContext table, List<Integer> buckets, StreamStart start, boolean prefersHistory) {
+    var finder = new OffsetFinder(table);
+    if (start instanceof StreamStart.Committed committed) {
+      return new NamedReaderClient(table)
+          .resumeReader(committed.readerName())
+          .thenCompose(
+              offsets -> {
+                List<Integer> others =
+                    buckets.stream().filter(bucket -> !offsets.containsKey(bucket)).toList();
+                return findStartOffsets(table, others, committed.fallback(), prefersHistory)
+                    .thenApply(fallbacks -> fallbacks.merge(offsets.selectBuckets(buckets)));
+              });
+    }
+    if (start instanceof StreamStart.AtOffsets atOffsets) {
+      return CompletableFuture.completedFuture(
+          bindOffsets(table.getInfo(), atOffsets.offsets()).selectBuckets(buckets));
+    }
+    if (start instanceof StreamStart.AtTime atTime) {
+      return finder.findOffsetsAt(buckets, Timestamps.toMicros(atTime.time()));
+    }
+    if (start instanceof StreamStart.Latest) {
+      return finder.findEndOffsets(buckets);
+    }
+    return prefersHistory
+        ? finder.findEarliestOffsetsInHistory(buckets)
+        : finder.findEarliestOffsets(buckets);
+  }
+
+  private static CompletableFuture<TablePosition> findEndOffsets(
+      TableContext table, List<Integer> buckets, StreamEnd end) {
+    if (end instanceof StreamEnd.Current) {
+      return new OffsetFinder(table).findEndOffsets(buckets);
+    }
+    Map<Integer, Long> offsets =
+        end instanceof StreamEnd.AtOffsets atOffsets ? atOffsets.offsets() : Map.of();
+    return CompletableFuture.completedFuture(bindOffsets(table.getInfo(), offsets));
+  }
+
+  private static TablePosition bindOffsets(TableInfo table, Map<Integer, Long> offsets) {
+    return TablePosition.copyOf(offsets).bindToTable(table);
+  }
+
+  /** The session verifies only the buckets that it reads. */
+  private static CompletableFuture<TablePosition> verifyEmptyRanges(
+      TableContext table, TablePosition starts, TablePosition ends) {
+    List<Integer> buckets = new ArrayList<>();
+    starts
+        .getEpochs()
+        .forEach(
+            (bucket, epoch) -> {
+              if (!epoch.equals(ends.getEpochs().getOrDefault(bucket, epoch))
+                  && requireNonNull(starts.get(bucket)) >= requireNonNull(ends.get(bucket))) {
+                buckets.add(bucket);
+              }
+            });
+    return PositionVerifier.verifyWithLeaders(table, starts, buckets);
+  }
+
+  private static List<OffsetRange> toRanges(
+      List<Integer> buckets, Map<Integer, Long> starts, Map<Integer, Long> ends, StreamEnd end) {
+    List<OffsetRange> ranges = new ArrayList<>();
+    for (int bucket : buckets) {
+      long startOffset = requireNonNull(starts.get(bucket));
+      long endOffset = ends.getOrDefault(bucket, Long.MAX_VALUE);
+      if (startOffset > endOffset && end instanceof StreamEnd.Current) {
+        throw newBeyondEndException(bucket, startOffset, endOffset);
+      }
+      ranges.add(new OffsetRange(bucket, startOffset, Math.max(startOffset, endOffset)));
+    }
+    return ranges;
+  }
+}

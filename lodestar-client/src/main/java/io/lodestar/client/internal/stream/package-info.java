@@ -1,0 +1,2 @@
+/** Subscriptions, their connections and buffers, and the search for offsets. */
+package io.lodestar.client.internal.stream;

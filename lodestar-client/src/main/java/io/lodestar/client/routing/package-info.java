@@ -1,4 +1,0 @@
-/**
- * Internal: a client's event loop, control calls, and the schemas and leaders of its open tables.
- */
-package io.lodestar.client.routing;

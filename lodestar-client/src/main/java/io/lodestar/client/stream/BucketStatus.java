@@ -1,9 +1,0 @@
-package io.lodestar.client.stream;
-
-/**
- * What a bucket's leader reports.
- *
- * @param endOffset exclusive; it covers every write that was acknowledged before the request
- */
-public record BucketStatus(
-    int bucket, int leaderId, long hotStartOffset, long tieredOffset, long endOffset) {}
