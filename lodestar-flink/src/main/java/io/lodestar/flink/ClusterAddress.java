@@ -43,7 +43,7 @@ public record ClusterAddress(
 
   /** Binds the named columns of a table, or all of them if none is named. */
   public TableBinding bindTable(String tableName, String... columnNames) {
-    TableDefinition table = fetchDefinition(tableName);
+    PlannedTable table = fetchDefinition(tableName);
     Schema schema = table.toSchema();
     List<RowType.RowField> fields = new ArrayList<>();
     for (Column column :
@@ -58,9 +58,9 @@ public record ClusterAddress(
     return new TableBinding(this, table, new RowType(false, fields));
   }
 
-  public TableDefinition fetchDefinition(String tableName) {
+  public PlannedTable fetchDefinition(String tableName) {
     try (Lodestar client = connect()) {
-      return TableDefinition.of(client.openTable(tableName).getInfo());
+      return PlannedTable.of(client.openTable(tableName).getInfo());
     }
   }
 }

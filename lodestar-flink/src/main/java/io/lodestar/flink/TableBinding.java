@@ -6,7 +6,7 @@ import java.io.Serializable;
 import org.apache.flink.table.types.logical.RowType;
 
 /** A table, and the Flink row whose fields stand for its columns of the same names. */
-public record TableBinding(ClusterAddress cluster, TableDefinition table, RowType rowType)
+public record TableBinding(ClusterAddress cluster, PlannedTable table, RowType rowType)
     implements Serializable {
   public String tableName() {
     return table.name();
@@ -21,7 +21,7 @@ public record TableBinding(ClusterAddress cluster, TableDefinition table, RowTyp
     Lodestar client = cluster.connect();
     try {
       Table opened = client.openTable(table.name());
-      TableDefinition.checkSameTable(table.name(), table.uuid(), opened.getInfo().uuid());
+      PlannedTable.checkSameTable(table.name(), table.uuid(), opened.getInfo().uuid());
       return new TableConnection(
           client, opened, opened.applyWithSchema(schema -> new RowDataCodec(schema, rowType)));
     } catch (RuntimeException e) {

@@ -226,7 +226,7 @@ final class Election {
         && state.context.canLead();
   }
 
-  private boolean isUpToDate(LogPosition logEnd) {
+  private boolean isUpToDate(TermAndIndex logEnd) {
     return logEnd.isAtLeast(state.getLogEnd()) && recovery.reachesBound(logEnd);
   }
 

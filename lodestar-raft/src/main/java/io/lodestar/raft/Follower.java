@@ -43,7 +43,7 @@ final class Follower {
     // Entries up to the log start are committed, so they match.
     if (index > log.getLastIndex()
         || (index >= log.getStartIndex() && log.getTerm(index) != append.previousTerm())) {
-      long hintIndex = state.findLastIndex(new LogPosition(append.previousTerm(), index));
+      long hintIndex = state.findLastIndex(new TermAndIndex(append.previousTerm(), index));
       checkState(
           hintIndex >= log.getStartIndex(),
           "group=%s: the log of leader=%s conflicts with the committed startIndex=%s",

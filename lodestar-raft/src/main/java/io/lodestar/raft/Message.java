@@ -23,13 +23,13 @@ public sealed interface Message {
       implements Message {}
 
   /** Reports a mismatch at {@code previousIndex}. No entry after {@code hint} can match. */
-  record AppendRejected(long term, long previousIndex, LogPosition hint) implements Message {}
+  record AppendRejected(long term, long previousIndex, TermAndIndex hint) implements Message {}
 
   /** Resets a follower that needs entries which the leader has discarded. */
   record InstallSnapshot(long term, LogStart start) implements Message {}
 
   /** Asks for a vote in {@code term}, or for a pre-vote for the term after it. */
-  record VoteRequest(long term, boolean preVote, LogPosition logEnd) implements Message {}
+  record VoteRequest(long term, boolean preVote, TermAndIndex logEnd) implements Message {}
 
   /**
    * Answers the {@link VoteRequest} of {@code requestTerm}.
@@ -67,7 +67,7 @@ public sealed interface Message {
   record RecoveryResponse(
       long term,
       long nonce,
-      LogPosition logEnd,
+      TermAndIndex logEnd,
       boolean dataLost,
       Configuration committed,
       Configuration latest,

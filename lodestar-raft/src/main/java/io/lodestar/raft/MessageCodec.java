@@ -202,13 +202,13 @@ public final class MessageCodec {
     out.writeVarLong(message.term());
   }
 
-  private static void writePosition(ByteWriter out, LogPosition position) {
+  private static void writePosition(ByteWriter out, TermAndIndex position) {
     out.writeVarLong(position.term());
     out.writeVarLong(position.index());
   }
 
-  private static LogPosition readPosition(ByteReader in) {
-    return new LogPosition(readUnsigned(in), readUnsigned(in));
+  private static TermAndIndex readPosition(ByteReader in) {
+    return new TermAndIndex(readUnsigned(in), readUnsigned(in));
   }
 
   private static long readUnsigned(ByteReader in) {

@@ -27,7 +27,7 @@ public final class RaftReplica {
   private final ReplicaState state;
   private final Recovery recovery;
   private final Follower follower;
-  private final ReadQueue reads;
+  private final ReadIndexQueue reads;
   private final Roles roles;
   private final BiConsumer<Integer, Message> syncedMessageSender;
   private final boolean wasEmptyAtOpen;
@@ -54,7 +54,7 @@ public final class RaftReplica {
     state = new ReplicaState(selfId, groupId, placement, options, log, context);
     recovery = new Recovery(state);
     follower = new Follower(state);
-    reads = new ReadQueue(state);
+    reads = new ReadIndexQueue(state);
     roles = new Roles(state, recovery, follower, reads);
     syncedMessageSender = roles::sendSyncedMessage;
   }

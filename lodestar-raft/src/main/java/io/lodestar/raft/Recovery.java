@@ -31,7 +31,7 @@ final class Recovery {
   private int elapsedTicks;
 
   /** Null until a round is complete. It is not stored: a restart repeats the round. */
-  private @Nullable LogPosition bound;
+  private @Nullable TermAndIndex bound;
 
   /** True if a round has been completed since the last node was declared lost. */
   private boolean lostNodesChecked;
@@ -61,7 +61,7 @@ final class Recovery {
     return !state.recovering || bound != null;
   }
 
-  boolean reachesBound(LogPosition logEnd) {
+  boolean reachesBound(TermAndIndex logEnd) {
     return !state.recovering || (bound != null && logEnd.isAtLeast(bound));
   }
 
@@ -116,11 +116,11 @@ final class Recovery {
       if (hasNoPast) {
         // It has forgotten nothing. The round only gave the preferred leader time to open.
         hasNoPast = false;
-        bound = LogPosition.EMPTY;
+        bound = TermAndIndex.EMPTY;
         clearMarkIfCaughtUp();
       } else if (roundOpen && listMembers().isEmpty() && replacement.isDue(answers)) {
         replacement.startLog();
-        bound = LogPosition.EMPTY;
+        bound = TermAndIndex.EMPTY;
         clearMarkIfCaughtUp();
       } else if (roundOpen) {
         // A node that has answered may since have learned that an awaited one was removed.
@@ -221,7 +221,7 @@ final class Recovery {
         || !listMajorityWithLostData().isEmpty()) {
       return;
     }
-    LogPosition bestLogEnd = LogPosition.EMPTY;
+    TermAndIndex bestLogEnd = TermAndIndex.EMPTY;
     long highestTerm = state.term;
     for (Map.Entry<Integer, RecoveryResponse> answer : answers.entrySet()) {
       RecoveryResponse response = answer.getValue();

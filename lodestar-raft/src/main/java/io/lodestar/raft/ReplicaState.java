@@ -123,19 +123,19 @@ final class ReplicaState {
     return context.canServe() && context.isDiskHealthy() && !lagsBehind(index);
   }
 
-  LogPosition getLogEnd() {
+  TermAndIndex getLogEnd() {
     return getPosition(log.getLastIndex());
   }
 
-  LogPosition getPosition(long index) {
-    return new LogPosition(log.getTerm(index), index);
+  TermAndIndex getPosition(long index) {
+    return new TermAndIndex(log.getTerm(index), index);
   }
 
   /**
    * Returns the last index up to {@code limit.index()} whose term is at most {@code limit.term()},
    * or a value below the log start if the log holds none.
    */
-  long findLastIndex(LogPosition limit) {
+  long findLastIndex(TermAndIndex limit) {
     long low = log.getStartIndex() - 1;
     long high = Math.min(limit.index(), log.getLastIndex());
     while (low < high) {

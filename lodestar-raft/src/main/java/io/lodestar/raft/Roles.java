@@ -19,7 +19,7 @@ final class Roles {
   private final ReplicaState state;
   private final Recovery recovery;
   private final Follower follower;
-  private final ReadQueue reads;
+  private final ReadIndexQueue reads;
   private final Election election;
   private @Nullable Leader leader;
 
@@ -29,7 +29,7 @@ final class Roles {
   /** Whether the last tick found the leader in its heartbeats. Valid while a leader is followed. */
   private boolean leaderAnnounced;
 
-  Roles(ReplicaState state, Recovery recovery, Follower follower, ReadQueue reads) {
+  Roles(ReplicaState state, Recovery recovery, Follower follower, ReadIndexQueue reads) {
     this.state = state;
     this.recovery = recovery;
     this.follower = follower;

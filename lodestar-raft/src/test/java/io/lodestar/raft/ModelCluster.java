@@ -32,7 +32,7 @@ final class ModelCluster {
 
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
   private final Map<Long, Long> hashesByIndex = new HashMap<>();
-  private final List<LogPosition> commitPoints = new ArrayList<>();
+  private final List<TermAndIndex> commitPoints = new ArrayList<>();
   private final List<Long> commitTerms = new ArrayList<>();
   private long commitIndex;
 
@@ -206,7 +206,7 @@ final class ModelCluster {
     }
     if (raft.getCommitIndex() > commitIndex) {
       commitIndex = raft.getCommitIndex();
-      commitPoints.add(new LogPosition(node.log.getTerm(commitIndex), commitIndex));
+      commitPoints.add(new TermAndIndex(node.log.getTerm(commitIndex), commitIndex));
       commitTerms.add(raft.getTerm());
     }
   }
@@ -225,7 +225,7 @@ final class ModelCluster {
 
   private void checkLeaderCompleteness(ModelNode leader) {
     for (int i = 0; i < commitPoints.size(); i++) {
-      LogPosition point = commitPoints.get(i);
+      TermAndIndex point = commitPoints.get(i);
       if (commitTerms.get(i) < leader.raft.getTerm()
           && point.index() >= leader.log.getStartIndex()
           && (point.index() > leader.log.getLastIndex()

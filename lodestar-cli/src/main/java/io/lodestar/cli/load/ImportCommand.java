@@ -51,7 +51,7 @@ public final class ImportCommand implements Callable<Integer> {
       Table table = client.openTable(tableName);
       Schema schema = table.getSchema();
       RowUploader uploader = new RowUploader(table);
-      try (RowSource source = openSource(schema)) {
+      try (InputRows source = openSource(schema)) {
         importRows(source, schema, uploader);
       }
       try (ResultPrinter printer = output.openPrinter("table", "rows_read", "rows_written")) {
@@ -61,7 +61,7 @@ public final class ImportCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private RowSource openSource(Schema schema) throws IOException {
+  private InputRows openSource(Schema schema) throws IOException {
     try {
       return RowSources.open(
           file, schema, inputOptions, note -> output.getStreams().err().println("note: " + note));
@@ -74,7 +74,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void importRows(RowSource source, Schema schema, RowUploader uploader) {
+  private void importRows(InputRows source, Schema schema, RowUploader uploader) {
     Exception readFailure = null;
     try (ProgressBar progress = new ProgressBar(output.getStreams())) {
       RowBuilder row = new RowBuilder(schema);

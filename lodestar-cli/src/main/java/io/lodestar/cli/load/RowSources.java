@@ -31,7 +31,7 @@ final class RowSources {
   private RowSources() {}
 
   /** {@code notes} receives remarks for the user on how the file is read. */
-  static RowSource open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
+  static InputRows open(Path file, Schema schema, InputOptions options, Consumer<String> notes)
       throws IOException {
     InputFile input = InputFile.open(file);
     try {
@@ -51,7 +51,7 @@ final class RowSources {
                           opener,
                           schema,
                           found -> found.hasEvidence(Spellings.Evidence.DECIMAL_POINT)));
-      return new RowSource(
+      return new InputRows(
           input,
           fields,
           new TextConverter(options, fields.suggestsDecimalComma(), numberSpellings, spellings),

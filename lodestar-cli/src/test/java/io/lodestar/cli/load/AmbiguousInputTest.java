@@ -317,7 +317,7 @@ class AmbiguousInputTest {
   private List<Row> readRows(String valueColumns, Path file) throws IOException {
     Schema schema = Schema.parse("id INT, " + valueColumns, "id");
     rows.clear();
-    try (RowSource source = RowSources.open(file, schema, options, _ -> {})) {
+    try (InputRows source = RowSources.open(file, schema, options, _ -> {})) {
       for (RowBuilder row = new RowBuilder(schema); source.readRow(row.clear()); ) {
         rows.add(Row.copyOf(new RowReader(schema).wrap(row.toKey(), row.toValue())));
       }

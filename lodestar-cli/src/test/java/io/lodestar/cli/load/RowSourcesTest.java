@@ -235,7 +235,7 @@ class RowSourcesTest {
     }
     Schema schema = Schema.parse("file_row_number INT, since TIMESTAMP", "file_row_number");
     var row = new RowBuilder(schema);
-    try (RowSource source = RowSources.open(file, schema, options, _ -> {})) {
+    try (InputRows source = RowSources.open(file, schema, options, _ -> {})) {
       assertThat(source.readRow(row)).isTrue();
     }
     RowReader reader = new RowReader(schema).wrap(row.toKey(), row.toValue());
@@ -279,7 +279,7 @@ class RowSourcesTest {
 
   private List<Row> readRows(Path file) throws IOException {
     List<Row> rows = new ArrayList<>();
-    try (RowSource source = RowSources.open(file, SCHEMA, options, _ -> {})) {
+    try (InputRows source = RowSources.open(file, SCHEMA, options, _ -> {})) {
       try {
         for (RowBuilder row = new RowBuilder(SCHEMA); source.readRow(row.clear()); ) {
           rows.add(Row.copyOf(new RowReader(SCHEMA).wrap(row.toKey(), row.toValue())));

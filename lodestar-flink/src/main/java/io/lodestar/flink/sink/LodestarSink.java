@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.flink.InvalidJobStateException;
+import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
-import io.lodestar.flink.TableDefinition;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -91,7 +91,7 @@ public final class LodestarSink
   @Override
   public StatefulSinkWriter<RowData, WriterState> restoreWriter(
       WriterInitContext context, Collection<WriterState> states) {
-    TableDefinition table = binding.table();
+    PlannedTable table = binding.table();
     DeleteMode defaultMode =
         writtenFields.length == table.columnDefinitions().size()
             ? DeleteMode.ROW
@@ -99,7 +99,7 @@ public final class LodestarSink
     for (WriterState state : states) {
       // Another name means that the user redirected the job.
       if (state.tableName().equals(table.name())) {
-        TableDefinition.checkSameTable(table.name(), state.tableUuid(), table.uuid());
+        PlannedTable.checkSameTable(table.name(), state.tableUuid(), table.uuid());
         if (deleteMode == null && state.deleteMode() != defaultMode) {
           throw new InvalidJobStateException(
               "the sink of table '%s' had the delete mode %s, but its columns now imply %s; set 'sink.delete-mode'"

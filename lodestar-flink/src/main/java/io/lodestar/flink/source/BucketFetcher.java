@@ -18,10 +18,10 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.stream.ChangeCursor;
 import io.lodestar.flink.InvalidJobStateException;
+import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.RowDataCodec;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
-import io.lodestar.flink.TableDefinition;
 import io.lodestar.flink.source.FetchedBatch.Element;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -81,7 +81,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
     checkArgument(change instanceof SplitsAddition, "unsupported change of splits: %s", change);
     TableInfo table = connection.table().getInfo();
     for (BucketSplit split : change.splits()) {
-      TableDefinition.checkSameTable(table.name(), split.tableUuid(), table.uuid());
+      PlannedTable.checkSameTable(table.name(), split.tableUuid(), table.uuid());
       assignedEpochs[split.bucket()] = split.epoch();
       waitingSplits.add(split);
     }

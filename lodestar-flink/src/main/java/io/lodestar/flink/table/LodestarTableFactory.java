@@ -3,8 +3,8 @@ package io.lodestar.flink.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.flink.ClusterAddress;
+import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
-import io.lodestar.flink.TableDefinition;
 import io.lodestar.flink.TypeMapping;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +92,7 @@ public final class LodestarTableFactory
   /** A mismatch fails here, instead of restarting the job forever. */
   private static TableBinding bindTable(Context context, ReadableConfig options) {
     ClusterAddress cluster = ConnectorOptions.getClusterAddress(options);
-    TableDefinition table =
+    PlannedTable table =
         cluster.fetchDefinition(
             options
                 .getOptional(ConnectorOptions.TABLE)

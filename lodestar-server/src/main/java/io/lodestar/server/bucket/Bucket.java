@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a bucket. It applies committed entries to the log state, the index and the
- * listeners, and passes requests to its {@link Leader} and its {@link Lookups}.
+ * listeners, and passes requests to its {@link BucketLeader} and its {@link Lookups}.
  */
 public final class Bucket implements StateMachine, Changelog {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
@@ -70,7 +70,7 @@ public final class Bucket implements StateMachine, Changelog {
   private TableInfo table;
   private LogState state;
   private HotLog hotLog;
-  private @Nullable Leader leader;
+  private @Nullable BucketLeader leader;
   private long lookupCount;
   private @Nullable EpochStarter epochStarter;
 
@@ -352,7 +352,7 @@ public final class Bucket implements StateMachine, Changelog {
       epochStarter.cancel();
       epochStarter = null;
     }
-    Leader stopped = leader;
+    BucketLeader stopped = leader;
     if (stopped != null) {
       leader = null;
       stopped.stop();
@@ -546,7 +546,7 @@ public final class Bucket implements StateMachine, Changelog {
       epochStarter.start();
     } else {
       epochStarter = null;
-      leader = new Leader(context, replica, state, rows, table, bucket);
+      leader = new BucketLeader(context, replica, state, rows, table, bucket);
       lagMeter.markLeadershipStart();
       proposeMissingFence();
       context.listener().onLeadershipChange(this);
@@ -602,7 +602,7 @@ public final class Bucket implements StateMachine, Changelog {
 
   private void onReadinessChanged() {
     replica.onStateMachineChanged();
-    Leader current = leader;
+    BucketLeader current = leader;
     if (current != null && rows.isReady()) {
       // In a task of its own, because the overlay may still hold the entry that is being applied.
       context.loop().execute(current::resume);

@@ -15,7 +15,7 @@ public final class EvaluationMemory {
   private final EventLoop loop;
   private final MemoryAccount changes;
   private final MemoryAccount loadedRows;
-  private final LinkedHashSet<Leader> waitingLeaders = new LinkedHashSet<>();
+  private final LinkedHashSet<BucketLeader> waitingLeaders = new LinkedHashSet<>();
   private boolean isResumeScheduled;
 
   /** The one loader that may exceed the limit, so that a batch with many large rows completes. */
@@ -28,7 +28,7 @@ public final class EvaluationMemory {
   }
 
   /** Returns whether {@code leader} may evaluate a write, and if not, resumes it later. */
-  boolean checkSpace(Leader leader) {
+  boolean checkSpace(BucketLeader leader) {
     if (changes.isFull()) {
       waitingLeaders.add(leader);
       return false;
@@ -36,7 +36,7 @@ public final class EvaluationMemory {
     return true;
   }
 
-  void cancelWait(Leader leader) {
+  void cancelWait(BucketLeader leader) {
     waitingLeaders.remove(leader);
   }
 
@@ -70,7 +70,7 @@ public final class EvaluationMemory {
     isResumeScheduled = false;
     while (!waitingLeaders.isEmpty() && !changes.isFull()) {
       // Outside a round, so that the leaders take the space in the order in which they waited.
-      Leader leader = waitingLeaders.removeFirst();
+      BucketLeader leader = waitingLeaders.removeFirst();
       if (leader.sealEntry()) {
         leader.resume();
       }

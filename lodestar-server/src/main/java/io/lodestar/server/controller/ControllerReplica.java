@@ -41,7 +41,7 @@ final class ControllerReplica implements StateMachine {
   private final ControllerState state;
   private final LeadershipListener listener;
   private final SortedMap<Long, CompletableFuture<Object>> proposals = new TreeMap<>();
-  private final RecentChanges recentChanges = new RecentChanges();
+  private final ChangeTimes recentChanges = new ChangeTimes();
   private @Nullable Replica replica;
   private boolean leading;
   private long uncompactedBytes;
@@ -54,7 +54,7 @@ final class ControllerReplica implements StateMachine {
     this.listener = listener;
   }
 
-  RecentChanges getRecentChanges() {
+  ChangeTimes getRecentChanges() {
     return recentChanges;
   }
 

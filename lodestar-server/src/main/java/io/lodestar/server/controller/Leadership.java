@@ -65,7 +65,7 @@ final class Leadership {
   }
 
   /** Returns the state before the administration calls of the last {@code elapsedNanos}. */
-  RecentChanges.Baseline getBaseline(long elapsedNanos) {
+  ChangeTimes.Baseline getBaseline(long elapsedNanos) {
     return replica
         .getRecentChanges()
         .getBaseline(node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());

@@ -54,7 +54,7 @@ final class TableAdmin {
   }
 
   AdminRpcs.Generation getGeneration(AdminRpcs.GetGeneration request) {
-    RecentChanges.Baseline baseline = leadership.getBaseline(request.elapsedNanos());
+    ChangeTimes.Baseline baseline = leadership.getBaseline(request.elapsedNanos());
     return leadership.getMetadata().tables().values().stream()
         .filter(TableMetadata::holdsName)
         .map(TableMetadata::info)

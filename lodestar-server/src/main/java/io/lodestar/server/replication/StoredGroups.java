@@ -5,9 +5,9 @@ import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.HardState;
-import io.lodestar.raft.LogPosition;
 import io.lodestar.raft.Message.RecoveryResponse;
-import io.lodestar.server.replication.StoredState.Tombstone;
+import io.lodestar.raft.TermAndIndex;
+import io.lodestar.server.replication.GroupStateCodec.Tombstone;
 import io.lodestar.storage.wal.GroupLog;
 import io.lodestar.storage.wal.Wal;
 import java.util.ArrayList;
@@ -30,9 +30,9 @@ final class StoredGroups {
     }
     for (GroupLog log : wal.listGroups()) {
       if (!GroupIds.isCompanion(log.getGroupId())
-          && StoredState.decodeTombstone(log.getHardState()) == null) {
-        HardState state = StoredState.decodeHardState(log.getHardState());
-        log.setHardState(StoredState.encodeHardState(state.markRecovering(wal.hasLostData())));
+          && GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
+        HardState state = GroupStateCodec.decodeHardState(log.getHardState());
+        log.setHardState(GroupStateCodec.encodeHardState(state.markRecovering(wal.hasLostData())));
       }
     }
     wal.markCurrent();
@@ -42,7 +42,7 @@ final class StoredGroups {
   /** Returns the log of a replica, creating an empty one in place of none or of a tombstone. */
   GroupLog openLog(long groupId) {
     GroupLog log = wal.getGroup(groupId);
-    if (log != null && StoredState.decodeTombstone(log.getHardState()) == null) {
+    if (log != null && GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
       return log;
     }
     wal.dropGroup(groupId);
@@ -64,7 +64,7 @@ final class StoredGroups {
     GroupLog log = wal.getGroup(groupId);
     return log == null
         ? new byte[0]
-        : StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot())
+        : GroupStateCodec.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot())
             .snapshot()
             .payload();
   }
@@ -83,7 +83,7 @@ final class StoredGroups {
       delete(groupId);
       return;
     }
-    if (StoredState.decodeTombstone(log.getHardState()) == null) {
+    if (GroupStateCodec.decodeTombstone(log.getHardState()) == null) {
       var raftLog =
           new WalRaftLog(log, new MemoryGate(MemoryAccount.withFixedLimit(0)), _ -> {}, () -> {});
       List<Configuration> configurations = new ArrayList<>(raftLog.listConfigurations());
@@ -96,7 +96,7 @@ final class StoredGroups {
               raftLog.getHardState().term(),
               isCommitted ? latest : configurations.getLast(),
               latest);
-      log.setHardState(StoredState.encodeTombstone(tombstone));
+      log.setHardState(GroupStateCodec.encodeTombstone(tombstone));
     }
     if (log.getLastIndex() > 0) {
       log.reset(0, 0, new byte[0]);
@@ -111,13 +111,13 @@ final class StoredGroups {
    */
   @Nullable RecoveryResponse answerFromTombstone(long groupId, long nonce, Set<Integer> lostNodes) {
     GroupLog log = wal.getGroup(groupId);
-    Tombstone tombstone = log == null ? null : StoredState.decodeTombstone(log.getHardState());
+    Tombstone tombstone = log == null ? null : GroupStateCodec.decodeTombstone(log.getHardState());
     return tombstone == null
         ? null
         : new RecoveryResponse(
             tombstone.term(),
             nonce,
-            LogPosition.EMPTY,
+            TermAndIndex.EMPTY,
             false,
             tombstone.committed(),
             tombstone.latest(),

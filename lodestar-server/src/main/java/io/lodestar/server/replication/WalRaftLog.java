@@ -33,17 +33,18 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public HardState getHardState() {
-    return StoredState.decodeHardState(log.getHardState());
+    return GroupStateCodec.decodeHardState(log.getHardState());
   }
 
   @Override
   public void setHardState(HardState hardState) {
-    log.setHardState(StoredState.encodeHardState(hardState));
+    log.setHardState(GroupStateCodec.encodeHardState(hardState));
   }
 
   @Override
   public LogStart getStart() {
-    return StoredState.decodeLogStart(log.getStartIndex(), log.getStartTerm(), log.getSnapshot());
+    return GroupStateCodec.decodeLogStart(
+        log.getStartIndex(), log.getStartTerm(), log.getSnapshot());
   }
 
   @Override
@@ -124,12 +125,12 @@ final class WalRaftLog implements RaftLog {
 
   @Override
   public void compact(LogStart start) {
-    log.compact(start.snapshot().index(), StoredState.encodeLogStart(start));
+    log.compact(start.snapshot().index(), GroupStateCodec.encodeLogStart(start));
   }
 
   @Override
   public void reset(LogStart start) {
-    log.reset(start.snapshot().index(), start.term(), StoredState.encodeLogStart(start));
+    log.reset(start.snapshot().index(), start.term(), GroupStateCodec.encodeLogStart(start));
   }
 
   private static Entry convertEntry(WalEntry entry) {

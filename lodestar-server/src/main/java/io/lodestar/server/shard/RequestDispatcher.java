@@ -43,14 +43,14 @@ final class RequestDispatcher {
   private final CreditPool lookupCredit;
   private final WriteScheduler scheduler;
   private final MemoryAccount responseMemory;
-  private final MemoryCensus census;
+  private final MemorySampler census;
   private long overloadRefusalCount;
 
   RequestDispatcher(
       EventLoop loop,
       MemoryBudget memory,
       int shardCount,
-      MemoryCensus census,
+      MemorySampler census,
       LongFunction<@Nullable Bucket> buckets,
       Wal wal,
       ReplicaHost host) {

@@ -70,7 +70,7 @@ public final class Shard {
   private final BucketContext context;
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
-  private final MemoryCensus census;
+  private final MemorySampler census;
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
@@ -100,7 +100,7 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
-    census = new MemoryCensus(loop, index, buckets.values(), memory, self.shardCount());
+    census = new MemorySampler(loop, index, buckets.values(), memory, self.shardCount());
 
     context =
         new BucketContext(

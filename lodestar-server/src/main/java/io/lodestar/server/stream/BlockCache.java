@@ -46,7 +46,7 @@ final class BlockCache {
   private final MemoryAccount memory;
   private final LongSupplier capacityBytes;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final Map<Key, RangeIndex> indexes = new HashMap<>();
+  private final Map<Key, CachedRanges> indexes = new HashMap<>();
   private long byteCount;
   private long nextSequence;
   private long lastPurgeNanos;
@@ -66,7 +66,7 @@ final class BlockCache {
     memory.acquire(block.byteCount);
     for (int i = 0; i < block.feeds.size(); i++) {
       indexes
-          .computeIfAbsent(new Key(channel, block.feeds.get(i)), _ -> new RangeIndex())
+          .computeIfAbsent(new Key(channel, block.feeds.get(i)), _ -> new CachedRanges())
           .addRange(block.block.getRanges().get(i), entry);
     }
     evictBlocks();
@@ -75,7 +75,8 @@ final class BlockCache {
 
   /** Returns a block that holds the reader's next change, or null. */
   @Nullable Entry findBlock(BucketReader reader) {
-    RangeIndex index = indexes.get(new Key(reader.getSubscriber().getChannel(), reader.getFeed()));
+    CachedRanges index =
+        indexes.get(new Key(reader.getSubscriber().getChannel(), reader.getFeed()));
     return index == null ? null : index.findEntry(reader.getNextOffset());
   }
 
@@ -99,7 +100,7 @@ final class BlockCache {
     }
     if (entries.isEmpty() || nowNanos - lastPurgeNanos > PURGE_INTERVAL_NANOS) {
       lastPurgeNanos = nowNanos;
-      indexes.values().removeIf(RangeIndex::isEmpty);
+      indexes.values().removeIf(CachedRanges::isEmpty);
     }
   }
 }

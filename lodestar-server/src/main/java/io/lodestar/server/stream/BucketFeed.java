@@ -27,7 +27,7 @@ final class BucketFeed {
   Inbox.@Nullable Update pendingUpdate;
 
   private final long groupId;
-  private final ShardTap tap;
+  private final ShardForwarder tap;
   private final Consumer<BucketFeed> closeListener;
   private final List<BucketReader> readers = new ArrayList<>();
   private @Nullable TableInfo table;
@@ -42,7 +42,7 @@ final class BucketFeed {
   private RecentChanges.@Nullable Tail tail;
   private boolean closed;
 
-  BucketFeed(long groupId, ShardTap tap, Consumer<BucketFeed> closeListener) {
+  BucketFeed(long groupId, ShardForwarder tap, Consumer<BucketFeed> closeListener) {
     this.groupId = groupId;
     this.tap = tap;
     this.closeListener = closeListener;
@@ -59,7 +59,7 @@ final class BucketFeed {
     return groupId;
   }
 
-  ShardTap getTap() {
+  ShardForwarder getTap() {
     return tap;
   }
 

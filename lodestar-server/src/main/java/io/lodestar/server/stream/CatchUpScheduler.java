@@ -44,8 +44,8 @@ final class CatchUpScheduler {
   private static final int MIN_OWN_BLOCK_BYTES = 16 << 10;
 
   /** The result of a bucket that waits for a later read. No offset or node has its value. */
-  private static final ShardTap.ReadResult SKIPPED =
-      new ShardTap.ReadResult(List.of(), EventType.NOT_LEADER, Long.MIN_VALUE);
+  private static final ShardForwarder.ReadResult SKIPPED =
+      new ShardForwarder.ReadResult(List.of(), EventType.NOT_LEADER, Long.MIN_VALUE);
 
   private final EventLoop loop;
   private final Executor catchUpExecutor;
@@ -95,7 +95,7 @@ final class CatchUpScheduler {
     private final List<OffsetRange> ranges;
     private final Schema schema;
     private final BitSet columns;
-    private final ShardTap.ReadResult[] results;
+    private final ShardForwarder.ReadResult[] results;
     private final AtomicInteger pendingCount;
 
     /** A bucket yields at least one entry, so with large rows only a few buckets get a turn. */
@@ -110,7 +110,7 @@ final class CatchUpScheduler {
       schema = BucketFeed.findNewestSchema(feeds);
       // The subscribers behind the cohort will need the same blocks, with their columns.
       columns = Channel.joinProjections(channel.getSubscribers());
-      results = new ShardTap.ReadResult[feeds.size()];
+      results = new ShardForwarder.ReadResult[feeds.size()];
       pendingCount = new AtomicInteger(feeds.size());
     }
 
@@ -120,8 +120,8 @@ final class CatchUpScheduler {
       for (int i = 0; i < feeds.size(); i++) {
         int index = i;
         long groupId = feeds.get(i).getGroupId();
-        ShardTap tap = feeds.get(i).getTap();
-        Consumer<ShardTap.ReadResult> callback = result -> addResult(index, result);
+        ShardForwarder tap = feeds.get(i).getTap();
+        Consumer<ShardForwarder.ReadResult> callback = result -> addResult(index, result);
         tap.getLoop()
             .execute(
                 () -> {
@@ -142,7 +142,7 @@ final class CatchUpScheduler {
     }
 
     /** Runs on a shard's loop. */
-    private void addResult(int index, ShardTap.ReadResult result) {
+    private void addResult(int index, ShardForwarder.ReadResult result) {
       results[index] = result;
       if (pendingCount.decrementAndGet() == 0) {
         Executor executor = channel.getKey().prefersHistory() ? backfillExecutor : catchUpExecutor;

@@ -33,7 +33,7 @@ final class StreamEndpoint {
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
   private final BandwidthScheduler bandwidthScheduler;
-  private final @Nullable ShardTap[] taps;
+  private final @Nullable ShardForwarder[] taps;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private final Long2ObjectLinkedOpenHashMap<BucketFeed> feeds =
@@ -58,7 +58,7 @@ final class StreamEndpoint {
     frameAssembler = new FrameAssembler(loop);
     catchUpScheduler =
         new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
-    taps = new ShardTap[shardCount];
+    taps = new ShardForwarder[shardCount];
     unansweredProbeCounts = new int[shardCount];
   }
 
@@ -86,7 +86,7 @@ final class StreamEndpoint {
     return bandwidthScheduler;
   }
 
-  void addShard(int shardIndex, ShardTap tap) {
+  void addShard(int shardIndex, ShardForwarder tap) {
     taps[shardIndex] = tap;
   }
 
@@ -112,7 +112,7 @@ final class StreamEndpoint {
   /** Returns the feed of a bucket, or null if its shard is not attached or is stalled. */
   @Nullable BucketFeed openFeed(long groupId) {
     int shardIndex = GroupIds.getShard(groupId, taps.length);
-    ShardTap tap = taps[shardIndex];
+    ShardForwarder tap = taps[shardIndex];
     if (tap == null || unansweredProbeCounts[shardIndex] >= MAX_UNANSWERED_PROBE_COUNT) {
       return null;
     }
@@ -143,7 +143,7 @@ final class StreamEndpoint {
 
   /** Heartbeats come from this loop, so they would otherwise hide a stalled shard from readers. */
   private void probeShard(int shardIndex) {
-    ShardTap tap = taps[shardIndex];
+    ShardForwarder tap = taps[shardIndex];
     if (tap == null) {
       return;
     }

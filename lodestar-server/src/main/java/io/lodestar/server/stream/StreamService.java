@@ -65,7 +65,7 @@ public final class StreamService {
   public ChangelogListener attachShard(int shardIndex, EventLoop shardLoop, RpcServer rpcServer) {
     StreamEndpoint endpoint = endpoints.get(StreamFrames.getEndpoint(shardIndex));
     var tap =
-        new ShardTap(
+        new ShardForwarder(
             nodeId, shardLoop, endpoint, memory.openAccount(MemoryPool.RECENT_CHANGES, shardCount));
     rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(tap::findChangelog));
     endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, tap));

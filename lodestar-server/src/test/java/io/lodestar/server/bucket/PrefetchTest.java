@@ -37,7 +37,7 @@ class PrefetchTest {
   private static final int RUN_LENGTH = 20;
 
   private final ArrayDeque<ReadCallback> pendingReads = new ArrayDeque<>();
-  private final Leader leader = createLeader();
+  private final BucketLeader leader = createLeader();
 
   /** Before the flush only the key 0 needs a read; afterwards every key does. */
   private boolean isFlushed;
@@ -56,7 +56,7 @@ class PrefetchTest {
     assertThat(pendingReads).hasSize(2 * RUN_LENGTH - 1);
   }
 
-  private Leader createLeader() {
+  private BucketLeader createLeader() {
     var loop = new ManualEventLoop(new SplittableRandom(1));
     var memory = new MemoryBudget(1 << 30);
     var context =
@@ -80,7 +80,7 @@ class PrefetchTest {
             BucketIndex.class, (_, method, arguments) -> callIndex(method, arguments));
     var rows = new BucketRows(context, index, 0, createStub(Changelog.class), () -> {});
     rows.updateReadiness();
-    return new Leader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
+    return new BucketLeader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
   }
 
   private Object callIndex(Method method, Object[] arguments) {

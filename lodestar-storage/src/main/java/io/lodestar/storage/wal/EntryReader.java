@@ -89,7 +89,7 @@ final class EntryReader {
     final int[] lengths;
 
     /** The segment of each run of positions, in order. */
-    final List<Segment> segments = new ArrayList<>();
+    final List<WalSegment> segments = new ArrayList<>();
 
     Read(long groupId, long fromIndex, int count) {
       this.groupId = groupId;
@@ -117,13 +117,13 @@ final class EntryReader {
         if (!isInSegment(positions[first], segments.get(segmentIndex))) {
           segmentIndex++;
         }
-        Segment segment = segments.get(segmentIndex);
+        WalSegment segment = segments.get(segmentIndex);
         int last = findLastNeighbor(first);
         int length = (int) (positions[last] - positions[first]) + lengths[last];
         if (length > buffer.length) {
           buffer = new byte[Math.max(length, Math.min(2 * length, MAX_MERGED_READ_BYTES))];
         }
-        segment.getFile().read(Segment.getOffset(positions[first]), buffer, 0, length);
+        segment.getFile().read(WalSegment.getOffset(positions[first]), buffer, 0, length);
         for (int i = first; i <= last; i++) {
           results[i] = decodeEntry(i, segment, buffer, (int) (positions[i] - positions[first]));
         }
@@ -146,9 +146,9 @@ final class EntryReader {
       return last;
     }
 
-    private WalEntry decodeEntry(int i, Segment segment, byte[] buffer, int start)
+    private WalEntry decodeEntry(int i, WalSegment segment, byte[] buffer, int start)
         throws IOException {
-      int offset = Segment.getOffset(positions[i]);
+      int offset = WalSegment.getOffset(positions[i]);
       if (RecordFormat.getLength(buffer, start) != lengths[i]
           || !RecordFormat.hasValidChecksum(buffer, start, segment.salt)
           || RecordFormat.getGroupId(buffer, start) != groupId
@@ -164,8 +164,8 @@ final class EntryReader {
           Arrays.copyOfRange(buffer, start + RecordFormat.INDEXED_HEADER_SIZE, start + lengths[i]));
     }
 
-    private static boolean isInSegment(long position, Segment segment) {
-      return Segment.getSequence(position) == segment.header.sequence();
+    private static boolean isInSegment(long position, WalSegment segment) {
+      return WalSegment.getSequence(position) == segment.header.sequence();
     }
   }
 }

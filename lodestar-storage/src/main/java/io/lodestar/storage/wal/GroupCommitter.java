@@ -126,7 +126,7 @@ final class GroupCommitter {
 
   /** Each segment is synced before the next exists, so only the last can have a torn tail. */
   private void writeChunk(SegmentLog.Chunk chunk) throws IOException {
-    Segment segment = chunk.segment();
+    WalSegment segment = chunk.segment();
     if (segment.file == null) {
       segment.file = files.createSegment(segment.header);
     }

@@ -133,8 +133,8 @@ final class SegmentCollector {
       stopCallback.run();
       return;
     }
-    List<Segment> obsoleteSegments = new ArrayList<>();
-    for (Segment segment : log.getSegments()) {
+    List<WalSegment> obsoleteSegments = new ArrayList<>();
+    for (WalSegment segment : log.getSegments()) {
       if (!isSealed(segment) || segment.liveBytes > 0 || segment.readerCount > 0) {
         // The records that made them obsolete must be durable first.
         if (!obsoleteSegments.isEmpty()) {
@@ -151,15 +151,15 @@ final class SegmentCollector {
     }
   }
 
-  private boolean isSealed(Segment segment) {
-    return segment.header.sequence() < Segment.getSequence(log.getSyncedPosition());
+  private boolean isSealed(WalSegment segment) {
+    return segment.header.sequence() < WalSegment.getSequence(log.getSyncedPosition());
   }
 
   /**
    * A segment that is mostly live is normally about to be compacted, so copying it would be wasted,
    * unless it holds back much garbage behind it.
    */
-  private boolean isWorthMoving(Segment segment) {
+  private boolean isWorthMoving(WalSegment segment) {
     if (segment.liveBytes <= config.segmentSize() / 8) {
       return true;
     }
@@ -169,7 +169,7 @@ final class SegmentCollector {
       return false;
     }
     long liveBytes = 0;
-    for (Segment other : log.getSegments()) {
+    for (WalSegment other : log.getSegments()) {
       liveBytes += other.liveBytes;
     }
     long garbageBytes = log.getSizeBytes() - liveBytes - 2L * config.segmentSize();
@@ -195,9 +195,9 @@ final class SegmentCollector {
     }
   }
 
-  private void recycleSegments(List<Segment> segments) {
+  private void recycleSegments(List<WalSegment> segments) {
     segments.forEach(log::removeSegment);
-    for (Segment segment : segments) {
+    for (WalSegment segment : segments) {
       executor.execute(
           () -> {
             try {

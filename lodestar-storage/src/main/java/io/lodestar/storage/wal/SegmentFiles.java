@@ -129,7 +129,7 @@ final class SegmentFiles {
   }
 
   /** Durably removes a segment, so that removals in ascending order leave no gap after a crash. */
-  void recycleSegment(Segment segment) throws IOException {
+  void recycleSegment(WalSegment segment) throws IOException {
     segment.getFile().close();
     Path spare = newSparePath();
     disk.renameFile(getSegmentPath(segment.header.sequence()), spare);

@@ -13,7 +13,7 @@ import java.util.List;
 /** The sequence of segments, and the records that wait for the next flush. Owned by the loop. */
 final class SegmentLog {
   /** Consecutive unflushed records of one segment, which start at {@code offset}. */
-  record Chunk(Segment segment, int offset, ByteWriter records) {}
+  record Chunk(WalSegment segment, int offset, ByteWriter records) {}
 
   private static final int MAX_IDLE_BUFFER_BYTES = 2 << 20;
 
@@ -21,14 +21,15 @@ final class SegmentLog {
   private static final int MAX_IDLE_BUFFER_COUNT = 2;
 
   private final int segmentSize;
-  private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
-  private Segment activeSegment;
+  private final Int2ObjectLinkedOpenHashMap<WalSegment> segments =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private WalSegment activeSegment;
   private List<Chunk> chunks = new ArrayList<>();
   private final ArrayDeque<ByteWriter> idleBuffers = new ArrayDeque<>();
   private long syncedPosition;
 
   /** The last of {@code recoveredSegments} is the new, empty active segment. */
-  SegmentLog(int segmentSize, List<Segment> recoveredSegments) {
+  SegmentLog(int segmentSize, List<WalSegment> recoveredSegments) {
     this.segmentSize = segmentSize;
     recoveredSegments.forEach(segment -> segments.put(segment.header.sequence(), segment));
     activeSegment = recoveredSegments.getLast();
@@ -57,7 +58,7 @@ final class SegmentLog {
     List<Chunk> taken = chunks;
     if (!taken.isEmpty() && taken.getFirst().offset() != SegmentHeader.SIZE) {
       long startPosition =
-          Segment.toPosition(
+          WalSegment.toPosition(
               taken.getFirst().segment().header.sequence(), taken.getFirst().offset());
       // Recovery tells a torn write from damage only because flushes never overlap.
       checkState(
@@ -91,7 +92,7 @@ final class SegmentLog {
 
   /** Counts a record as needed or, with a negative {@code byteCount}, as obsolete. */
   void addLiveBytes(long position, int byteCount) {
-    Segment segment = getSegment(position);
+    WalSegment segment = getSegment(position);
     segment.liveBytes += byteCount;
     checkState(
         segment.liveBytes >= 0,
@@ -100,30 +101,30 @@ final class SegmentLog {
         segment.liveBytes);
   }
 
-  Segment getSegment(long position) {
-    Segment segment = segments.get(Segment.getSequence(position));
+  WalSegment getSegment(long position) {
+    WalSegment segment = segments.get(WalSegment.getSequence(position));
     checkState(segment != null, "position=%s is in a deleted segment", position);
     return segment;
   }
 
-  Segment getOldestSegment() {
+  WalSegment getOldestSegment() {
     return segments.get(segments.firstIntKey());
   }
 
-  Segment getActiveSegment() {
+  WalSegment getActiveSegment() {
     return activeSegment;
   }
 
   /** Returns a view of the segments, oldest first. */
-  Collection<Segment> getSegments() {
+  Collection<WalSegment> getSegments() {
     return segments.values();
   }
 
-  void removeSegment(Segment segment) {
+  void removeSegment(WalSegment segment) {
     int sequence = segment.header.sequence();
     checkState(
         sequence == segments.firstIntKey()
-            && sequence < Segment.getSequence(syncedPosition)
+            && sequence < WalSegment.getSequence(syncedPosition)
             && segment.liveBytes == 0
             && segment.readerCount == 0,
         "cannot delete segment=%s with liveBytes=%s and readerCount=%s; oldest=%s, syncedPosition=%s",
@@ -145,7 +146,7 @@ final class SegmentLog {
 
   /** Returns the bytes from {@code position} to the end of the WAL. */
   long getBytesAfter(long position) {
-    long startBytes = getSegment(position).baseBytes + Segment.getOffset(position);
+    long startBytes = getSegment(position).baseBytes + WalSegment.getOffset(position);
     return getAppendedBytes() - startBytes;
   }
 
@@ -184,7 +185,7 @@ final class SegmentLog {
               activeSegment.length,
               previous.startId(),
               previous.provenStartId());
-      activeSegment = new Segment(header, activeSegment.baseBytes + activeSegment.length);
+      activeSegment = new WalSegment(header, activeSegment.baseBytes + activeSegment.length);
       segments.put(header.sequence(), activeSegment);
     } else if (!chunks.isEmpty()) {
       return chunks.getLast().records();

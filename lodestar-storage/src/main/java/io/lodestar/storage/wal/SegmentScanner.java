@@ -17,7 +17,7 @@ final class SegmentScanner {
   private int endOffset = SegmentHeader.SIZE;
 
   /** Scans no further than {@code maxLength} and the end of the file. */
-  SegmentScanner(Segment segment, int maxLength) throws IOException {
+  SegmentScanner(WalSegment segment, int maxLength) throws IOException {
     this.file = segment.getFile();
     this.salt = segment.salt;
     this.limit = (int) Math.min(maxLength, file.getSize());

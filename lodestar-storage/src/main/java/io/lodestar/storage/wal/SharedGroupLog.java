@@ -236,10 +236,10 @@ final class SharedGroupLog implements GroupLog {
 
   /** Copies the hard state and the log start to the end of the WAL, if they are in the segment. */
   void moveState(int segmentSequence) {
-    if (Segment.getSequence(state.hardStatePosition) == segmentSequence) {
+    if (WalSegment.getSequence(state.hardStatePosition) == segmentSequence) {
       setHardState(state.hardState);
     }
-    if (Segment.getSequence(state.logStartPosition) == segmentSequence) {
+    if (WalSegment.getSequence(state.logStartPosition) == segmentSequence) {
       compact(state.startIndex, state.snapshot);
     }
   }
@@ -283,7 +283,7 @@ final class SharedGroupLog implements GroupLog {
 
   private boolean isInSegment(long index, int segmentSequence) {
     return entries.contains(index)
-        && Segment.getSequence(entries.getPosition(index)) == segmentSequence;
+        && WalSegment.getSequence(entries.getPosition(index)) == segmentSequence;
   }
 
   private boolean isExpired(long index, long retainedBytes) {

@@ -205,13 +205,13 @@ public final class SharedWal implements Wal {
 
   private void closeFiles(Runnable callback) {
     closed = true;
-    List<Segment> segments = List.copyOf(log.getSegments());
+    List<WalSegment> segments = List.copyOf(log.getSegments());
     fileExecutor.execute(
         () -> {
           try {
             files.close();
             witness.close();
-            for (Segment segment : segments) {
+            for (WalSegment segment : segments) {
               if (segment.file != null) {
                 segment.getFile().close();
               }

@@ -27,7 +27,7 @@ final class WalRecovery {
 
   private final WalConfig config;
   private final SegmentFiles files;
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<WalSegment> segments = new ArrayList<>();
   private final RecordReplayer replayer = new RecordReplayer();
   private final List<Damage> damages = new ArrayList<>();
   private final Set<Damage> knownDamages = new HashSet<>();
@@ -45,7 +45,7 @@ final class WalRecovery {
       int sequence = sequences.get(i);
       boolean hasSuccessor = i + 1 < sequences.size() && sequences.get(i + 1) == sequence + 1;
       if (i > 0 && sequences.get(i - 1) != sequence - 1) {
-        addDamage(segments.getLast().getEndPosition(), Segment.toPosition(sequence, 0));
+        addDamage(segments.getLast().getEndPosition(), WalSegment.toPosition(sequence, 0));
       }
       replaySegment(sequence, hasSuccessor ? readHeader(sequence + 1) : null);
     }
@@ -89,7 +89,7 @@ final class WalRecovery {
     if (segments.isEmpty()) {
       return false;
     }
-    Segment last = segments.getLast();
+    WalSegment last = segments.getLast();
     return last.header.startId() == state.startId()
         ? last.getEndPosition() >= state.position()
         : last.header.provenStartId() == state.startId();
@@ -109,17 +109,17 @@ final class WalRecovery {
 
   private void replaySegment(int sequence, @Nullable SegmentHeader successor) throws IOException {
     SegmentHeader header = readHeader(sequence);
-    Segment segment = addSegment(header != null ? header : new SegmentHeader(sequence, 0, 0, 0));
+    WalSegment segment = addSegment(header != null ? header : new SegmentHeader(sequence, 0, 0, 0));
     segment.file = files.openSegment(sequence);
     if (header == null) {
-      addDamage(Segment.toPosition(sequence, 0), Segment.toPosition(sequence + 1, 0));
+      addDamage(WalSegment.toPosition(sequence, 0), WalSegment.toPosition(sequence + 1, 0));
       return;
     }
     // Only the successor's header says where a segment ends. Without one, the tail may be torn.
     int length = successor != null ? successor.previousLength() : findTailEnd(segment);
     var scanner = new SegmentScanner(segment, length);
     while (scanner.findNextRecord()) {
-      long position = Segment.toPosition(sequence, scanner.getOffset());
+      long position = WalSegment.toPosition(sequence, scanner.getOffset());
       addDamage(segment.getEndPosition(), position);
       try {
         replayRecord(scanner.getArray(), scanner.getStart(), position);
@@ -132,7 +132,7 @@ final class WalRecovery {
       }
       segment.length = scanner.getEndOffset();
     }
-    addDamage(segment.getEndPosition(), Segment.toPosition(sequence, length));
+    addDamage(segment.getEndPosition(), WalSegment.toPosition(sequence, length));
     segment.length = length;
   }
 
@@ -141,7 +141,7 @@ final class WalRecovery {
    * previous one is durable, so an earlier gap is corruption, and only this one can be a torn
    * write.
    */
-  private static int findTailEnd(Segment segment) throws IOException {
+  private static int findTailEnd(WalSegment segment) throws IOException {
     var scanner = new SegmentScanner(segment, Integer.MAX_VALUE);
     int lastFlushStart = SegmentHeader.SIZE;
     int tailEnd = SegmentHeader.SIZE;
@@ -191,18 +191,18 @@ final class WalRecovery {
     }
   }
 
-  private Segment addSegment(SegmentHeader header) {
+  private WalSegment addSegment(SegmentHeader header) {
     long baseBytes =
         segments.isEmpty() ? 0 : segments.getLast().baseBytes + segments.getLast().length;
-    segments.add(new Segment(header, baseBytes));
+    segments.add(new WalSegment(header, baseBytes));
     return segments.getLast();
   }
 
-  private List<Segment> addActiveSegment(long startId, long provenStartId) throws IOException {
+  private List<WalSegment> addActiveSegment(long startId, long provenStartId) throws IOException {
     int sequence = segments.isEmpty() ? 1 : segments.getLast().header.sequence() + 1;
     int previousLength = segments.isEmpty() ? 0 : segments.getLast().length;
     var header = new SegmentHeader(sequence, previousLength, startId, provenStartId);
-    Segment segment = addSegment(header);
+    WalSegment segment = addSegment(header);
     files
         .getReserve()
         .runWrite(SegmentHeader.SIZE, () -> segment.file = files.createSegment(header));

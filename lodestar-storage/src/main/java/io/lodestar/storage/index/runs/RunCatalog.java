@@ -43,9 +43,9 @@ final class RunCatalog {
     return maxRunCount;
   }
 
-  Map<Manifest.PartitionId, List<RunDescriptor>> readManifest() throws IOException {
+  Map<RunManifest.PartitionId, List<RunDescriptor>> readManifest() throws IOException {
     Path path = directory.resolve(MANIFEST_NAME);
-    return disk.exists(path) ? Manifest.decode(path, disk.readFile(path)) : Map.of();
+    return disk.exists(path) ? RunManifest.decode(path, disk.readFile(path)) : Map.of();
   }
 
   void setPartitions(List<RunPartition> newPartitions) {
@@ -66,7 +66,7 @@ final class RunCatalog {
         partitions.forEach(each -> runsByPartition.put(each, new ArrayList<>(each.getRuns())));
         edit.applyTo(runsByPartition);
         runsByPartition.keySet().removeIf(each -> each.isDiscarded);
-        writeManifest(Manifest.encode(runsByPartition), obsoleteRuns);
+        writeManifest(RunManifest.encode(runsByPartition), obsoleteRuns);
         for (RunPartition partition : partitions) {
           obsoleteRuns.addAll(partition.getRuns());
           if (!runsByPartition.containsKey(partition)) {

@@ -79,7 +79,7 @@ public final class RunEngine implements IndexEngine {
     disk.createDirectories(path);
     // After a process crash, the manifest's name may be visible without being durable.
     disk.syncDirectory(path);
-    Map<Manifest.PartitionId, List<RunDescriptor>> manifest = Map.of();
+    Map<RunManifest.PartitionId, List<RunDescriptor>> manifest = Map.of();
     boolean isDamaged = false;
     try {
       manifest = catalog.readManifest();
@@ -89,7 +89,7 @@ public final class RunEngine implements IndexEngine {
     }
     List<StoredBucket> buckets = new ArrayList<>();
     List<RunPartition> partitions = new ArrayList<>();
-    for (Map.Entry<Manifest.PartitionId, List<RunDescriptor>> entry : manifest.entrySet()) {
+    for (Map.Entry<RunManifest.PartitionId, List<RunDescriptor>> entry : manifest.entrySet()) {
       try {
         partitions.add(recoverPartition(entry.getKey(), entry.getValue(), buckets));
       } catch (CorruptIndexException e) {
@@ -195,7 +195,7 @@ public final class RunEngine implements IndexEngine {
 
   /** Opens a partition, and adds it to the staging areas or to {@code buckets}. */
   private RunPartition recoverPartition(
-      Manifest.PartitionId id, List<RunDescriptor> descriptors, List<StoredBucket> buckets)
+      RunManifest.PartitionId id, List<RunDescriptor> descriptors, List<StoredBucket> buckets)
       throws IOException {
     List<Run> runs = new ArrayList<>();
     try {

@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One segment. A <em>position</em> in the WAL is {@code sequence << 32 | offset}, and never 0. */
-final class Segment {
+final class WalSegment {
   final SegmentHeader header;
   final long salt;
 
@@ -24,7 +24,7 @@ final class Segment {
   /** Null until the first flush into this segment. */
   volatile @Nullable DiskFile file;
 
-  Segment(SegmentHeader header, long baseBytes) {
+  WalSegment(SegmentHeader header, long baseBytes) {
     this.header = header;
     this.salt = header.computeSalt();
     this.baseBytes = baseBytes;

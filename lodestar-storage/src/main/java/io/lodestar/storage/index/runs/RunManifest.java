@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The encoding of the file that lists each bucket's runs, newest first. */
-final class Manifest {
+final class RunManifest {
   /** "LIDX" in little-endian order. */
   private static final int MAGIC = 0x5844494c;
 
@@ -23,7 +23,7 @@ final class Manifest {
   /** A bucket has at most one partition that serves reads, and one staging area. */
   record PartitionId(long groupId, boolean isStaged) {}
 
-  private Manifest() {}
+  private RunManifest() {}
 
   static byte[] encode(Map<RunPartition, List<Run>> runsByPartition) {
     ByteWriter output = new ByteWriter();

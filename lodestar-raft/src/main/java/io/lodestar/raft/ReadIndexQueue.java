@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Linearizable reads (ReadIndex). A read waits until a quorum has confirmed the leader in a round
  * that started after the read arrived, and until the commit index at its arrival is applied.
  */
-final class ReadQueue {
+final class ReadIndexQueue {
   private record Read(long round, long commitIndex, long deadlineTick, ReadListener listener) {}
 
   private final ReplicaState state;
@@ -18,7 +18,7 @@ final class ReadQueue {
   /** The size of both queues, which spares a replica without reads their cache misses. */
   private int readCount;
 
-  ReadQueue(ReplicaState state) {
+  ReadIndexQueue(ReplicaState state) {
     this.state = state;
   }
 

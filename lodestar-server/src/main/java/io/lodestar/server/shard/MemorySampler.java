@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * Periodically adds up the memory that grows slowly in a shard's buckets, which costs writes
  * nothing, and lets the row cache make room for it.
  */
-final class MemoryCensus {
+final class MemorySampler {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A session, its slot in the table, and its part of the stored states. */
@@ -31,7 +31,7 @@ final class MemoryCensus {
   private int maxSessionCount = Integer.MAX_VALUE;
   private EventLoop.Timer timer;
 
-  MemoryCensus(
+  MemorySampler(
       EventLoop loop,
       ShardIndex index,
       Collection<Bucket> buckets,

@@ -10,7 +10,7 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of an input file in any format, as values of the table's columns. */
-record RowSource(InputFile file, FieldSource fields, TextConverter converter, InputOptions options)
+record InputRows(InputFile file, FieldSource fields, TextConverter converter, InputOptions options)
     implements Closeable {
   /**
    * Assigns the next row's values to the cleared {@code row}, or returns false after the last. An

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.raft.HardState;
 import org.junit.jupiter.api.Test;
 
-class StoredStateTest {
+class GroupStateCodecTest {
   @Test
   void hardStateOfVersion1IsUnprovenOnlyAfterReboot() {
     assertThat(decodeVersion1(1, 0, 9)).isEqualTo(new HardState(5, 3, true, false, true, 9));
@@ -15,7 +15,7 @@ class StoredStateTest {
   }
 
   private static HardState decodeVersion1(int recovering, int dataLost, int commitIndex) {
-    return StoredState.decodeHardState(
+    return GroupStateCodec.decodeHardState(
         new byte[] {1, 0, 5, 3, 0, 0, 0, (byte) recovering, (byte) dataLost, (byte) commitIndex});
   }
 }

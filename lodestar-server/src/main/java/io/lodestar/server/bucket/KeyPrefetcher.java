@@ -11,7 +11,7 @@ import io.lodestar.storage.index.BucketIndex;
  * Announces the keys of writes to the index before they are evaluated, so that CPU cache misses
  * overlap.
  */
-final class KeyAnnouncer {
+final class KeyPrefetcher {
   private final ByteReader operation = new ByteReader();
 
   /** Announces up to {@code maxCount} of the sized {@code writes}, and returns their number. */

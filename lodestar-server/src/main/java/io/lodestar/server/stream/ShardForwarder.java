@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's side of its stream endpoint. It forwards the batches of the buckets that have readers,
  * which is all the work that live streams cost the shard. Its state belongs to the shard's loop.
  */
-final class ShardTap implements ChangelogListener {
+final class ShardForwarder implements ChangelogListener {
   /** What a catch-up read found: batches, or else the event that removes the bucket. */
   record ReadResult(List<ChangeBatch> batches, EventType eventType, long eventValue) {}
 
@@ -47,7 +47,7 @@ final class ShardTap implements ChangelogListener {
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
   private long batchCount;
 
-  ShardTap(int nodeId, EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
+  ShardForwarder(int nodeId, EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     this.nodeId = nodeId;
     recentChanges = new RecentChanges(recentMemory);
     this.loop = loop;

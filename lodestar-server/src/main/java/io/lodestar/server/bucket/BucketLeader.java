@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * session table, so that a first attempt and a retry take the same path. All of the leader's state
  * is discarded when the term ends.
  */
-final class Leader implements Proposer.RunListener {
+final class BucketLeader implements Proposer.RunListener {
   /**
    * Evaluation pauses above this many unapplied bytes, since a small write can change a large row.
    */
@@ -64,7 +64,7 @@ final class Leader implements Proposer.RunListener {
 
   private boolean closed;
 
-  Leader(
+  BucketLeader(
       BucketContext context,
       Replica replica,
       LogState state,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * changed since it began. A follower applies late, so as the next leader it can refuse a call
  * needlessly, but never admits one wrongly.
  */
-final class RecentChanges {
+final class ChangeTimes {
   private static final int MAX_CHANGE_COUNT = 4096;
 
   /** The metadata's version and greatest table id at some time. */

@@ -11,7 +11,7 @@ import io.lodestar.raft.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The encodings of the two opaque values that the WAL keeps for a group. */
-final class StoredState {
+final class GroupStateCodec {
   private static final int VERSION = 2;
   private static final int REPLICA = 0;
   private static final int TOMBSTONE = 1;
@@ -19,7 +19,7 @@ final class StoredState {
   /** What a removed replica still tells recovering ones. */
   record Tombstone(long term, Configuration committed, Configuration latest) {}
 
-  private StoredState() {}
+  private GroupStateCodec() {}
 
   static byte[] encodeHardState(HardState state) {
     ByteWriter out = startValue();

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cached ranges of one bucket, ordered by end offset. Nearly every range is appended. */
-final class RangeIndex {
+final class CachedRanges {
   private record IndexedRange(long startOffset, long endOffset, BlockCache.Entry entry) {}
 
   private static final Comparator<IndexedRange> BY_END_OFFSET =

@@ -11,7 +11,7 @@ import java.util.UUID;
  * A table as it was when the job was planned. It is part of the job graph, so a restarted task
  * behaves as before, whatever has happened to the table's name or schema.
  */
-public record TableDefinition(
+public record PlannedTable(
     String name,
     UUID uuid,
     List<String> columnDefinitions,
@@ -19,9 +19,9 @@ public record TableDefinition(
     List<String> bucketKey)
     implements Serializable {
 
-  public static TableDefinition of(TableInfo info) {
+  public static PlannedTable of(TableInfo info) {
     Schema schema = info.schema();
-    return new TableDefinition(
+    return new PlannedTable(
         info.name(),
         info.uuid(),
         schema.getColumns().stream().map(Column::toString).toList(),
