@@ -86,7 +86,7 @@ public final class Admin {
         (id, uuid, version) -> new AdminRpcs.DropTable(id, table, uuid, false));
   }
 
-  /** Like {@link #dropTable}, but deletes the rows and the history for good. */
+  /** Like {@link #dropTable}, but deletes the rows and the history permanently. */
   @CanIgnoreReturnValue
   public TableInfo dropAndPurgeTable(String table) {
     return context.awaitMutation(() -> dropAndPurgeTableAsync(table));
@@ -110,7 +110,7 @@ public final class Admin {
         .thenApply(AdminRpcs.DroppedTableList::tables);
   }
 
-  /** Deletes one of {@link #listDroppedTables} for good. */
+  /** Deletes one of {@link #listDroppedTables} permanently. */
   public void purgeTable(DroppedTable table) {
     applyChange(
         AdminRpcs.PURGE_TABLE, unused -> new AdminRpcs.PurgeTable(table.name(), table.uuid()));

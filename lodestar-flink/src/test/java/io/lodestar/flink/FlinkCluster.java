@@ -147,7 +147,7 @@ public final class FlinkCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until the job has failed for good, and returns the stack trace. */
+  /** Waits until the job has failed permanently, and returns the stack trace. */
   String waitForFailure(JobID job) {
     Polling.waitUntil(
         "the job has failed", TIMEOUT, () -> getGraph(job).getState() == JobStatus.FAILED);

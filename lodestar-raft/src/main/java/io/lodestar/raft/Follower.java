@@ -117,7 +117,7 @@ final class Follower {
     }
   }
 
-  /** Refuses a handover, correcting the leader's belief that this replica is ready. */
+  /** Refuses a handover, correcting the leader's assumption that this replica is ready. */
   void requestAcknowledgment() {
     acknowledgmentRequested = true;
   }
@@ -134,7 +134,7 @@ final class Follower {
             && state.context.hasReserveFor(byteCount));
   }
 
-  /** Returns true while the leader would resend the dropped entry in vain. */
+  /** Returns true while the leader would resend the dropped entry without effect. */
   private boolean isDropping(Append append) {
     return dropped != null
         && dropped.leaderTerm() == state.term

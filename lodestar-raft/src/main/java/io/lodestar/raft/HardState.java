@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * What a replica must remember besides its log.
  *
- * @param votedFor the node voted for in {@code term}, {@link #NO_VOTE} or {@link #SPENT_VOTE}
+ * @param votedFor the node voted for in {@code term}, {@link #NO_VOTE} or {@link #UNKNOWN_VOTE}
  * @param recovering true while the disk may lack something that the replica once acknowledged
  * @param dataLost true while a recovering replica is known to lack what it may have acknowledged
  * @param unproven true if the replica is recovering only because its disk could not be proven
@@ -21,7 +21,7 @@ public record HardState(
   public static final int NO_VOTE = 0;
 
   /** A vote that may have been cast and forgotten. */
-  public static final int SPENT_VOTE = -1;
+  public static final int UNKNOWN_VOTE = -1;
 
   /** The state of a new replica, which cannot tell whether it replaces a lost one. */
   public static final HardState INITIAL = new HardState(0, NO_VOTE, true, true, false, 0);
@@ -38,7 +38,7 @@ public record HardState(
   /** Returns whether the term has not fallen, and no vote in the same term has changed. */
   boolean canFollow(HardState previous) {
     return term == previous.term
-        ? previous.votedFor == NO_VOTE || votedFor == previous.votedFor || votedFor == SPENT_VOTE
+        ? previous.votedFor == NO_VOTE || votedFor == previous.votedFor || votedFor == UNKNOWN_VOTE
         : term > previous.term;
   }
 

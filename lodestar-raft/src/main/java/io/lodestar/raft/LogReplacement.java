@@ -25,7 +25,7 @@ final class LogReplacement {
   }
 
   void onRecoveryRequest(int nodeId) {
-    // An answer that names no lost node lets nobody start a log.
+    // An answer that names no lost node lets no replica start a log.
     if (!state.context.getLostNodes().isEmpty()) {
       requesters.add(nodeId);
     }

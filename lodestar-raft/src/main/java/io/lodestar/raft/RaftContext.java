@@ -9,7 +9,7 @@ public interface RaftContext {
   /** Sends a message, which may be lost, duplicated or reordered. */
   void send(int nodeId, Message message);
 
-  /** Returns false while entries for {@code nodeId} would only pile up in a send queue. */
+  /** Returns false while entries for {@code nodeId} would only accumulate in a send queue. */
   boolean canSendEntries(int nodeId);
 
   /**

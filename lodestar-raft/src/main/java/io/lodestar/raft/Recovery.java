@@ -37,7 +37,7 @@ final class Recovery {
   private boolean lostNodesChecked;
 
   /** True while this replica is its node's first of the group, and has taken no part in it. */
-  private boolean hasNoPast;
+  private boolean isFirstIncarnation;
 
   /** The last epoch in which a round may have ended without the answer of a lost member, or -1. */
   private int incompleteEpoch = -1;
@@ -76,7 +76,7 @@ final class Recovery {
 
   /** Lets the first round end after an election timeout, even if a member has not answered. */
   void markFirstIncarnation() {
-    hasNoPast = bound == null;
+    isFirstIncarnation = bound == null;
   }
 
   void onLostNodesChanged() {
@@ -113,9 +113,9 @@ final class Recovery {
   void tick() {
     elapsedTicks++;
     if (elapsedTicks % state.options.electionTicks() == 0) {
-      if (hasNoPast) {
+      if (isFirstIncarnation) {
         // It has forgotten nothing. The round only gave the preferred leader time to open.
-        hasNoPast = false;
+        isFirstIncarnation = false;
         bound = TermAndIndex.EMPTY;
         clearMarkIfCaughtUp();
       } else if (roundOpen && listMembers().isEmpty() && replacement.isDue(answers)) {
@@ -154,10 +154,10 @@ final class Recovery {
     if (!roundOpen || response.nonce() != nonce) {
       return;
     }
-    Set<Integer> askedNodes = listKnownNodes();
+    Set<Integer> requestedNodes = listKnownNodes();
     answers.put(nodeId, response);
     for (int knownNodeId : listKnownNodes()) {
-      if (!askedNodes.contains(knownNodeId)) {
+      if (!requestedNodes.contains(knownNodeId)) {
         sendRequest(knownNodeId);
       }
     }
@@ -226,7 +226,7 @@ final class Recovery {
     for (Map.Entry<Integer, RecoveryResponse> answer : answers.entrySet()) {
       RecoveryResponse response = answer.getValue();
       highestTerm = Math.max(highestTerm, response.term());
-      // The log of a node that cannot be elected would be a bound that nobody reaches.
+      // The log of a node that cannot be elected would be a bound that no replica reaches.
       if (members.contains(answer.getKey())
           && state.membership.listEffectiveVoters(response.latest()).contains(answer.getKey())
           && response.logEnd().isAtLeast(bestLogEnd)) {
@@ -235,7 +235,7 @@ final class Recovery {
     }
     if (bound == null || highestTerm > state.term) {
       state.term = highestTerm;
-      state.votedFor = HardState.SPENT_VOTE;
+      state.votedFor = HardState.UNKNOWN_VOTE;
       state.saveHardState();
     }
     if (!Collections.disjoint(members, state.context.getLostNodes())) {
@@ -244,7 +244,7 @@ final class Recovery {
               configuration -> incompleteEpoch = Math.max(incompleteEpoch, configuration.epoch()));
     }
     bound = bestLogEnd;
-    hasNoPast = false;
+    isFirstIncarnation = false;
     lostNodesChecked = true;
     roundOpen = false;
     clearMarkIfCaughtUp();

@@ -232,7 +232,7 @@ final class ReplicaState {
 
   /** Sends {@code message} once everything that has been stored so far is durable. */
   void sendAfterSync(int nodeId, Message message) {
-    // Repeated requests must not pile up answers behind a stalled disk.
+    // Repeated requests must not accumulate answers behind a stalled disk.
     awaitingNextSync = new ArrayList<>(awaitingNextSync);
     awaitingNextSync.removeIf(
         queued -> queued.nodeId == nodeId && queued.message.getClass() == message.getClass());

@@ -27,7 +27,7 @@ final class ModelCluster {
   private final boolean[][] blocked;
 
   // What the heartbeats have last reported, by sender and target. It lags behind the truth.
-  private final boolean[][] believedReachable;
+  private final boolean[][] perceivedReachable;
   private final long[][] announcedTerms;
 
   private final Map<Long, Integer> leadersByTerm = new HashMap<>();
@@ -40,7 +40,7 @@ final class ModelCluster {
     random = new SplittableRandom(seed);
     placement = new Placement(1, IntStream.rangeClosed(1, voterCount).boxed().toList(), true);
     blocked = new boolean[nodeCount + 1][nodeCount + 1];
-    believedReachable = new boolean[nodeCount + 1][nodeCount + 1];
+    perceivedReachable = new boolean[nodeCount + 1][nodeCount + 1];
     announcedTerms = new long[nodeCount + 1][nodeCount + 1];
     for (int id = 1; id <= nodeCount; id++) {
       nodes.add(new ModelNode(id, this));
@@ -101,15 +101,15 @@ final class ModelCluster {
     }
     int position =
         random.nextInt(random.nextInt(8) == 0 ? packets.size() : Math.min(3, packets.size()));
-    int fate = random.nextInt(40);
-    Packet packet = fate == 0 ? packets.get(position) : packets.remove(position);
-    if (fate != 1) {
+    int deliveryMode = random.nextInt(40);
+    Packet packet = deliveryMode == 0 ? packets.get(position) : packets.remove(position);
+    if (deliveryMode != 1) {
       deliver(packet);
     }
   }
 
-  boolean isBelievedReachable(int senderId, int targetId) {
-    return believedReachable[senderId][targetId];
+  boolean isPerceivedReachable(int senderId, int targetId) {
+    return perceivedReachable[senderId][targetId];
   }
 
   long getAnnouncedTerm(int senderId, int targetId) {
@@ -122,15 +122,17 @@ final class ModelCluster {
       if (peer.id == node.id) {
         continue;
       }
-      boolean audible = peer.isUp() && !blocked[peer.id][node.id];
-      boolean reachable = audible && !blocked[node.id][peer.id];
-      if (believedReachable[node.id][peer.id] != reachable) {
-        believedReachable[node.id][peer.id] = reachable;
+      boolean canReceive = peer.isUp() && !blocked[peer.id][node.id];
+      boolean reachable = canReceive && !blocked[node.id][peer.id];
+      if (perceivedReachable[node.id][peer.id] != reachable) {
+        perceivedReachable[node.id][peer.id] = reachable;
         node.raft.onPeerReset(peer.id);
         node.process();
       }
       boolean leads =
-          audible && peer.raft.isLeader() && peer.raft.getLatestConfiguration().isMember(node.id);
+          canReceive
+              && peer.raft.isLeader()
+              && peer.raft.getLatestConfiguration().isMember(node.id);
       long term = leads ? peer.raft.getTerm() : 0;
       long previousTerm = announcedTerms[peer.id][node.id];
       announcedTerms[peer.id][node.id] = term;
@@ -149,7 +151,7 @@ final class ModelCluster {
     dropPacketsFrom(node.id);
     node.start();
     for (ModelNode peer : nodes) {
-      believedReachable[peer.id][node.id] = false;
+      perceivedReachable[peer.id][node.id] = false;
     }
   }
 

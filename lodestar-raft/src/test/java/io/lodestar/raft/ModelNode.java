@@ -168,7 +168,7 @@ final class ModelNode implements RaftContext {
 
   @Override
   public boolean isReachable(int nodeId) {
-    return cluster.isBelievedReachable(id, nodeId);
+    return cluster.isPerceivedReachable(id, nodeId);
   }
 
   @Override

@@ -43,7 +43,7 @@ final class BackgroundChecks {
   }
 
   /**
-   * Judges the results without a version, once the verifier has seen every change that could have
+   * Checks the results without a version, once the verifier has seen every change that could have
    * preceded them. Unless {@code isFinal}, an unavailable store only postpones this.
    */
   void resolvePendingResults(boolean isFinal) throws InterruptedException {

@@ -29,7 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
-/** The Lodestar cluster that a run starts on this machine, and the faults that it can suffer. */
+/** The Lodestar cluster that a run starts on this machine, and its fault injection. */
 public final class BenchCluster implements Servers, AutoCloseable {
   private static final long MIN_FREE_BYTES = 512L << 20;
 

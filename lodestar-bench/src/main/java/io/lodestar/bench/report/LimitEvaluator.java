@@ -61,7 +61,7 @@ final class LimitEvaluator {
     return period.getStolenRatio() <= limits.stolenRatio();
   }
 
-  /** Returns whether too few periods count to judge the latency limits. */
+  /** Returns whether too few periods count to evaluate the latency limits. */
   boolean isHostTooNoisy() {
     return hostTooNoisy;
   }

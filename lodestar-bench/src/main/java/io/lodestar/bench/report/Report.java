@@ -148,7 +148,7 @@ public final class Report {
         .forEach(sign -> lines.add("generator saturated: " + sign.asText()));
     root.path("missed_limits").forEach(limit -> lines.add("limit missed: " + limit.asText()));
     if (limits.isHostTooNoisy()) {
-      lines.add("host too noisy: it stole CPU time in too many periods to judge the latencies");
+      lines.add("host too noisy: it stole CPU time in too many periods to evaluate the latencies");
     }
     if (!run.checked()) {
       lines.add("unchecked: checks are disabled, or the store reports no versions");

@@ -150,7 +150,7 @@ public record Workload(
    * @param requestStall the limit on the latency of any write or lookup of the run
    * @param stolenRatio the share of the server cores' time above which a period's latencies are not
    *     judged
-   * @param recoveryTime if not null, latencies are judged per {@code window} instead of per
+   * @param recoveryTime if not null, latencies are evaluated per {@code window} instead of per
    *     interval, and not for this long after each fault begins
    */
   public record Limits(

@@ -18,7 +18,7 @@ import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 
-/** Judges constructed measurements of 12 server cores at 1,200 writes/s. */
+/** Evaluates constructed measurements of 12 server cores at 1,200 writes/s. */
 class ReportTest {
   private static final int STEPS_PER_SECOND = 10;
 

@@ -299,7 +299,7 @@ public final class FaultInjector {
       try {
         client.getAdmin().drainNode(drainedId);
       } catch (LodestarException e) {
-        // The controller may not have heard yet that a node is back.
+        // The controller may not have learned yet that a node is back.
         log.addEvent(
             new Failure(
                 "drain",

@@ -14,7 +14,7 @@ final class DropTableCommand extends NamedTableSubcommand {
   @Option(names = "--yes", description = "Confirms the drop.")
   boolean confirmed;
 
-  @Option(names = "--purge", description = "Deletes its rows and history for good.")
+  @Option(names = "--purge", description = "Deletes its rows and history permanently.")
   boolean purge;
 
   @Override
@@ -24,7 +24,7 @@ final class DropTableCommand extends NamedTableSubcommand {
         "dropping '%s' %s; add --yes to confirm",
         name,
         purge
-            ? "with --purge deletes its rows and history for good"
+            ? "with --purge deletes its rows and history permanently"
             : "stops its clients and deletes its named readers");
     return List.of(
         purge ? client.getAdmin().dropAndPurgeTable(name) : client.getAdmin().dropTable(name));

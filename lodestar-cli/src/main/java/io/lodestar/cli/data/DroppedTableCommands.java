@@ -60,7 +60,7 @@ final class DroppedTableCommands {
     }
   }
 
-  @Command(name = "purge", description = "Deletes a dropped table for good.")
+  @Command(name = "purge", description = "Deletes a dropped table permanently.")
   static final class Purge extends Subcommand {
     @Parameters(paramLabel = "TABLE", description = "The name or UUID of the dropped table.")
     String reference = "";
@@ -88,7 +88,7 @@ final class DroppedTableCommands {
           matches.stream().map(DroppedTable::uuid).toList());
       checkArgument(
           confirmed,
-          "purging '%s' deletes its rows and history for good; add --yes to confirm",
+          "purging '%s' deletes its rows and history permanently; add --yes to confirm",
           reference);
       admin.purgeTable(matches.getFirst());
       return matches;

@@ -53,7 +53,7 @@ final class DialectDetector {
     hasCsvSyntax = header.isQuoted();
   }
 
-  /** Throws {@link IllegalArgumentException} if the dialect is in doubt and changes a value. */
+  /** Throws {@link IllegalArgumentException} if the dialect is ambiguous and changes a value. */
   Dialect detectDialect(Path file, InputOptions options) throws IOException {
     boolean hasTabs = header.delimiter() == '\t';
     try (TextInput input = TextInput.open(file, options.encoding)) {

@@ -139,9 +139,9 @@ final class NumberText {
       }
       return fileHasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
     }
-    boolean isInDoubt =
+    boolean isAmbiguous =
         fileHasPoint || suspectsDecimalComma || file.hasEvidence(Evidence.LOCALIZED_NUMBER);
-    return hasPoint && !isInteger(column) && !isInDoubt ? DecimalSeparator.POINT : null;
+    return hasPoint && !isInteger(column) && !isAmbiguous ? DecimalSeparator.POINT : null;
   }
 
   /** Tests for 1.234 or 1,234. It runs twice per number, so it avoids a regular expression. */

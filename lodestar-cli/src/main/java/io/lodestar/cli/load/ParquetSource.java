@@ -175,7 +175,7 @@ final class ParquetSource implements FieldSource {
     }
     checkArgument(
         page.size() == endRow - startRow,
-        "the file is damaged: its footer announces %s rows",
+        "the file is damaged: its footer declares %s rows",
         rowCount);
     return page;
   }

@@ -147,7 +147,7 @@ public final class CertificateAuthority {
     units.forEach(unit -> subject.addRDN(BCStyle.OU, unit));
     KeyPair keys = generateKeys();
     X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-    // Only a node's certificate is valid for a server, so that no client can pose as a node.
+    // Only a node's certificate is valid for a server, so that no client can impersonate a node.
     KeyPurposeId[] purposes =
         hosts == null
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}

@@ -64,7 +64,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code lodestar audit} and the continuous audit, with rows planted in the nodes' files. */
+/** Runs {@code lodestar audit} and the continuous audit, with rows injected in the nodes' files. */
 final class AuditIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -154,7 +154,7 @@ final class AuditIT {
         2,
         table,
         index -> {
-          putRow(index, table.schema(), 999_999, "planted");
+          putRow(index, table.schema(), 999_999, "injected");
           putRow(index, table.schema(), 7, "changed");
           byte[] key = new RowBuilder(table.schema()).set("id", 8).toKey();
           index.delete(key, 0, key.length, table.schema().hashBucketKey(key, 0, key.length));
@@ -204,7 +204,7 @@ final class AuditIT {
         new HistoryRpcs.PlanRequest(
             HistoryRpcs.TableReference.of(table), List.of(new OffsetRange(0, 0, 1)), 10);
     HistoryPlan plan = context.call(HistoryRpcs.PLAN_CHANGES, request).get();
-    plantInsert(table.schema(), PlanSlices.getChanges(plan, plan.buckets().getFirst()).getFirst());
+    injectInsert(table.schema(), PlanSlices.getChanges(plan, plan.buckets().getFirst()).getFirst());
 
     // Until the hot log is cut, history differs from the stream. Afterwards, the indexes do.
     CliRun audit = runAudit("tiered").expectExitCode(1);
@@ -233,13 +233,13 @@ final class AuditIT {
   }
 
   /** Replaces a file that holds one change by a valid file of equal length that inserts key 555. */
-  private static void plantInsert(Schema schema, FileSlice slice) throws IOException {
+  private static void injectInsert(Schema schema, FileSlice slice) throws IOException {
     long timestampMicros;
     try (ChangelogReader reader =
         new ChangelogReader(FileOpener.newDefault(), null, List.of(slice))) {
       timestampMicros = reader.readBatch().timestampMicros();
     }
-    RowBuilder row = new RowBuilder(schema).set("id", 555).set("note", "planted");
+    RowBuilder row = new RowBuilder(schema).set("id", 555).set("note", "injected");
     ByteWriter change = new ByteWriter();
     ChangeWriter.writeHeader(change, ChangeType.INSERT, ChangeReader.NO_OFFSET);
     change.writeSizedBytes(row.toKey());
@@ -251,12 +251,12 @@ final class AuditIT {
       writer.finish();
     }
     // Padding goes before the tail: a checksum, the footer, its length and a magic number.
-    byte[] planted = output.toByteArray();
-    int tailLength = Bytes.getInt(planted, planted.length - 8) + 12;
-    assertThat((long) planted.length).isLessThanOrEqualTo(slice.fileLength());
-    byte[] padded = Arrays.copyOf(planted, (int) slice.fileLength());
+    byte[] injected = output.toByteArray();
+    int tailLength = Bytes.getInt(injected, injected.length - 8) + 12;
+    assertThat((long) injected.length).isLessThanOrEqualTo(slice.fileLength());
+    byte[] padded = Arrays.copyOf(injected, (int) slice.fileLength());
     System.arraycopy(
-        planted, planted.length - tailLength, padded, padded.length - tailLength, tailLength);
+        injected, injected.length - tailLength, padded, padded.length - tailLength, tailLength);
     String location = slice.location();
     Files.write(
         location.startsWith("file:") ? Path.of(URI.create(location)) : Path.of(location), padded);

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tiering and its upkeep on three storage nodes and a worker. */
+/** Tiering and history maintenance on three storage nodes and a worker. */
 class HistoryMaintenanceIT {
   private static final int WORKER_ID = 4;
 

@@ -59,7 +59,7 @@ public interface ChangeStream extends AutoCloseable {
 
   /**
    * Runs {@code listener} on the client's event loop whenever changes, the end or a failure arrive.
-   * It must not block. What arrived earlier is not announced, so poll once after this call.
+   * It must not block. It does not run for what arrived earlier, so poll once after this call.
    */
   void setReadinessListener(Runnable listener);
 

@@ -137,7 +137,7 @@ public final class AdminRpcs {
       RpcMethod.of(
           "admin.listDroppedTables", Empty.class, DroppedTableList.class, Permission.AUTHENTICATED);
 
-  /** Deletes a dropped table for good. Does nothing to any other table. */
+  /** Deletes a dropped table permanently. Does nothing to any other table. */
   public static final RpcMethod<PurgeTable, Empty> PURGE_TABLE =
       RpcMethod.ofTable(
           "admin.purgeTable", PurgeTable.class, Empty.class, Permission.ADMIN, PurgeTable::table);

@@ -13,7 +13,7 @@ public enum NodeState {
   /** Declared lost by an operator. No replica waits for it or accepts its messages. */
   LOST;
 
-  /** Returns false once the node has left the cluster for good. */
+  /** Returns false once the node has left the cluster permanently. */
   public boolean isMember() {
     return this != REMOVED && this != LOST;
   }

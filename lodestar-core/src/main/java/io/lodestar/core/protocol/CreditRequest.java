@@ -10,21 +10,21 @@ import io.lodestar.core.schema.Limits;
  * more than the credit that it has left.
  *
  * <pre>
- * byte type, byte kind, varlong spentBytes, varlong groupId, varint minBytes, varint maxBytes
+ * byte type, byte kind, varlong consumedBytes, varlong groupId, varint minBytes, varint maxBytes
  * </pre>
  *
  * <p>For each connection and {@link RequestKind}, a shard announces a limit on the total cost of
  * the requests since the connection opened; see {@link Responses}. The limit starts at 0. Each
  * credit request leads to an announcement, and a later request replaces an earlier one.
  *
- * @param spentBytes the total cost of the requests that were sent
+ * @param consumedBytes the total cost of the requests that were sent
  * @param groupId the bucket of the next request
  * @param minBytes the cost of the next request
  * @param maxBytes the cost of all requests that wait, which the client need not count beyond {@link
  *     #QUANTUM_BYTES}
  */
 public record CreditRequest(
-    RequestKind kind, long spentBytes, long groupId, int minBytes, int maxBytes) {
+    RequestKind kind, long consumedBytes, long groupId, int minBytes, int maxBytes) {
   /** The cost of a run or a lookup beyond its payload, so that tiny requests are bounded too. */
   public static final int OVERHEAD_BYTES = 256;
 
@@ -67,7 +67,7 @@ public record CreditRequest(
     var frame = new ByteWriter();
     frame.writeByte(FrameType.CREDIT_REQUEST);
     frame.writeByte(kind.getCode());
-    frame.writeVarLong(spentBytes);
+    frame.writeVarLong(consumedBytes);
     frame.writeVarLong(groupId);
     frame.writeVarInt(minBytes);
     frame.writeVarInt(maxBytes);

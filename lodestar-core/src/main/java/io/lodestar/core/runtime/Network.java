@@ -15,7 +15,7 @@ public interface Network {
   /** The size limit of one frame. A longer frame closes its connection. */
   int MAX_FRAME_BYTES = 32 << 20;
 
-  /** The size limit of a frame from a client, which is ample for the largest write. */
+  /** The size limit of a frame from a client, which exceeds the largest write. */
   int MAX_CLIENT_FRAME_BYTES = 8 << 20;
 
   /** Assigns inbound connections to endpoints. */

@@ -239,7 +239,7 @@ public final class BlockCursor implements ChangeCursor {
   private void locateOldCell(ColumnPosition position) {
     int column = position.column;
     int state = 0;
-    // This also skips the old cells of the updates whose before-image nobody asked for.
+    // This also skips the old cells of the updates whose before-image was not read.
     for (int index = beforeIndex + 1; index <= changeIndex; index++) {
       state = array[position.statesOffset + index];
       if ((state & ChangeBlock.STATE_CHANGED) != 0) {

@@ -84,7 +84,7 @@ public final class Multiplexer<L extends ConnectionListener> implements Connecti
   }
 
   /** Returns whether {@link #addSubscription} may be called. */
-  public boolean hasRoom() {
+  public boolean hasCapacity() {
     return !closed && listeners.size() < MAX_SUBSCRIPTION_COUNT && nextId < Integer.MAX_VALUE;
   }
 

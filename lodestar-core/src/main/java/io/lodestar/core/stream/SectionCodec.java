@@ -29,7 +29,7 @@ final class SectionCodec {
   private static final int PACKED = 2;
   private static final int ZSTD = 3;
 
-  /** Wider values save too little to repay their unpacking. */
+  /** Wider values save too little to justify their unpacking. */
   private static final int MAX_PACKED_BITS = 56;
 
   private static final long SIGN_BITS = 0x8080808080808080L;

@@ -16,7 +16,7 @@ import org.apache.flink.api.connector.source.SplitsAssignment;
 import org.apache.flink.api.connector.source.SupportsHandleExecutionAttemptSourceEvent;
 import org.jspecify.annotations.Nullable;
 
-/** Plans one split per bucket, once, and deals them out to the subtasks in turn. */
+/** Plans one split per bucket, once, and assigns them to the subtasks round-robin. */
 final class BucketEnumerator
     implements SplitEnumerator<BucketSplit, EnumeratorState>,
         SupportsHandleExecutionAttemptSourceEvent {

@@ -22,7 +22,7 @@ public final class ScanSplitter {
   /** A split takes no further bucket at this much work, so that a connector's tasks stay short. */
   private static final long MAX_GROUP_WORK = 64_000_000;
 
-  /** Each part of a bucket repeats the first pass, which a smaller part would not repay. */
+  /** Each part of a bucket repeats the first pass, which a smaller part would not amortize. */
   private static final long MIN_PART_WORK = 250_000;
 
   /** A scan that needs more base pages is estimated from the head alone. */

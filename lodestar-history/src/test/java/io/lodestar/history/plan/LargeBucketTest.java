@@ -36,7 +36,7 @@ class LargeBucketTest {
             baseEndOffset,
             baseEndOffset + ROW_COUNT / 2,
             baseEndOffset + ROW_COUNT);
-    assertThat(bucket.splitScan(100)).as("parts too small to repay their first pass").hasSize(4);
+    assertThat(bucket.splitScan(100)).as("parts too small to amortize their first pass").hasSize(4);
     assertThat(bucket.scanRows(3, ScanMemory.DEFAULT, NEVER).readBytes())
         .isLessThan(3 * onePassBytes);
   }

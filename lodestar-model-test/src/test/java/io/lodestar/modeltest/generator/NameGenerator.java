@@ -11,7 +11,7 @@ import java.util.Random;
 /** Legal names that collide with keywords, field names, suffixes or the Turkish letter case. */
 public final class NameGenerator {
   private static final int MAX_LENGTH = 128;
-  private static final List<String> AWKWARD_NAMES =
+  private static final List<String> EDGE_CASE_NAMES =
       List.of(
           ("t select order table main default ID Items from group user values result NULL AND IS NOT "
                   + "key row rowid op bucket offset timestamp position version error status before after c0 "
@@ -26,7 +26,7 @@ public final class NameGenerator {
   /** Returns a name that differs from those of the 47 seeds before and after {@code seed}. */
   public static String drawTableName(Random random, long seed) {
     return random.nextBoolean()
-        ? AWKWARD_NAMES.get(Math.floorMod(seed, AWKWARD_NAMES.size()))
+        ? EDGE_CASE_NAMES.get(Math.floorMod(seed, EDGE_CASE_NAMES.size()))
         : truncateName("Items" + seed + pickOne(random, TABLE_SUFFIXES));
   }
 
@@ -34,7 +34,7 @@ public final class NameGenerator {
     while (true) {
       String name =
           random.nextBoolean()
-              ? pickOne(random, AWKWARD_NAMES)
+              ? pickOne(random, EDGE_CASE_NAMES)
               : truncateName(
                   "c"
                       + random.nextInt(1000)

@@ -77,10 +77,10 @@ public final class Bucket implements StateMachine, Changelog {
   /** The last entry that a restart need not replay. */
   private long flushedIndex;
 
-  /** Set for good when an entry does not continue this replica's checksum. */
+  /** Set permanently when an entry does not continue this replica's checksum. */
   private boolean diverged;
 
-  /** Set for good once the metadata or the log says that the table was dropped. */
+  /** Set permanently once the metadata or the log says that the table was dropped. */
   private boolean dropped;
 
   private boolean awaitingIndexSpace;
@@ -146,8 +146,8 @@ public final class Bucket implements StateMachine, Changelog {
   }
 
   /**
-   * Stops serving and indexing for good. As the leader, now or later, this replica also commits the
-   * fence, which does the same to the replicas whose nodes have not heard of the drop.
+   * Stops serving and indexing permanently. As the leader, now or later, this replica also commits
+   * the fence, which does the same to the replicas whose nodes have not learned of the drop.
    */
   public void markDropped() {
     if (!dropped) {

@@ -4,8 +4,8 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 
 /**
- * A stretch of a bucket's log that is known to have lost nothing. A new one starts when replicas
- * are declared lost, since the survivor may lack committed changes, and when a table is restored.
+ * A range of a bucket's log that is known to have lost nothing. A new one starts when replicas are
+ * declared lost, since the survivor may lack committed changes, and when a table is restored.
  *
  * @param historyEndOffset the end of history when the epoch started. Offsets from there on may name
  *     other changes than they did in earlier epochs, so a reader that was beyond it must fail.

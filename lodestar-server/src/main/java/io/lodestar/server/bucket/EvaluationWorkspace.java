@@ -15,7 +15,7 @@ public final class EvaluationWorkspace {
   final ByteWriter changes = new ByteWriter();
   final ByteWriter records = new ByteWriter();
   final ByteReader operations = new ByteReader();
-  final KeyPrefetcher announcer = new KeyPrefetcher();
+  final KeyPrefetcher prefetcher = new KeyPrefetcher();
 
   /** Keeps the compiler from removing the reads that load the CPU cache. */
   long prefetchSum;

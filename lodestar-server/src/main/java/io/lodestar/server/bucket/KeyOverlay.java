@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's view of the idempotency keys: the committed table, and its own unanswered runs. */
 final class KeyOverlay {
-  /** Every replica spends about a millisecond on this many. */
+  /** This many take about a millisecond on every replica. */
   private static final int MAX_EXPIRY_COUNT = 2048;
 
   private static final String UNKNOWN_OUTCOME_MESSAGE =

@@ -8,20 +8,23 @@ import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.index.BucketIndex;
 
 /**
- * Announces the keys of writes to the index before they are evaluated, so that CPU cache misses
+ * Prefetches the keys of writes in the index before they are evaluated, so that CPU cache misses
  * overlap.
  */
 final class KeyPrefetcher {
   private final ByteReader operation = new ByteReader();
 
-  /** Announces up to {@code maxCount} of the sized {@code writes}, and returns their number. */
-  int announceKeys(Schema schema, ByteReader writes, int maxCount, BucketIndex index) {
+  /**
+   * Prefetches the keys of up to {@code maxCount} of the sized {@code writes}, and returns their
+   * number.
+   */
+  int prefetchKeys(Schema schema, ByteReader writes, int maxCount, BucketIndex index) {
     int count = 0;
     for (; count < maxCount && writes.hasRemaining(); count++) {
       int length = writes.readVarInt();
       operation.wrap(writes.getArray(), writes.skip(length), length);
       try {
-        announceKey(schema, index);
+        prefetchKey(schema, index);
       } catch (MalformedDataException e) {
         // Evaluation rejects the write.
       }
@@ -29,7 +32,7 @@ final class KeyPrefetcher {
     return count;
   }
 
-  private void announceKey(Schema schema, BucketIndex index) {
+  private void prefetchKey(Schema schema, BucketIndex index) {
     if (operation.readByte() == OperationWriter.BATCH) {
       return;
     }

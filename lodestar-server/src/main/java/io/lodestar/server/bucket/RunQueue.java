@@ -66,7 +66,7 @@ final class RunQueue {
     for (PendingRun pending : runs) {
       pending.wrapWrites(workspace.operations, pending.position);
       count +=
-          workspace.announcer.announceKeys(
+          workspace.prefetcher.prefetchKeys(
               evaluator.getSchema(), workspace.operations, maxCount - count, rows.getIndex());
       if (count == maxCount) {
         break;

@@ -274,7 +274,7 @@ public final class IcebergCatalog implements HttpHandler {
       return null;
     }
     try {
-      // This node may not have heard that the name now refers to another table.
+      // This node may not have learned that the name now refers to another table.
       return client.get().openTable(name).getInfo();
     } catch (LodestarException e) {
       if (e.getCode() == ErrorCode.NOT_FOUND) {

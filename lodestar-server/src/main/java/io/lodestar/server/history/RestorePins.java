@@ -154,7 +154,7 @@ final class RestorePins {
     }
   }
 
-  /** Answers true on any doubt. */
+  /** Returns true unless that is ruled out. */
   private boolean mayBorrowFiles(UUID uuid) {
     TableMetadata table = context.findTable(uuid);
     if (table != null) {

@@ -61,7 +61,10 @@ final class RestoreState {
     pinSource(restore.uuid(), new Pin(point.table().uuid(), point.head()));
   }
 
-  /** A source whose own restore is incomplete lends files of other tables, so those pins follow. */
+  /**
+   * A source whose own restore is incomplete references files of other tables, so those pins
+   * follow.
+   */
   void pinSource(UUID restoredUuid, Pin sourcePin) {
     List<Pin> inherited = pins.getOrDefault(sourcePin.tableUuid(), List.of());
     pins.putIfAbsent(

@@ -36,7 +36,7 @@ public final class BandwidthScheduler {
   private static final double GROWTH_STEP = 0.005;
 
   /** Congestion that outlasts this many intervals at the lowest rates has another cause. */
-  private static final int MAX_FUTILE_INTERVAL_COUNT = 5;
+  private static final int MAX_INEFFECTIVE_INTERVAL_COUNT = 5;
 
   private static final long COMMIT_DELAY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int LIVE = TrafficClass.LIVE_STREAM.ordinal();
@@ -53,7 +53,7 @@ public final class BandwidthScheduler {
   private long intervalIndex;
   private int uncongestedIntervalCount;
   private int decreaseCount;
-  private int futileIntervalCount;
+  private int ineffectiveIntervalCount;
   private double previousLevel;
   private boolean justLowered;
 
@@ -100,7 +100,7 @@ public final class BandwidthScheduler {
     if (level <= 1 + toleratedLevel) {
       toleratedLevel -= Math.max(0, toleratedLevel - 1.5 * level) / 16;
       decreaseCount = 0;
-      futileIntervalCount = 0;
+      ineffectiveIntervalCount = 0;
       raiseMostUrgentRate(1 + GROWTH_STEP * ++uncongestedIntervalCount);
     } else {
       uncongestedIntervalCount = 0;
@@ -108,7 +108,7 @@ public final class BandwidthScheduler {
       if (!wasLowered && level >= 0.9 * previousLevel) {
         justLowered =
             lowerLeastUrgentRate(Math.max(0.4, Math.pow(DECREASE_FACTOR, ++decreaseCount)));
-        if (!justLowered && ++futileIntervalCount >= MAX_FUTILE_INTERVAL_COUNT) {
+        if (!justLowered && ++ineffectiveIntervalCount >= MAX_INEFFECTIVE_INTERVAL_COUNT) {
           toleratedLevel = 1.5 * level;
         }
       }

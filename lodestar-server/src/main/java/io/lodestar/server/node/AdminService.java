@@ -63,7 +63,7 @@ final class AdminService {
     if (!context.caller().canDescribe(request.table())) {
       context.checkPermission(Permission.READ, request.table());
     }
-    // This node may not have heard of a new table yet, and NOT_FOUND is final for the client.
+    // This node may not have learned of a new table yet, and NOT_FOUND is final for the client.
     boolean outdated =
         cache.getMetadata().findTable(request.table()) == null
             || cache.getMetadata().version() < request.knownVersion();

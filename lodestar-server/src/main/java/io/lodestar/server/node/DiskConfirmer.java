@@ -94,7 +94,7 @@ final class DiskConfirmer {
                           "its recovering replicas started empty, and must hear from all of their members");
                   case DATA_LOST ->
                       throw createRefusal(
-                          "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone for good, run 'lodestar node remove ID --lost' for it");
+                          "it is known to be old, empty or damaged. Return the original disk, start the nodes that are down or, if one of them is gone permanently, run 'lodestar node remove ID --lost' for it");
                 });
   }
 

@@ -155,7 +155,7 @@ final class Joiner {
       if (call.isCompletedExceptionally()) {
         throw new RpcException(
             RpcError.UNAVAILABLE,
-            "this node has no metadata, and a member of its former cluster does not answer (%s). If that cluster is lost for good, delete %s"
+            "this node has no metadata, and a member of its former cluster does not answer (%s). If that cluster is lost permanently, delete %s"
                 .formatted(
                     RpcException.from(call.exceptionNow()).getMessage(),
                     clusterIds.stream()

@@ -1,6 +1,6 @@
 package io.lodestar.server.node;
 
-/** The node has left its cluster for good, and must not run under its id again. */
+/** The node has left its cluster permanently, and must not run under its id again. */
 public final class NodeRemovedException extends RuntimeException {
   NodeRemovedException(int nodeId) {
     super(

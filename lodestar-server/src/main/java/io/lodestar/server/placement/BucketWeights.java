@@ -22,7 +22,7 @@ final class BucketWeights {
   /** The weight of a bucket that is as large as the mean of all tables. */
   private static final int MEAN_TABLE_WEIGHT = 4;
 
-  // Smaller values count as these, since they burden no node.
+  // Smaller values count as these, since their load is negligible.
   private static final long MIN_SIZE_BYTES = 32 << 20;
   private static final long MIN_REQUESTS_PER_SECOND = 100;
 

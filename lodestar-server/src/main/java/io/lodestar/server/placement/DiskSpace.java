@@ -15,7 +15,7 @@ final class DiskSpace {
     /** A node with less sheds replicas. */
     NORMAL(1L << 30, 10),
     /** What balancing and shedding must leave. */
-    AMPLE(2L << 30, 15);
+    LARGE(2L << 30, 15);
 
     private final long fixedBytes;
     private final int percentOfReplicas;
@@ -75,14 +75,14 @@ final class DiskSpace {
   }
 
   /** Returns whether the node has room for a replica without an index, like the controller's. */
-  boolean hasRoomForLog(int nodeId) {
+  boolean hasCapacityForLog(int nodeId) {
     return getUsage(nodeId).freeBytes >= Headroom.MINIMUM.fixedBytes;
   }
 
   /** Returns whether the node keeps {@code headroom} after all its copies and one of the bucket. */
-  boolean hasRoom(int nodeId, long groupId, Headroom headroom) {
+  boolean hasCapacity(int nodeId, long groupId, Headroom headroom) {
     if (groupId == GroupIds.CONTROLLER) {
-      return hasRoomForLog(nodeId);
+      return hasCapacityForLog(nodeId);
     }
     Usage usage = getUsage(nodeId);
     long sizeBytes = getSizeBytes(groupId);

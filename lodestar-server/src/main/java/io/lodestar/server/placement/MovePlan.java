@@ -38,7 +38,7 @@ final class MovePlan {
     targetNodes =
         metadata.getMembers().stream()
             .map(NodeMetadata::info)
-            .filter(node -> isHealthy(node.id()) && diskSpace.hasRoomForLog(node.id()))
+            .filter(node -> isHealthy(node.id()) && diskSpace.hasCapacityForLog(node.id()))
             .toList();
     sizeWeights = BucketWeights.weighBySize(metadata, input.loads());
     allReplicas = new LoadCounts(metadata);

@@ -174,12 +174,12 @@ public final class MovePlanner {
         .filter(
             node ->
                 !replicas.contains(node.id())
-                    && space.hasRoom(node.id(), groupId, Headroom.MINIMUM))
+                    && space.hasCapacity(node.id(), groupId, Headroom.MINIMUM))
         .min(
             Comparator.<NodeInfo>comparingInt(
                     node -> Racks.countConflicts(metadata, node, replicas))
                 .thenComparing(node -> !placement.leaving().contains(node.id()))
-                .thenComparing(node -> !space.hasRoom(node.id(), groupId, Headroom.NORMAL))
+                .thenComparing(node -> !space.hasCapacity(node.id(), groupId, Headroom.NORMAL))
                 .thenComparingLong(
                     node -> space.getIncomingBytes(node.id()) / COPY_QUEUE_STEP_BYTES)
                 .thenComparing(node -> tableReplicas.getNodeCount(node.id()) >= maxCount)

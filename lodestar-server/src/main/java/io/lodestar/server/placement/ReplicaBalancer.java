@@ -69,7 +69,7 @@ final class ReplicaBalancer {
         .filter(
             node ->
                 !replicas.contains(node.id())
-                    && hasRoom(node.id(), groupId)
+                    && hasCapacity(node.id(), groupId)
                     && Racks.countConflicts(metadata, node, replicas) == 0)
         .min(Comparator.comparingInt(node -> load.getNodeCount(node.id())))
         .map(node -> MovePlan.replaceNode(replicas, sourceId, node.id()))
@@ -116,14 +116,14 @@ final class ReplicaBalancer {
                       .thenComparingInt(Move::shardImbalance))
               .toList();
       for (Move move : moves) {
-        // Waiting for the existing peers to have capacity is better than adding peers for good.
+        // Waiting for the existing peers to have capacity is better than adding peers permanently.
         if (move.newPeerCount() > moves.getFirst().newPeerCount()) {
           break;
         }
         if (isSource.test(move.sourceId())
             && isImprovement(load, move.sourceId(), targetId, move.groupId())
             && !plan.getChanges().containsKey(move.groupId())
-            && hasRoom(targetId, move.groupId())
+            && hasCapacity(targetId, move.groupId())
             && plan.hasMoveCapacity(move.replicas())) {
           plan.moveGroup(move.groupId(), move.replicas());
         }
@@ -156,8 +156,8 @@ final class ReplicaBalancer {
     return sourceCount - load.getNodeCount(targetId) > Math.max(weight, sourceCount * TOLERANCE);
   }
 
-  private boolean hasRoom(int nodeId, long groupId) {
-    return plan.getDiskSpace().hasRoom(nodeId, groupId, Headroom.AMPLE);
+  private boolean hasCapacity(int nodeId, long groupId) {
+    return plan.getDiskSpace().hasCapacity(nodeId, groupId, Headroom.LARGE);
   }
 
   private List<Move> listMoves(
@@ -168,7 +168,7 @@ final class ReplicaBalancer {
       List<Integer> replicas = plan.getReplicas(groupId);
       if (replicas.contains(target.id())
           || !replicas.contains(sourceId)
-          || !hasRoom(target.id(), groupId)
+          || !hasCapacity(target.id(), groupId)
           || !isImprovement(load, sourceId, target.id(), groupId)) {
         continue;
       }

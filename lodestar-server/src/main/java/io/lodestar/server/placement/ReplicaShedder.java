@@ -62,7 +62,7 @@ final class ReplicaShedder {
         .map(NodeInfo::id)
         .filter(
             nodeId ->
-                space.hasRoom(nodeId, groupId, Headroom.AMPLE)
+                space.hasCapacity(nodeId, groupId, Headroom.LARGE)
                     && !replicas.contains(nodeId)
                     && Racks.keepsSpread(metadata, replicas, sourceId, nodeId))
         .map(nodeId -> MovePlan.replaceNode(replicas, sourceId, nodeId))

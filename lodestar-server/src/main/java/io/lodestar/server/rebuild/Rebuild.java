@@ -40,7 +40,7 @@ final class Rebuild {
   private static final int MAX_RESUME_FAILURE_COUNT = 7;
 
   private static final long BUSY_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long CENSUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PEER_INDEX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A replay completes an index, so it precedes every load. */
   private static final int REPLAY_RANK = -1;
@@ -60,7 +60,9 @@ final class Rebuild {
   private int failureCount;
   private String source = "the hot log";
 
-  /** The batches applied during a replay. Without them, a busy log could stay ahead for good. */
+  /**
+   * The batches applied during a replay. Without them, a busy log could stay ahead indefinitely.
+   */
   private final ArrayDeque<ChangeBatch> tail = new ArrayDeque<>();
 
   private long tailLength;
@@ -159,7 +161,7 @@ final class Rebuild {
                   .map(peer -> context.describeIndex(peer, log))
                   .toList())
           .thenAccept(sizes -> peerIndexCount = sizes.size());
-      context.loop().schedule(CENSUS_INTERVAL_NANOS, this::countPeerIndexes);
+      context.loop().schedule(PEER_INDEX_POLL_INTERVAL_NANOS, this::countPeerIndexes);
     }
   }
 

@@ -42,7 +42,7 @@ final class Peers {
   private final Long2ObjectMap<InboundLink> inboundLinks = new Long2ObjectLinkedOpenHashMap<>();
 
   /** How nodes have described themselves, for those that the directory does not know yet. */
-  private final Int2ObjectMap<NodeInfo> greetedNodes = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<NodeInfo> handshakeNodes = new Int2ObjectOpenHashMap<>();
 
   private final LatencyEstimate roundTrip = new LatencyEstimate();
   private Set<Integer> lostNodes = Set.of();
@@ -189,7 +189,7 @@ final class Peers {
       return null;
     }
     NodeInfo info = directory.apply(nodeId);
-    return info != null ? info : greetedNodes.get(nodeId);
+    return info != null ? info : handshakeNodes.get(nodeId);
   }
 
   /** Closes idle links, and those to nodes that have moved or are lost. */
@@ -231,7 +231,7 @@ final class Peers {
     if (lostNodes.contains(nodeId)) {
       throw new MalformedDataException("node " + nodeId + " has been declared lost");
     }
-    greetedNodes.put(nodeId, hello.sender());
+    handshakeNodes.put(nodeId, hello.sender());
     InboundLink link = inboundLinks.get(hello.linkId());
     if (link == null || link.isClosed()) {
       link = new InboundLink(nodeId, listener);

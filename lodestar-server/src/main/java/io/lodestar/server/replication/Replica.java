@@ -135,7 +135,7 @@ public interface Replica {
 
   /**
    * Returns the nodes whose answers this recovering replica lacks before it may take part. If one
-   * of them is gone for good and the group has no leader, it must be declared lost.
+   * of them is gone permanently and the group has no leader, it must be declared lost.
    */
   List<Integer> listAwaitedNodes();
 }

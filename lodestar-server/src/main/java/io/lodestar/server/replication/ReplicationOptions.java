@@ -9,7 +9,7 @@ import io.lodestar.server.config.LeaseMode;
  * The timing of a {@link ReplicaHost}.
  *
  * @param tickNanos the unit of all timeouts. They count ticks, not elapsed time, so that a process
- *     that was paused does not blame its peers.
+ *     that was paused does not declare its peers unreachable.
  * @param sealIntervalNanos the time between two entries of a group when many groups are busy. A
  *     round trip above half of it raises it.
  * @param flushIntervalNanos the average time between frames and WAL syncs under load. An idle shard

@@ -4,7 +4,7 @@ import io.lodestar.core.runtime.EventLoop;
 
 /**
  * Decides when a shard's leaders turn their pending changes into entries. Every entry and every
- * frame has a fixed cost on three nodes, so each round earns a pause in proportion to the groups
+ * frame has a fixed cost on three nodes, so each round delays the next in proportion to the groups
  * that it sealed. One busy group or a few writes never wait; many busy groups get fewer, larger
  * entries.
  */

@@ -63,7 +63,7 @@ final class CreditPool {
      * Charges a request that has arrived, until {@link CreditPool#release}.
      *
      * @return false if it must be refused: it exceeds the limit, or its credit was reclaimed and
-     *     the pool is overdrawn by a quarter
+     *     the pool is overcommitted by a quarter
      */
     boolean tryCharge(long groupId, int cost) {
       long coveredBytes = Math.min(cost, getGrantedBytes());
@@ -96,7 +96,7 @@ final class CreditPool {
 
     void requestCredit(CreditRequest request) {
       // The totals are equal unless a side has miscounted, which must not block the connection.
-      long correctionBytes = request.spentBytes() - receivedBytes;
+      long correctionBytes = request.consumedBytes() - receivedBytes;
       receivedBytes += correctionBytes;
       limitBytes += correctionBytes;
       maxLimitBytes += correctionBytes;

@@ -43,19 +43,19 @@ final class RequestDispatcher {
   private final CreditPool lookupCredit;
   private final WriteScheduler scheduler;
   private final MemoryAccount responseMemory;
-  private final MemorySampler census;
+  private final MemorySampler memorySampler;
   private long overloadRefusalCount;
 
   RequestDispatcher(
       EventLoop loop,
       MemoryBudget memory,
       int shardCount,
-      MemorySampler census,
+      MemorySampler memorySampler,
       LongFunction<@Nullable Bucket> buckets,
       Wal wal,
       ReplicaHost host) {
     this.loop = loop;
-    this.census = census;
+    this.memorySampler = memorySampler;
     responseMemory = memory.openAccount(MemoryPool.RESPONSE_BUFFERS, shardCount);
     writeCredit =
         new CreditPool(loop, RequestKind.WRITE, memory.openAccount(MemoryPool.WRITES, shardCount));
@@ -116,7 +116,7 @@ final class RequestDispatcher {
   }
 
   boolean refusesWrites() {
-    return wal.isFull() || census.getLogIndexes().isFull();
+    return wal.isFull() || memorySampler.getLogIndexes().isFull();
   }
 
   private void submitRuns(ClientEndpoint client, List<WriteRun> runs) {
@@ -135,7 +135,7 @@ final class RequestDispatcher {
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
         client.refuseRun(run, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
-      } else if (census.getLogIndexes().isFull() && bucket.isLeader()) {
+      } else if (memorySampler.getLogIndexes().isFull() && bucket.isLeader()) {
         overloadRefusalCount++;
         client.refuseRun(
             run,
@@ -143,7 +143,8 @@ final class RequestDispatcher {
             0,
             "the write-ahead log has more entries than memory.budget can index: the index takes %d of at most %d bytes"
                 .formatted(
-                    census.getLogIndexes().getUsedBytes(), census.getLogIndexes().getLimitBytes()));
+                    memorySampler.getLogIndexes().getUsedBytes(),
+                    memorySampler.getLogIndexes().getLimitBytes()));
       } else {
         bucket.submitWrites(client, run);
       }

@@ -27,7 +27,7 @@ final class ResponseBuffer {
 
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** A shorter wait would save too few packets to pay for its timer. */
+  /** A shorter wait would save too few packets to justify its timer. */
   private static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;

@@ -70,7 +70,7 @@ public final class Shard {
   private final BucketContext context;
   private final RequestDispatcher dispatcher;
   private final LogRetention retention;
-  private final MemorySampler census;
+  private final MemorySampler memorySampler;
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
@@ -100,7 +100,7 @@ public final class Shard {
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
-    census = new MemorySampler(loop, index, buckets.values(), memory, self.shardCount());
+    memorySampler = new MemorySampler(loop, index, buckets.values(), memory, self.shardCount());
 
     context =
         new BucketContext(
@@ -112,7 +112,7 @@ public final class Shard {
             indexRecovery,
             historyFence,
             new EvaluationMemory(loop, memory, self.shardCount()),
-            census::getMaxSessionCount,
+            memorySampler::getMaxSessionCount,
             new EvaluationWorkspace(),
             memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
             new RequestMetrics(loop),
@@ -120,9 +120,10 @@ public final class Shard {
             TimeUnit.MICROSECONDS.convert(options.sessionTimeout()));
     dispatcher =
         new RequestDispatcher(
-            loop, memory, self.shardCount(), census, this::findUndroppedBucket, wal, host);
+            loop, memory, self.shardCount(), memorySampler, this::findUndroppedBucket, wal, host);
     retention =
-        new LogRetention(loop, wal, index, buckets.values(), census.getLogIndexes(), options);
+        new LogRetention(
+            loop, wal, index, buckets.values(), memorySampler.getLogIndexes(), options);
   }
 
   public EventLoop getLoop() {
@@ -251,7 +252,7 @@ public final class Shard {
   public void close(Runnable onDone) {
     closed = true;
     retention.close();
-    census.close();
+    memorySampler.close();
     List.copyOf(buckets.values()).forEach(Bucket::close);
     buckets.clear();
     host.close();

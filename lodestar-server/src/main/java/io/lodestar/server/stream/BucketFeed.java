@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readers of one bucket during one stretch of this node's leadership. It exists only while it
+ * The readers of one bucket during one period of this node's leadership. It exists only while it
  * has readers, and belongs to the endpoint's loop.
  */
 final class BucketFeed {
@@ -27,7 +27,7 @@ final class BucketFeed {
   Inbox.@Nullable Update pendingUpdate;
 
   private final long groupId;
-  private final ShardForwarder tap;
+  private final ShardForwarder forwarder;
   private final Consumer<BucketFeed> closeListener;
   private final List<BucketReader> readers = new ArrayList<>();
   private @Nullable TableInfo table;
@@ -42,9 +42,9 @@ final class BucketFeed {
   private RecentChanges.@Nullable Tail tail;
   private boolean closed;
 
-  BucketFeed(long groupId, ShardForwarder tap, Consumer<BucketFeed> closeListener) {
+  BucketFeed(long groupId, ShardForwarder forwarder, Consumer<BucketFeed> closeListener) {
     this.groupId = groupId;
-    this.tap = tap;
+    this.forwarder = forwarder;
     this.closeListener = closeListener;
   }
 
@@ -59,8 +59,8 @@ final class BucketFeed {
     return groupId;
   }
 
-  ShardForwarder getTap() {
-    return tap;
+  ShardForwarder getForwarder() {
+    return forwarder;
   }
 
   long getEndOffset() {
@@ -125,7 +125,7 @@ final class BucketFeed {
     if (readers.isEmpty() && !closed) {
       closed = true;
       closeListener.accept(this);
-      tap.getLoop().execute(() -> tap.stopWatch(this));
+      forwarder.getLoop().execute(() -> forwarder.stopWatch(this));
     }
   }
 
@@ -165,6 +165,6 @@ final class BucketFeed {
             reader.release(EventType.BEYOND_END, confirmedOffset);
           }
         };
-    tap.getLoop().execute(() -> tap.confirmEndOffset(groupId, check));
+    forwarder.getLoop().execute(() -> forwarder.confirmEndOffset(groupId, check));
   }
 }

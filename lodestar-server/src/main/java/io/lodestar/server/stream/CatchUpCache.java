@@ -91,13 +91,13 @@ final class CatchUpCache {
       return false;
     }
     // After a log read the buckets have reached different blocks, and the oldest continues only
-    // one of them, so the replay is judged as a whole. Nearly all of it must be needed: each
+    // one of them, so the replay is evaluated as a whole. Nearly all of it must be needed: each
     // subscriber is sent the excess, whereas they share the cost of a log read.
     SharedBlock block = coverage.oldest().getBlock();
-    boolean isWorthReplaying =
+    boolean shouldReplay =
         8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block);
     return subscriber.offerBlock(
-        block, isWorthReplaying ? 1 : block.changeCount - block.changeCount / 8);
+        block, shouldReplay ? 1 : block.changeCount - block.changeCount / 8);
   }
 
   boolean isEmpty() {

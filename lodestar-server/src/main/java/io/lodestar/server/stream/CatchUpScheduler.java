@@ -120,17 +120,19 @@ final class CatchUpScheduler {
       for (int i = 0; i < feeds.size(); i++) {
         int index = i;
         long groupId = feeds.get(i).getGroupId();
-        ShardForwarder tap = feeds.get(i).getTap();
+        ShardForwarder forwarder = feeds.get(i).getForwarder();
         Consumer<ShardForwarder.ReadResult> callback = result -> addResult(index, result);
-        tap.getLoop()
+        forwarder
+            .getLoop()
             .execute(
                 () -> {
-                  Changelog changelog = tap.findChangelog(groupId);
+                  Changelog changelog = forwarder.findChangelog(groupId);
                   int entryBytes = changelog == null ? 0 : changelog.getMaxEntryBytes();
                   if (entryBytes > maxBytes && remainingEntryBytes.getAndAdd(-entryBytes) <= 0) {
                     callback.accept(SKIPPED);
                   } else {
-                    tap.readRange(groupId, ranges.get(index), maxBytes, prefersHistory, callback);
+                    forwarder.readRange(
+                        groupId, ranges.get(index), maxBytes, prefersHistory, callback);
                   }
                 });
       }

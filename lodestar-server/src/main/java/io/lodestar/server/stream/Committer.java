@@ -41,7 +41,7 @@ record Committer(String name, boolean isNode, boolean isAdmin) {
 
   /**
    * Throws {@link RpcError#PERMISSION_DENIED} unless this caller may commit to an existing reader.
-   * One without an owner does not go to its next committer, who could be anybody.
+   * One without an owner does not go to its next committer, which could be any caller.
    */
   void checkAccess(String readerName, String owner) {
     boolean hasOwner = !owner.equals(NO_OWNER);

@@ -20,12 +20,12 @@ import java.util.function.IntSupplier;
 /**
  * Encodes newly committed changes once per channel, caches them, and offers them to its
  * subscribers. Readers that are slightly behind first get the changes that they lack, in the same
- * publication, so they need not chase an end that moves while they read.
+ * publication, so they need not follow an end that moves while they read.
  */
 final class Publisher {
   /**
-   * A publication costs a system call and a wake-up per subscriber, and earns this pause for each.
-   * A change after a pause is published at once.
+   * A publication costs a system call and a wake-up per subscriber, so each adds this delay before
+   * the next. A change after a pause is published at once.
    */
   private static final long PAUSE_PER_SUBSCRIBER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 

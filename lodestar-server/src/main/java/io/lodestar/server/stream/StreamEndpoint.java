@@ -33,7 +33,7 @@ final class StreamEndpoint {
   private final Map<Channel.Key, Channel> channels = new HashMap<>();
   private final CatchUpScheduler catchUpScheduler;
   private final BandwidthScheduler bandwidthScheduler;
-  private final @Nullable ShardForwarder[] taps;
+  private final @Nullable ShardForwarder[] forwarders;
   private final int[] unansweredProbeCounts;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private final Long2ObjectLinkedOpenHashMap<BucketFeed> feeds =
@@ -58,7 +58,7 @@ final class StreamEndpoint {
     frameAssembler = new FrameAssembler(loop);
     catchUpScheduler =
         new CatchUpScheduler(loop, catchUpExecutor, backfillExecutor, cache, compression);
-    taps = new ShardForwarder[shardCount];
+    forwarders = new ShardForwarder[shardCount];
     unansweredProbeCounts = new int[shardCount];
   }
 
@@ -86,8 +86,8 @@ final class StreamEndpoint {
     return bandwidthScheduler;
   }
 
-  void addShard(int shardIndex, ShardForwarder tap) {
-    taps[shardIndex] = tap;
+  void addShard(int shardIndex, ShardForwarder forwarder) {
+    forwarders[shardIndex] = forwarder;
   }
 
   ConnectionListener accept(Connection connection) {
@@ -111,15 +111,15 @@ final class StreamEndpoint {
 
   /** Returns the feed of a bucket, or null if its shard is not attached or is stalled. */
   @Nullable BucketFeed openFeed(long groupId) {
-    int shardIndex = GroupIds.getShard(groupId, taps.length);
-    ShardForwarder tap = taps[shardIndex];
-    if (tap == null || unansweredProbeCounts[shardIndex] >= MAX_UNANSWERED_PROBE_COUNT) {
+    int shardIndex = GroupIds.getShard(groupId, forwarders.length);
+    ShardForwarder forwarder = forwarders[shardIndex];
+    if (forwarder == null || unansweredProbeCounts[shardIndex] >= MAX_UNANSWERED_PROBE_COUNT) {
       return null;
     }
     if (!feeds.containsKey(groupId)) {
-      var feed = new BucketFeed(groupId, tap, closedFeed -> feeds.remove(groupId));
+      var feed = new BucketFeed(groupId, forwarder, closedFeed -> feeds.remove(groupId));
       feeds.put(groupId, feed);
-      tap.getLoop().execute(() -> tap.startWatch(feed));
+      forwarder.getLoop().execute(() -> forwarder.startWatch(feed));
     }
     return feeds.get(groupId);
   }
@@ -135,7 +135,7 @@ final class StreamEndpoint {
     heartbeatScheduled = false;
     cache.evictBlocks();
     List.copyOf(subscribers).forEach(Subscriber::sendHeartbeat);
-    for (int shardIndex = 0; shardIndex < taps.length; shardIndex++) {
+    for (int shardIndex = 0; shardIndex < forwarders.length; shardIndex++) {
       probeShard(shardIndex);
     }
     scheduleHeartbeat();
@@ -143,16 +143,16 @@ final class StreamEndpoint {
 
   /** Heartbeats come from this loop, so they would otherwise hide a stalled shard from readers. */
   private void probeShard(int shardIndex) {
-    ShardForwarder tap = taps[shardIndex];
-    if (tap == null) {
+    ShardForwarder forwarder = forwarders[shardIndex];
+    if (forwarder == null) {
       return;
     }
     int probeCount = ++unansweredProbeCounts[shardIndex];
     if (probeCount == 1) {
-      tap.getLoop().execute(() -> loop.execute(() -> unansweredProbeCounts[shardIndex] = 0));
+      forwarder.getLoop().execute(() -> loop.execute(() -> unansweredProbeCounts[shardIndex] = 0));
     } else if (probeCount == MAX_UNANSWERED_PROBE_COUNT) {
       feeds.values().stream()
-          .filter(feed -> feed.getTap() == tap)
+          .filter(feed -> feed.getForwarder() == forwarder)
           .toList()
           .forEach(feed -> feed.close(StreamFrames.EventType.NOT_LEADER, NodeInfo.NO_NODE));
     }

@@ -64,12 +64,12 @@ public final class StreamService {
   /** Returns the listener that the shard must notify. Called on {@code shardLoop}. */
   public ChangelogListener attachShard(int shardIndex, EventLoop shardLoop, RpcServer rpcServer) {
     StreamEndpoint endpoint = endpoints.get(StreamFrames.getEndpoint(shardIndex));
-    var tap =
+    var forwarder =
         new ShardForwarder(
             nodeId, shardLoop, endpoint, memory.openAccount(MemoryPool.RECENT_CHANGES, shardCount));
-    rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(tap::findChangelog));
-    endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, tap));
-    return tap;
+    rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(forwarder::findChangelog));
+    endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, forwarder));
+    return forwarder;
   }
 
   /** Returns the loop of {@code endpoint}, or null if it is not a stream endpoint. Thread-safe. */

@@ -91,7 +91,7 @@ final class Page {
     return batch.baseOffset() == endOffset && ChangelogFile.getDay(batch.timestampMicros()) == day;
   }
 
-  boolean hasRoomFor(ChangeBatch batch, int maxInputBytes) {
+  boolean hasCapacityFor(ChangeBatch batch, int maxInputBytes) {
     return inputBytes + batch.byteCount() <= maxInputBytes
         && batch.getEndOffset() - startOffset <= ChangeEncoder.MAX_PAGE_CHANGE_COUNT;
   }

@@ -50,7 +50,7 @@ final class TieringBuffer {
     Page last = pages.peekLast();
     if (last != null && !last.isSealed()) {
       boolean isContinued = last.isContinuedBy(batch);
-      if (isContinued && last.hasRoomFor(batch, maxPageBytes)) {
+      if (isContinued && last.hasCapacityFor(batch, maxPageBytes)) {
         last.addBatch(batch);
         return;
       }

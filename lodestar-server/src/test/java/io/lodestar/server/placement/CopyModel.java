@@ -119,7 +119,7 @@ final class CopyModel {
   }
 
   /** Returns the time until every bucket of the node has all of its indexes elsewhere. */
-  Duration runUntilVacated(int nodeId) {
+  Duration runUntilDrained(int nodeId) {
     return runWhile(() -> indexedNodes.containsValue(nodeId));
   }
 

@@ -29,7 +29,7 @@ class LargeNodeTest {
 
     assertThat(model.cluster.listReplicaSets())
         .allMatch(set -> set.size() == 3 && !set.contains(failedId));
-    assertThat(model.runUntilVacated(failedId)).isLessThanOrEqualTo(Duration.ofMinutes(maxMinutes));
+    assertThat(model.runUntilDrained(failedId)).isLessThanOrEqualTo(Duration.ofMinutes(maxMinutes));
     assertThat(model.getMinFreeBytes()).isGreaterThan(TERABYTE);
   }
 
@@ -39,7 +39,7 @@ class LargeNodeTest {
     model.cluster.addNodes(1);
     model.cluster.failNode(10);
 
-    assertThat(model.runUntilVacated(10)).isLessThanOrEqualTo(Duration.ofMinutes(70));
+    assertThat(model.runUntilDrained(10)).isLessThanOrEqualTo(Duration.ofMinutes(70));
   }
 
   @Test
@@ -47,7 +47,7 @@ class LargeNodeTest {
     var model = new CopyModel(60, 3, id -> id % 2 == 0 ? CAPACITY_BYTES : 10_700_000_000_000L);
     model.cluster.setNodeState(10, NodeState.DRAINING);
 
-    assertThat(model.runUntilVacated(10)).isLessThan(Duration.ofHours(4));
+    assertThat(model.runUntilDrained(10)).isLessThan(Duration.ofHours(4));
     assertThat(model.getMinFreeBytes()).isGreaterThan(MERGE_BYTES);
   }
 

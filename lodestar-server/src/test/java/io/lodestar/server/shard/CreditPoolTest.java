@@ -30,20 +30,21 @@ class CreditPoolTest {
   private final class Client {
     final CreditPool.Account account = pool.openAccount(() -> loop.execute(this::readResponse));
     long limitBytes;
-    long spentBytes;
+    long consumedBytes;
     long[] fullGroupIds = {};
 
     long getCredit() {
-      return limitBytes - spentBytes;
+      return limitBytes - consumedBytes;
     }
 
     void requestCredit(long groupId, int cost) {
-      account.requestCredit(new CreditRequest(RequestKind.WRITE, spentBytes, groupId, cost, cost));
+      account.requestCredit(
+          new CreditRequest(RequestKind.WRITE, consumedBytes, groupId, cost, cost));
       loop.runFor(Duration.ofMillis(1));
     }
 
     boolean sendRequest(long groupId, int cost) {
-      spentBytes += cost;
+      consumedBytes += cost;
       return account.tryCharge(groupId, cost);
     }
 

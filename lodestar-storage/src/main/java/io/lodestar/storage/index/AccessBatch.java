@@ -4,8 +4,8 @@ import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.storage.index.engine.RowLayout;
 
 /**
- * Collects puts and announced probes of all buckets of a shard. Each access to the cache misses the
- * CPU cache twice, and a batch lets those misses overlap.
+ * Collects puts and prefetches of all buckets of a shard. Each access to the cache misses the CPU
+ * cache twice, and a batch lets those misses overlap.
  */
 final class AccessBatch {
   private static final int MAX_PUT_COUNT = 64;

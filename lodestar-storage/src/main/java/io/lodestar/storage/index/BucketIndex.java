@@ -91,8 +91,8 @@ public interface BucketIndex {
   void putAll(RowBatch rows);
 
   /**
-   * Announces a {@link #probe}. Announce all keys of a request, of any buckets, and then probe
-   * them: their CPU cache misses then overlap.
+   * Prepares a {@link #probe}. Prefetch all keys of a request, of any buckets, and then probe them:
+   * their CPU cache misses then overlap.
    */
   void prefetch(byte[] key, int keyOffset, int keyLength, long bucketKeyHash);
 

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Reads entries that are no longer cached, off the loop, and verifies their checksums. */
 final class EntryReader {
-  /** Copying this many unwanted bytes from the page cache costs about one system call. */
+  /** Copying this many unneeded bytes from the page cache costs about one system call. */
   private static final int MAX_GAP_BYTES = 4096;
 
   private static final int MAX_MERGED_READ_BYTES = 256 << 10;

@@ -140,7 +140,7 @@ final class SegmentCollector {
         if (!obsoleteSegments.isEmpty()) {
           appendFirstSegmentRecord(log, segment.header.sequence());
           committer.sync(() -> recycleSegments(obsoleteSegments));
-        } else if (isSealed(segment) && segment.liveBytes > 0 && isWorthMoving(segment)) {
+        } else if (isSealed(segment) && segment.liveBytes > 0 && shouldRelocate(segment)) {
           moveRecords(segment.header.sequence());
         } else {
           maintainFiles(() -> timer = loop.schedule(INTERVAL_NANOS, this::runStep));
@@ -159,7 +159,7 @@ final class SegmentCollector {
    * A segment that is mostly live is normally about to be compacted, so copying it would be wasted,
    * unless it holds back much garbage behind it.
    */
-  private boolean isWorthMoving(WalSegment segment) {
+  private boolean shouldRelocate(WalSegment segment) {
     if (segment.liveBytes <= config.segmentSize() / 8) {
       return true;
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
-/** The {@link Environment} of one simulated process, and the faults that a process can suffer. */
+/** The {@link Environment} of one simulated process, and its fault injection. */
 public final class SimulatedProcess implements Environment {
   /** 2027-01-01T00:00:00Z. */
   static final long START_TIME_MICROS = 1_798_761_600_000_000L;

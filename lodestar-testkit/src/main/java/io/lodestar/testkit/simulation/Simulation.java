@@ -130,7 +130,7 @@ public final class Simulation {
     return future.join();
   }
 
-  /** Fails the current {@code run} call after this event, even if a future swallows exceptions. */
+  /** Fails the current {@code run} call after this event, even if a future catches exceptions. */
   public void fail(String message, @Nullable Throwable cause) {
     if (failure == null) {
       failure = new AssertionError("at %.6f s: %s".formatted(nowNanos / 1e9, message), cause);

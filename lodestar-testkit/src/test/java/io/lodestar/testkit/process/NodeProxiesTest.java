@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class NodeProxiesTest {
   @Test
   void holdsOneDirectionOfIdentifiedNodeUntilHealed() throws IOException {
-    // This process plays node 2, and the listener node 1.
+    // This process acts as node 2, and the listener node 1.
     try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var proxies = new NodeProxies(() -> Map.of(2, ProcessHandle.current().pid()))) {
       Address proxy = proxies.addProxy(1, new Address("127.0.0.1", listener.getLocalPort()));

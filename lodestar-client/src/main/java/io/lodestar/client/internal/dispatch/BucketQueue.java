@@ -70,7 +70,7 @@ abstract class BucketQueue {
    */
   abstract int countUnsentCost(int maxBytes);
 
-  /** Encodes requests until the frame is full, the credit is spent or none can be sent. */
+  /** Encodes requests until the frame is full, the credit is exhausted or none can be sent. */
   abstract void encodeRequests(ShardLink target, LinkCredit credit, RequestFrames frames);
 
   /** Prepares to send again after a failure, starting with a small window. */

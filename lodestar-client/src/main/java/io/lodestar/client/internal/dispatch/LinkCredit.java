@@ -11,7 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * A link's credit for one kind of request, and the queues that wait to spend it. See {@link
+ * A link's credit for one kind of request, and the queues that wait to consume it. See {@link
  * CreditRequest}.
  */
 final class LinkCredit {
@@ -24,7 +24,7 @@ final class LinkCredit {
 
   private LongSet fullBuckets = LongSets.EMPTY_SET;
   private long limitBytes;
-  private long spentBytes;
+  private long consumedBytes;
   private boolean awaitingAnnouncement;
 
   LinkCredit(ShardLink link, RequestKind kind) {
@@ -41,12 +41,12 @@ final class LinkCredit {
     return !awaitingAnnouncement && !sendableQueues.isEmpty();
   }
 
-  boolean canSpend(int cost) {
-    return cost <= limitBytes - spentBytes;
+  boolean canConsume(int cost) {
+    return cost <= limitBytes - consumedBytes;
   }
 
-  void spend(int cost) {
-    spentBytes += cost;
+  void consume(int cost) {
+    consumedBytes += cost;
   }
 
   /** Returns whether the announcement may have unblocked a queue. */
@@ -69,7 +69,7 @@ final class LinkCredit {
       int cost = queue.countUnsentCost(link, 1);
       if (cost > 0 && fullBuckets.contains(queue.groupId)) {
         throttledQueues.add(sendableQueues.removeFirst());
-      } else if (cost == 0 || canSpend(cost)) {
+      } else if (cost == 0 || canConsume(cost)) {
         sendableQueues.removeFirst().sendRequests(link, this, frames);
       } else {
         return;
@@ -84,7 +84,7 @@ final class LinkCredit {
     }
     BucketQueue next = sendableQueues.getFirst();
     int minBytes = next.countUnsentCost(link, 1);
-    if (minBytes == 0 || canSpend(minBytes) || fullBuckets.contains(next.groupId)) {
+    if (minBytes == 0 || canConsume(minBytes) || fullBuckets.contains(next.groupId)) {
       return;
     }
     int maxBytes = 0;
@@ -95,7 +95,8 @@ final class LinkCredit {
       maxBytes += queue.countUnsentCost(link, CreditRequest.QUANTUM_BYTES - maxBytes);
     }
     awaitingAnnouncement = true;
-    connection.send(new CreditRequest(kind, spentBytes, next.groupId, minBytes, maxBytes).encode());
+    connection.send(
+        new CreditRequest(kind, consumedBytes, next.groupId, minBytes, maxBytes).encode());
   }
 
   /** Forgets the queues, and the credit too unless its connection {@code isOpen}. */
@@ -106,7 +107,7 @@ final class LinkCredit {
     if (!isOpen) {
       fullBuckets = LongSets.EMPTY_SET;
       limitBytes = 0;
-      spentBytes = 0;
+      consumedBytes = 0;
     }
   }
 }

@@ -66,14 +66,14 @@ final class LookupQueue extends BucketQueue {
     int schemaId = leaderSchemaId != 0 ? leaderSchemaId : table.getInfo().schema().getId();
     while (canSend()
         && frames.hasSpace(RequestKind.LOOKUP)
-        && credit.canSpend(unsent.getFirst().getCreditCost())) {
+        && credit.canConsume(unsent.getFirst().getCreditCost())) {
       Lookup lookup = unsent.removeFirst();
       if (lookup.completed) {
         dispatcher.release(lookup);
         continue;
       }
       inFlightCount++;
-      credit.spend(lookup.getCreditCost());
+      credit.consume(lookup.getCreditCost());
       lookup.queue = this;
       lookup.encode(frames.getLookupFrame(), target.registerLookup(lookup), groupId, schemaId);
       frames.recordLookup();

@@ -32,8 +32,8 @@ final class ShardLink implements ConnectionListener {
     SUSPECT
   }
 
-  // Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed
-  // on the shard.
+  // Silence is counted in ticks, not by the clock, so that a pause of this process is not
+  // attributed to the shard.
   private static final int PING_TICK_COUNT = 3;
   private static final int SUSPECT_TICK_COUNT = 10;
   private static final int CLOSE_TICK_COUNT = 100;

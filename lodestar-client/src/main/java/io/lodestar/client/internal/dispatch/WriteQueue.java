@@ -122,7 +122,7 @@ final class WriteQueue extends BucketQueue {
     int byteCount = 0;
     while (canSend() && frames.hasWriteSpace(count, byteCount)) {
       WriteRequest write = getWrite(sendSequence);
-      if (!credit.canSpend(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
+      if (!credit.canConsume(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
         break;
       }
       sendSequence++;
@@ -134,7 +134,7 @@ final class WriteQueue extends BucketQueue {
     if (count == 0) {
       return;
     }
-    credit.spend(CreditRequest.OVERHEAD_BYTES + byteCount);
+    credit.consume(CreditRequest.OVERHEAD_BYTES + byteCount);
     ByteWriter frame = frames.getWriteFrame();
     WriteRequestWriter.writeRunHeader(
         frame,

@@ -138,7 +138,7 @@ final class ControlCall<Q, R> {
     }
   }
 
-  /** What a node said, above all about a change that it began, explains more than a timeout. */
+  /** A node's error, especially about a change that it began, explains more than a timeout. */
   private static int rankFailure(RpcException failure) {
     if (isConnectFailure(failure)) {
       return 0;

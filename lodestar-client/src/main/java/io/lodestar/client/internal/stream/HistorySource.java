@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistorySource {
   /** Leaders on different nodes redirect their buckets at slightly different times. */
-  private static final long GATHERING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long COALESCING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final TableContext table;
   private final EventLoop loop;
@@ -43,7 +43,7 @@ final class HistorySource {
   void requestRound() {
     if (!roundActive) {
       roundActive = true;
-      loop.schedule(GATHERING_DELAY_NANOS, this::startRound);
+      loop.schedule(COALESCING_DELAY_NANOS, this::startRound);
     }
   }
 

@@ -29,7 +29,7 @@ public final class StreamConnections {
     }
     List<Multiplexer<Flow>> candidates =
         sharedConnections.computeIfAbsent(key, unused -> new ArrayList<>());
-    candidates.removeIf(candidate -> !candidate.hasRoom());
+    candidates.removeIf(candidate -> !candidate.hasCapacity());
     for (Multiplexer<Flow> candidate : candidates) {
       if (candidate.listListeners().stream().noneMatch(flow -> flow.getTableId() == tableId)) {
         return candidate;

@@ -20,7 +20,7 @@ final class FilterCache {
   private static final double MIN_BITS_PER_KEY = 2.4;
 
   /** Favors what is in memory, so that similar filters do not take turns being read. */
-  private static final double RESIDENT_BONUS = 1.5;
+  private static final double RESIDENT_WEIGHT = 1.5;
 
   /** The planned size of one run's filter. */
   private static final class Plan {
@@ -55,7 +55,7 @@ final class FilterCache {
               - BloomFilter.estimateFalsePositiveRate(getBitsPerKey(foldCount));
       double weight =
           (isBase ? ABSENT_KEY_SHARE : 1)
-              * (run.getFilterFoldCount() <= foldCount ? RESIDENT_BONUS : 1);
+              * (run.getFilterFoldCount() <= foldCount ? RESIDENT_WEIGHT : 1);
       cost = weight * addedRate / (double) (getByteCount() - run.getFilterBytes(next));
     }
 

@@ -70,7 +70,7 @@ final class ProjectionReader {
                 RecordingClient.checkFailure(simulation, failure, expectedErrors);
                 return;
               }
-              // In a task of its own, so that no future swallows a violation.
+              // In a task of its own, so that no future catches a violation.
               Runnable listener =
                   () -> client.getClient().getLoop().execute(() -> readBatches(stream));
               stream.setReadinessListener(listener);

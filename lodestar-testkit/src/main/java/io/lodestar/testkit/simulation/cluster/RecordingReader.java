@@ -91,7 +91,7 @@ public final class RecordingReader {
                 opened.close();
               } else {
                 stream = opened;
-                // In a task of its own, so that no future swallows a violation.
+                // In a task of its own, so that no future catches a violation.
                 opened.setReadinessListener(() -> setStalled(stalled));
                 setStalled(stalled);
               }

@@ -192,7 +192,7 @@ public final class SimulatedNode {
     witnessDisk = other.witnessDisk;
   }
 
-  /** Kills the process for good. */
+  /** Kills the process permanently. */
   public void destroy() {
     cutPower(false);
     removed = true;

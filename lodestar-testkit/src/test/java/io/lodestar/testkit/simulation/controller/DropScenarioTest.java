@@ -149,7 +149,7 @@ class DropScenarioTest {
     failWrites(survivor, "metadata");
     survivor.start();
     simulation.runFor(SHORT_TIMEOUT);
-    // As after a declaration through a node that has not heard of the drop either.
+    // As after a declaration through a node that has not learned of the drop either.
     Shard shard = survivor.getNode().getShards().getFirst();
     shard
         .getLoop()

@@ -92,7 +92,9 @@ class FullDiskScenarioTest {
     scenario.verify();
   }
 
-  /** Entries that are not applied cannot be cut, so they would keep the flush's space for good. */
+  /**
+   * Entries that are not applied cannot be cut, so they would keep the flush's space indefinitely.
+   */
   @Test
   void replicaWithoutSpaceForItsIndexHandsOverAndStopsAppending() {
     var scenario = new Scenario(6, 3, Map.of("index.memory", "512KiB", "balance.enabled", "false"));
@@ -111,7 +113,8 @@ class FullDiskScenarioTest {
     Replica replica = scenario.getReplica(node);
     assertThat(replica.getLastIndex() - replica.getAppliedIndex()).isLessThan(10);
 
-    // After a reconnection, idle leaders hear that it is not ready. They must hear when that ends.
+    // After a reconnection, idle leaders learn that it is not ready. They must learn when that
+    // ends.
     List<Long> idleGroupIds =
         node.listBuckets().stream()
             .map(Bucket::getGroupId)
