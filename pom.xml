@@ -15,6 +15,7 @@
     <module>lodestar-storage</module>
     <module>lodestar-history</module>
     <module>lodestar-server</module>
+    <module>lodestar-launcher</module>
     <module>lodestar-testkit</module>
     <module>lodestar-bench</module>
     <module>lodestar-check</module>
@@ -103,12 +104,29 @@
       </dependency>
       <dependency>
         <groupId>io.lodestar</groupId>
+        <artifactId>lodestar-storage</artifactId>
+        <version>${project.version}</version>
+        <classifier>test-doubles</classifier>
+      </dependency>
+      <dependency>
+        <groupId>io.lodestar</groupId>
         <artifactId>lodestar-history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.lodestar</groupId>
+        <artifactId>lodestar-history</artifactId>
+        <version>${project.version}</version>
+        <classifier>test-doubles</classifier>
+      </dependency>
+      <dependency>
+        <groupId>io.lodestar</groupId>
         <artifactId>lodestar-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lodestar</groupId>
+        <artifactId>lodestar-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

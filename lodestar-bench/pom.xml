@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.lodestar</groupId>
-      <artifactId>lodestar-testkit</artifactId>
+      <artifactId>lodestar-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

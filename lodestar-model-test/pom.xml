@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
       <artifactId>lodestar-cli</artifactId>
       <scope>test</scope>
     </dependency>

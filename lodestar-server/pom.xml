@@ -49,5 +49,11 @@
       <artifactId>lodestar-core</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-storage</artifactId>
+      <classifier>test-doubles</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -25,4 +25,35 @@
       <type>test-jar</type>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The simulator needs the test doubles at compile time, but no release contains them. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>**/MemoryDisk*</exclude>
+                <exclude>**/MemoryInode*</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>test-doubles</id>
+            <goals><goal>jar</goal></goals>
+            <configuration>
+              <classifier>test-doubles</classifier>
+              <includes>
+                <include>**/MemoryDisk*</include>
+                <include>**/MemoryInode*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>lodestar-testkit</artifactId>
-  <description>The deterministic simulator and process clusters with faults.</description>
+  <description>The deterministic simulator and other tools of the tests.</description>
 
   <properties>
     <!-- A larger machine runs more simulations at once, and each keeps its disks on the heap. -->
@@ -22,6 +22,20 @@
     <dependency>
       <groupId>io.lodestar</groupId>
       <artifactId>lodestar-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-launcher</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-storage</artifactId>
+      <classifier>test-doubles</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-history</artifactId>
+      <classifier>test-doubles</classifier>
     </dependency>
   </dependencies>
 </project>

@@ -10,7 +10,7 @@ import io.lodestar.client.history.ScanPlan;
 import io.lodestar.client.history.ScanReader;
 import io.lodestar.client.history.ScanSplit;
 import io.lodestar.client.history.TableScan;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.testkit.process.PruningTables;
 import io.lodestar.testkit.process.PruningTables.KeyCase;
 import java.io.IOException;

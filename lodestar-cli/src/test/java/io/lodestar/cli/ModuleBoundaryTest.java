@@ -85,8 +85,18 @@ class ModuleBoundaryTest {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String name :
         List.of(
-            "core", "parquet", "client", "raft", "storage", "history", "server", "testkit", "bench",
-            "check", "cli")) {
+            "core",
+            "parquet",
+            "client",
+            "raft",
+            "storage",
+            "history",
+            "server",
+            "launcher",
+            "testkit",
+            "bench",
+            "check",
+            "cli")) {
       modules = modules.layer(name).definedBy("io.lodestar." + name + "..");
     }
     modules
@@ -104,14 +114,31 @@ class ModuleBoundaryTest {
         .mayOnlyAccessLayers("core", "parquet", "storage")
         .whereLayer("server")
         .mayOnlyAccessLayers("core", "parquet", "client", "raft", "storage", "history")
+        .whereLayer("launcher")
+        .mayOnlyBeAccessedByLayers("testkit", "bench", "check", "cli")
         .whereLayer("testkit")
-        .mayOnlyBeAccessedByLayers("bench", "check", "cli")
+        .mayOnlyBeAccessedByLayers("check")
         .whereLayer("check")
-        .mayOnlyAccessLayers("core", "client", "testkit")
+        .mayOnlyAccessLayers("core", "client", "launcher", "testkit")
         .whereLayer("bench")
         .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  /** They compile with the product's classes, but are packaged in other jars. */
+  @Test
+  void productUsesNoTestDoubles() {
+    String testDoubleNames = ".*\\.Memory(Disk|Inode|FileIO)(\\$.*)?";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.lodestar.testkit..")
+        .and()
+        .haveNameNotMatching(testDoubleNames)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(testDoubleNames)
         .check(CLASSES);
   }
 

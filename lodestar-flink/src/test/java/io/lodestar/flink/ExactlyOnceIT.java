@@ -9,7 +9,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.internal.stream.OffsetFinder;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

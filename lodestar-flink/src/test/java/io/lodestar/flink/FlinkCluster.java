@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

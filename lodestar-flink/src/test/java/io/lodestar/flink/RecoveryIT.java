@@ -9,7 +9,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -13,7 +13,7 @@ import io.lodestar.core.change.ChangeType;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.lodestar.bench.run.ModelStore.Defect;
 import io.lodestar.bench.store.StoreAdapter;
 import io.lodestar.bench.workload.WorkloadFile;
 import io.lodestar.core.runtime.Address;
-import io.lodestar.testkit.process.Ports;
+import io.lodestar.launcher.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

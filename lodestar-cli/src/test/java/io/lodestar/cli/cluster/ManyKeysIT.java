@@ -8,7 +8,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

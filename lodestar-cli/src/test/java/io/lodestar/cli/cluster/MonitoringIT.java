@@ -6,9 +6,9 @@ import static io.lodestar.cli.cluster.ClusterFixture.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.client.Table;
-import io.lodestar.testkit.process.LocalNode;
-import io.lodestar.testkit.process.Polling;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.LocalNode;
+import io.lodestar.launcher.Polling;
+import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -9,7 +9,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -10,7 +10,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -6,7 +6,7 @@ import io.lodestar.cli.CliRun;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
 import io.lodestar.history.blob.BlobStore;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterAll;

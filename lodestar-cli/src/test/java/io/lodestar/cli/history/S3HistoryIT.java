@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.S3Options;
+import io.lodestar.launcher.ClusterSpec;
+import io.lodestar.launcher.ProcessCluster;
 import io.lodestar.parquet.HttpFileOpener;
-import io.lodestar.testkit.process.ClusterSpec;
-import io.lodestar.testkit.process.ProcessCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

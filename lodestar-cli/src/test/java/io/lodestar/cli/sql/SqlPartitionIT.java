@@ -9,7 +9,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

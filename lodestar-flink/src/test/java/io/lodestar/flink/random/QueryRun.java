@@ -11,7 +11,7 @@ import io.lodestar.flink.FlinkCluster;
 import io.lodestar.flink.TestCluster;
 import io.lodestar.flink.TypeMapping;
 import io.lodestar.flink.random.QueryGenerator.Query;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,9 +5,9 @@ import static io.lodestar.modeltest.generator.RandomChoices.pickOne;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.lodestar.launcher.LocalNode;
+import io.lodestar.launcher.Polling;
 import io.lodestar.modeltest.format.JsonFormat;
-import io.lodestar.testkit.process.LocalNode;
-import io.lodestar.testkit.process.Polling;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;

@@ -1,8 +1,8 @@
 package io.lodestar.modeltest.harness;
 
 import io.lodestar.client.Lodestar;
-import io.lodestar.testkit.process.ClusterSpec;
-import io.lodestar.testkit.process.ProcessCluster;
+import io.lodestar.launcher.ClusterSpec;
+import io.lodestar.launcher.ProcessCluster;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;

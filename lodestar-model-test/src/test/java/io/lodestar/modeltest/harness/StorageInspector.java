@@ -11,7 +11,7 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.metadata.TableStore;
-import io.lodestar.testkit.process.Polling;
+import io.lodestar.launcher.Polling;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;

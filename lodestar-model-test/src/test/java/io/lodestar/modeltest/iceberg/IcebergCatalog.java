@@ -1,12 +1,12 @@
 package io.lodestar.modeltest.iceberg;
 
 import com.google.common.base.Splitter;
+import io.lodestar.launcher.Polling;
 import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
 import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.model.TableModel;
-import io.lodestar.testkit.process.Polling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;

@@ -10,7 +10,6 @@ import io.lodestar.core.security.PrivateFiles;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.LocalDisk;
-import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,16 +41,20 @@ public final class Witness {
   /** Where release 0.2.0 kept this witness. Other nodes may have used that file too. */
   private final @Nullable Witness legacy;
 
+  /** If set, no file is accessed, and the witness is always absent. */
+  private final boolean disabled;
+
   private @Nullable State lastState;
   private @Nullable DiskFile file;
   private boolean revoked;
 
   /** Keeps the witness in {@code path}, which must not be backed up or restored. */
   public Witness(Disk disk, Path path) {
-    this(disk, path, null);
+    this(disk, path, null, /* disabled= */ false);
   }
 
-  private Witness(Disk disk, Path path, @Nullable Witness legacy) {
+  private Witness(Disk disk, Path path, @Nullable Witness legacy, boolean disabled) {
+    this.disabled = disabled;
     this.disk = disk;
     this.path = path;
     this.legacy = legacy;
@@ -63,19 +66,22 @@ public final class Witness {
    */
   public Witness withOwner(UUID clusterId, int nodeId) {
     return new Witness(
-        disk, path.resolveSibling(path.getFileName() + "-" + clusterId + "-" + nodeId), this);
+        disk,
+        path.resolveSibling(path.getFileName() + "-" + clusterId + "-" + nodeId),
+        this,
+        disabled);
   }
 
   /**
    * Returns the witness of {@code walDirectory} in {@code /dev/shm}. Where that is unusable, the
-   * witness lasts only as long as the process, which is safe: every restart counts as a reboot.
+   * witness is disabled, which is safe: every restart counts as a reboot.
    */
   public static Witness openDefault(Path walDirectory) {
     try {
       return new Witness(new LocalDisk(), getDefaultPath(walDirectory));
     } catch (IOException | UnsupportedOperationException e) {
       LOG.warn("No WAL witness, so replicas will recover from their peers after a restart", e);
-      return new Witness(new MemoryDisk(), Path.of("/witness"));
+      return new Witness(new LocalDisk(), SHARED_MEMORY, null, /* disabled= */ true);
     }
   }
 
@@ -123,7 +129,7 @@ public final class Witness {
 
   /** Returns null if the witness is absent or damaged. */
   synchronized @Nullable State read() throws IOException {
-    byte[] content = disk.exists(path) ? disk.readFile(path) : new byte[0];
+    byte[] content = !disabled && disk.exists(path) ? disk.readFile(path) : new byte[0];
     if (content.length != SIZE) {
       return null;
     }
@@ -134,7 +140,7 @@ public final class Witness {
   }
 
   synchronized void write(State state) throws IOException {
-    if (revoked) {
+    if (disabled || revoked) {
       return;
     }
     checkState(
@@ -171,7 +177,9 @@ public final class Witness {
   /** Deletes the witness, so that it proves nothing until it is written again. */
   synchronized void delete() throws IOException {
     close();
-    disk.deleteFile(path);
+    if (!disabled) {
+      disk.deleteFile(path);
+    }
   }
 
   /** Deletes the witness for the rest of this process's life. */

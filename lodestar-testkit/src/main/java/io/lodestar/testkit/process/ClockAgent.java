@@ -3,6 +3,7 @@ package io.lodestar.testkit.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lodestar.launcher.LocalNode;
 import io.lodestar.server.node.ServerMain;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -14,6 +14,8 @@ import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.launcher.Polling;
+import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

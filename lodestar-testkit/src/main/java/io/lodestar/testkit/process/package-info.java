@@ -1,2 +1,2 @@
-/** Clusters of server processes on one machine, and the faults that tests inject into them. */
+/** Tools of the tests that run on server processes. */
 package io.lodestar.testkit.process;

@@ -1,4 +1,4 @@
-package io.lodestar.testkit.process;
+package io.lodestar.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

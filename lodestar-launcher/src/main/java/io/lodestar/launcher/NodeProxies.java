@@ -1,7 +1,7 @@
-package io.lodestar.testkit.process;
+package io.lodestar.launcher;
 
 import io.lodestar.core.runtime.Address;
-import io.lodestar.testkit.process.SocketOwners.Endpoints;
+import io.lodestar.launcher.SocketOwners.Endpoints;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package io.lodestar.testkit.process;
+package io.lodestar.launcher;
 
 import com.google.common.base.Splitter;
 import java.io.File;

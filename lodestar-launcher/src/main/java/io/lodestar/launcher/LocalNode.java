@@ -1,4 +1,4 @@
-package io.lodestar.testkit.process;
+package io.lodestar.launcher;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;

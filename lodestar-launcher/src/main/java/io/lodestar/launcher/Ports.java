@@ -1,4 +1,4 @@
-package io.lodestar.testkit.process;
+package io.lodestar.launcher;
 
 import java.io.IOException;
 import java.net.InetAddress;
