@@ -53,7 +53,12 @@ public final class AuditService {
         () ->
             new BucketAudit(
                     sample ->
-                        new AuditPass(node, history, bucket, sample, request.fromNewestBase())
+                        new AuditPass(
+                                node,
+                                history,
+                                bucket.getChangelog(),
+                                sample,
+                                request.fromNewestBase())
                             .run())
                 .run());
   }
@@ -91,7 +96,7 @@ public final class AuditService {
                       }
                       int epoch = bucket.getEpoch().number();
                       long endOffset = bucket.getEndOffset();
-                      return new Digester(history, bucket, request.sample())
+                      return new Digester(history, bucket.getChangelog(), request.sample())
                           .digestIndex(index)
                           .thenApply(digest -> new AuditRpcs.IndexDigest(epoch, endOffset, digest));
                     }));

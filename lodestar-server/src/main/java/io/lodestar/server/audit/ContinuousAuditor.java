@@ -196,7 +196,8 @@ public final class ContinuousAuditor {
   private boolean isComparable(Bucket bucket) {
     IndexChecksum pending = getEntry(bucket).audit.pending();
     return pending != null
-        && pending.endOffset() <= Math.min(bucket.getTieredOffset(), bucket.getEndOffset());
+        && pending.endOffset()
+            <= Math.min(bucket.getChangelog().getTieredOffset(), bucket.getEndOffset());
   }
 
   private CompletableFuture<?> runStep(
@@ -232,7 +233,8 @@ public final class ContinuousAuditor {
   private CompletableFuture<ReplicaAudit> compareWithHistory(Bucket bucket) {
     Entry entry = getEntry(bucket);
     IndexChecksum index = requireNonNull(entry.audit.pending());
-    return new HistoryComparison(node, history, createDigester(bucket), bucket, index)
+    return new HistoryComparison(
+            node, history, createDigester(bucket), bucket.getChangelog(), index)
         .run(entry.audit)
         .thenApply(agreement -> recordOutcome(bucket, entry, index, agreement));
   }
@@ -267,7 +269,7 @@ public final class ContinuousAuditor {
   private Digester createDigester(Bucket bucket) {
     return new Digester(
         history,
-        bucket,
+        bucket.getChangelog(),
         KeySample.ALL,
         byteCount -> {
           // A snapshot keeps obsolete index files on the disk.

@@ -2,23 +2,17 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.raft.ReadListener;
 import io.lodestar.raft.Snapshot;
-import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * One replica of a bucket. It applies committed entries to the log state, the index and the
  * listeners, and passes requests to its {@link BucketLeader} and its {@link Lookups}.
  */
-public final class Bucket implements StateMachine, Changelog {
+public final class Bucket implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
 
   private final class IndexListener implements BucketIndex.Listener {
@@ -63,6 +57,7 @@ public final class Bucket implements StateMachine, Changelog {
   private final BucketContext context;
   private final int bucket;
   private final Replica replica;
+  private final Changelog changelog;
   private final BucketRows rows;
   private final KeyStore keyStore;
   private final Lookups lookups;
@@ -91,6 +86,7 @@ public final class Bucket implements StateMachine, Changelog {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
+    changelog = new BucketChangelog(this, context.clock());
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
     keyStore = new KeyStore(context, table.getGroupId(bucket));
     byte[] durableState = index.getDurableState();
@@ -116,12 +112,21 @@ public final class Bucket implements StateMachine, Changelog {
         hotLog.getIndex().setStart(start);
       }
     }
-    rows = new BucketRows(context, index, stored.indexedOffset(), this, this::onReadinessChanged);
+    rows =
+        new BucketRows(context, index, stored.indexedOffset(), changelog, this::onReadinessChanged);
     lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
-    lagMeter = new HistoryLagMeter(context, this);
+    lagMeter = new HistoryLagMeter(context, changelog);
     adoptLoggedSchema();
     rows.updateReadiness();
     adoptLoggedFence();
+  }
+
+  public Changelog getChangelog() {
+    return changelog;
+  }
+
+  public long getGroupId() {
+    return table.getGroupId(bucket);
   }
 
   public Replica getReplica() {
@@ -154,7 +159,7 @@ public final class Bucket implements StateMachine, Changelog {
       dropped = true;
       rows.close();
       replica.onStateMachineChanged();
-      context.listener().onDrop(this);
+      context.listener().onDrop(changelog);
       proposeMissingFence();
     }
   }
@@ -240,7 +245,6 @@ public final class Bucket implements StateMachine, Changelog {
    * @param historySearch searches history for {@link Timestamper#searchRegressionStart}
    */
   public void checkClocks(LongFunction<CompletableFuture<Long>> historySearch) {
-
     if (leader != null && !dropped) {
       Timestamper timestamper = leader.getTimestamper();
       timestamper.searchRegressionStart(micros -> hotLog.findFloorTimestamp(micros, historySearch));
@@ -268,7 +272,7 @@ public final class Bucket implements StateMachine, Changelog {
     hotLog.close();
     rows.close();
     keyStore.close();
-    context.listener().onClose(this);
+    context.listener().onClose(changelog);
   }
 
   @Override
@@ -312,7 +316,7 @@ public final class Bucket implements StateMachine, Changelog {
     }
     if (batch.changeCount() > 0) {
       lagMeter.recordChanges(batch.baseOffset(), nowNanos);
-      context.listener().onChanges(this, batch);
+      context.listener().onChanges(changelog, batch);
     }
   }
 
@@ -356,7 +360,7 @@ public final class Bucket implements StateMachine, Changelog {
     if (stopped != null) {
       leader = null;
       stopped.stop();
-      context.listener().onLeadershipChange(this);
+      context.listener().onLeadershipChange(changelog);
     }
   }
 
@@ -403,127 +407,45 @@ public final class Bucket implements StateMachine, Changelog {
     return context.index().isFlushFailing() && checkIndexFull();
   }
 
-  @Override
   public TableInfo getTable() {
     return table;
   }
 
-  @Override
   public int getBucket() {
     return bucket;
   }
 
-  @Override
   public boolean isLeader() {
     return leader != null;
   }
 
-  @Override
   public int getLeaderId() {
     return replica.getLeaderId();
   }
 
-  @Override
   public Epoch getEpoch() {
     return state.getEpoch();
   }
 
-  @Override
-  public long getHotStartOffset() {
-    return hotLog.getStartOffset();
-  }
-
-  @Override
   public long getEndOffset() {
     return state.getPosition().endOffset();
   }
 
   @Override
-  public long getLastTimestampMicros() {
-    return state.getPosition().timestampMicros();
-  }
-
-  @Override
-  public ClusterClock.Reading readTime() {
-    return context.clock().readTime();
-  }
-
-  @Override
-  public UnreliableTimes getUnreliableTimes() {
-    return state.getUnreliableTimes();
-  }
-
-  @Override
-  public boolean canResolveTimes() {
-    return leader != null && leader.getTimestamper().isComplete(state.getUnreliableTimes());
-  }
-
-  @Override
-  public long getTieredOffset() {
-    return hotLog.getTieredOffset();
-  }
-
-  @Override
-  public int getMaxEntryBytes() {
-    return replica.getMaxEntryBytes();
-  }
-
-  @Override
-  public long estimateBytesFrom(long offset) {
-    return hotLog.estimateBytesFrom(offset);
-  }
-
-  @Override
-  public void advanceTieredOffset(long offset) {
-    hotLog.advanceTieredOffset(offset);
-    lagMeter.discardTieredSamples();
-  }
-
-  @Override
-  public void readChanges(long fromOffset, int maxBytes, Consumer<List<ChangeBatch>> callback) {
-    hotLog.readChanges(fromOffset, maxBytes, callback);
-  }
-
-  @Override
-  public void findOffset(long timestampMicros, LongConsumer callback) {
-    hotLog.findOffset(timestampMicros, callback);
-  }
-
-  @Override
-  public void confirmEndOffset(LongConsumer callback) {
-    replica.confirmLeadership(
-        new ReadListener() {
-          @Override
-          public void onConfirmed(long readIndex) {
-            callback.accept(isLeader() && !dropped ? getEndOffset() : NOT_LEADER);
-          }
-
-          @Override
-          public void onRefused() {
-            callback.accept(NOT_LEADER);
-          }
-        });
-  }
-
-  @Override
-  public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
-    if (leader == null) {
-      callback.accept(NOT_LEADER);
-    } else if (getLastTimestampMicros() > timestampMicros) {
-      callback.accept(getLastTimestampMicros());
-    } else {
-      ClusterClock.Reading now = readTime();
-      if (now.verified() || now.micros() > timestampMicros) {
-        leader.commitTimestamp(callback);
-      } else {
-        callback.accept(UNVERIFIED);
-      }
-    }
-  }
-
-  @Override
   public String toString() {
     return table.name() + "/" + bucket;
+  }
+
+  LogState getState() {
+    return state;
+  }
+
+  HotLog getHotLog() {
+    return hotLog;
+  }
+
+  @Nullable BucketLeader findLeader() {
+    return leader;
   }
 
   private void storeKeys() {
@@ -542,14 +464,15 @@ public final class Bucket implements StateMachine, Changelog {
   private void startLeading() {
     int requiredEpoch = EpochStarter.getRequiredNumber(replica, table);
     if (requiredEpoch > state.getEpoch().number()) {
-      epochStarter = new EpochStarter(context, replica, this, state.getPosition(), requiredEpoch);
+      epochStarter =
+          new EpochStarter(context, replica, changelog, state.getPosition(), requiredEpoch);
       epochStarter.start();
     } else {
       epochStarter = null;
       leader = new BucketLeader(context, replica, state, rows, table, bucket);
       lagMeter.markLeadershipStart();
       proposeMissingFence();
-      context.listener().onLeadershipChange(this);
+      context.listener().onLeadershipChange(changelog);
     }
   }
 

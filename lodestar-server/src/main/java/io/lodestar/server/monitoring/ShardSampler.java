@@ -68,7 +68,7 @@ final class ShardSampler {
         lagMillis,
         index == null ? -1 : index.estimateRowCount(),
         index == null ? 0 : index.getDiskBytes(),
-        bucket.estimateBytesFrom(bucket.getHotStartOffset()));
+        bucket.getChangelog().estimateBytesFrom(bucket.getChangelog().getHotStartOffset()));
   }
 
   private ShardSample createSample(List<BucketSample> buckets) {

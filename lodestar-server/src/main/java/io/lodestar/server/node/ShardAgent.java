@@ -129,7 +129,9 @@ final class ShardAgent {
     if (!bucket.isFenced()) {
       return bucket.isDropped() ? DropPhase.MARKED : DropPhase.NONE;
     }
-    return bucket.getTieredOffset() < bucket.getEndOffset() ? DropPhase.FENCED : DropPhase.TIERED;
+    return bucket.getChangelog().getTieredOffset() < bucket.getEndOffset()
+        ? DropPhase.FENCED
+        : DropPhase.TIERED;
   }
 
   /**

@@ -95,7 +95,9 @@ final class TransferServer implements FrameHandler {
 
   private @Nullable BucketIndex findReadyIndex(LogIdentity log) {
     Bucket bucket = shard.findBucket(log.groupId());
-    return bucket != null && LogIdentity.of(bucket).equals(log) ? bucket.getReadyIndex() : null;
+    return bucket != null && LogIdentity.of(bucket.getChangelog()).equals(log)
+        ? bucket.getReadyIndex()
+        : null;
   }
 
   private long getEndOffset(LogIdentity log) {

@@ -185,7 +185,7 @@ public final class Shard {
 
   public void addChangelogListener(ChangelogListener listener) {
     listeners.add(listener);
-    buckets.values().forEach(listener::onOpen);
+    buckets.values().forEach(bucket -> listener.onOpen(bucket.getChangelog()));
   }
 
   public void addFrameHandler(FrameHandler handler, int... frameTypes) {
@@ -274,7 +274,7 @@ public final class Shard {
     if (bucket == null || !bucket.getTable().uuid().equals(request.tableUuid())) {
       endOffset.complete(Changelog.NOT_LEADER);
     } else {
-      bucket.confirmEndOffset(endOffset::complete);
+      bucket.getChangelog().confirmEndOffset(endOffset::complete);
     }
     return endOffset.thenApply(
         offset -> {
@@ -308,7 +308,7 @@ public final class Shard {
           classifyEmptyReplica(bucket, placement);
         }
         buckets.put(groupId, bucket);
-        listeners.onOpen(bucket);
+        listeners.onOpen(bucket.getChangelog());
       } else {
         bucket.updateTable(table.info());
         bucket.getReplica().setPlacement(placement);

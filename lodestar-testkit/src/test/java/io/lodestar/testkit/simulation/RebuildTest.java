@@ -289,7 +289,7 @@ final class RebuildTest {
         () ->
             cluster.getNodes().stream()
                 .flatMap(node -> node.listBuckets().stream())
-                .allMatch(bucket -> bucket.getHotStartOffset() > offset));
+                .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > offset));
   }
 
   private void verifyRebuild() {

@@ -116,7 +116,7 @@ public final class BlobChecker {
       for (Bucket bucket : node.listBuckets()) {
 
         if (bucket.getTable().id() == table.id()
-            && bucket.getHotStartOffset() > tieredOffsets[bucket.getBucket()]) {
+            && bucket.getChangelog().getHotStartOffset() > tieredOffsets[bucket.getBucket()]) {
           throw new PromiseViolation(
               "P3: %s on %s deleted changes that have no marker", bucket, node);
         }

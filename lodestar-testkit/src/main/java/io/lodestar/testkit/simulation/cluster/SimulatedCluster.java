@@ -259,8 +259,8 @@ public final class SimulatedCluster {
                     node,
                     bucket,
                     bucket.isReady(),
-                    bucket.getHotStartOffset(),
-                    bucket.getTieredOffset(),
+                    bucket.getChangelog().getHotStartOffset(),
+                    bucket.getChangelog().getTieredOffset(),
                     bucket.getEndOffset(),
                     bucket.getReplica()));
       }

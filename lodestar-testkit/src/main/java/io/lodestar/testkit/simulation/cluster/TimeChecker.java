@@ -164,7 +164,7 @@ public final class TimeChecker {
         .filter(
             write ->
                 write.bucket() == bucket.getBucket()
-                    && write.offset() == bucket.getTieredOffset()
+                    && write.offset() == bucket.getChangelog().getTieredOffset()
                     && write.offset() < bucket.getEndOffset())
         .findFirst()
         .ifPresent(oldest -> checkLag(node, bucket, oldest));
@@ -184,10 +184,10 @@ public final class TimeChecker {
               boolean hasRightTimestamp =
                   isMajorityRight
                       && node.getNode().findContext().orElseThrow().clock().readTime().verified()
-                      && bucket.getUnreliableTimes().equals(UnreliableTimes.NONE);
+                      && bucket.getChangelog().getUnreliableTimes().equals(UnreliableTimes.NONE);
               if ((isOwnChange || hasRightTimestamp)
                   && !bucket.isClosed()
-                  && bucket.getTieredOffset() == oldest.offset()
+                  && bucket.getChangelog().getTieredOffset() == oldest.offset()
                   && (lagMillis * 1000 < minMicros || lagMillis * 1000 > maxMicros)) {
                 reportViolation(node + " reports a history lag of " + lagMillis + " ms", oldest);
               }

@@ -88,7 +88,7 @@ final class UnindexedVoters {
         () ->
             cluster.getNodes().stream()
                 .flatMap(node -> node.listBuckets().stream())
-                .allMatch(bucket -> bucket.getHotStartOffset() > 0));
+                .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > 0));
   }
 
   static void waitForRunningVoters(SimulatedCluster cluster, long groupId, int voterCount) {

@@ -117,7 +117,9 @@ class TieredOffsetsTest {
         "the survivors have the marker's offsets",
         () ->
             listBuckets(survivors)
-                .allMatch(bucket -> bucket.getTieredOffset() == expected[bucket.getBucket()]));
+                .allMatch(
+                    bucket ->
+                        bucket.getChangelog().getTieredOffset() == expected[bucket.getBucket()]));
     assertThat(sumTieredOffsets()).isGreaterThan(survivorCount.get());
   }
 
@@ -188,11 +190,14 @@ class TieredOffsetsTest {
         "all changes are tiered",
         () ->
             listBuckets(nodes)
-                .allMatch(bucket -> bucket.getTieredOffset() == bucket.getEndOffset()));
+                .allMatch(
+                    bucket -> bucket.getChangelog().getTieredOffset() == bucket.getEndOffset()));
   }
 
   private long sumTieredOffsets() {
-    return listBuckets(cluster.getNodes()).mapToLong(Bucket::getTieredOffset).sum();
+    return listBuckets(cluster.getNodes())
+        .mapToLong(bucket -> bucket.getChangelog().getTieredOffset())
+        .sum();
   }
 
   private static Stream<Bucket> listBuckets(List<SimulatedNode> nodes) {

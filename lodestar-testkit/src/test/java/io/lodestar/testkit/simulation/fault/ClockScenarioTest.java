@@ -89,7 +89,9 @@ class ClockScenarioTest {
           return cluster.getNodes().stream()
               .flatMap(node -> node.listBuckets().stream())
               .allMatch(
-                  bucket -> bucket.getHotStartOffset() > during.offsets().get(bucket.getBucket()));
+                  bucket ->
+                      bucket.getChangelog().getHotStartOffset()
+                          > during.offsets().get(bucket.getBucket()));
         });
     shiftClocks(cluster.getNodes(), 0);
     restartNodes();

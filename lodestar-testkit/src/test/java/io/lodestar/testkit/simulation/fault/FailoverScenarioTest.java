@@ -102,7 +102,10 @@ class FailoverScenarioTest {
     for (int step = 0; step < 40; step++) {
       Bucket bucket = scenario.cluster.getNode(1).listBuckets().get(random.nextInt(3));
       long offset =
-          Math.clamp(bucket.getHotStartOffset() + random.nextInt(-3, 4), 0, bucket.getEndOffset());
+          Math.clamp(
+              bucket.getChangelog().getHotStartOffset() + random.nextInt(-3, 4),
+              0,
+              bucket.getEndOffset());
       readers.add(
           scenario.workload.addReader(scenario.client, Map.of(bucket.getBucket(), offset), false));
       readers.forEach(reader -> reader.setStalled(random.nextBoolean()));
@@ -111,7 +114,7 @@ class FailoverScenarioTest {
 
     assertThat(scenario.sumTerms()).isGreaterThan(termSum + 30);
     assertThat(scenario.cluster.getNode(1).listBuckets())
-        .allMatch(bucket -> bucket.getHotStartOffset() > 0);
+        .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > 0);
     scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     scenario.verify();
   }

@@ -177,7 +177,9 @@ class FullDiskScenarioTest {
         () ->
             cluster.getNodes().stream()
                 .allMatch(
-                    node -> node.listBuckets().getFirst().getHotStartOffset() >= unflushedOffset));
+                    node ->
+                        node.listBuckets().getFirst().getChangelog().getHotStartOffset()
+                            >= unflushedOffset));
     if (changesExpire) {
       expireChanges(scenario, unflushedOffset);
     }

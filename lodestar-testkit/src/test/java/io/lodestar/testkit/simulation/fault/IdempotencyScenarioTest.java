@@ -94,7 +94,7 @@ class IdempotencyScenarioTest {
             scenario.cluster.getNodes().stream()
                 .flatMap(node -> node.listBuckets().stream())
                 .filter(bucket -> bucket.getBucket() == original.bucket())
-                .allMatch(bucket -> bucket.getHotStartOffset() > original.offset()));
+                .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > original.offset()));
     scenario.stopLoad();
 
     for (SimulatedNode node : scenario.cluster.getNodes()) {
