@@ -22,18 +22,21 @@ import picocli.CommandLine.Option;
 @Command(name = "cluster", description = "Runs a cluster of processes on this machine.")
 public final class ClusterCommand {
   private static final int DEFAULT_NODE_COUNT = 3;
-  private static final String DIRECTORY_HELP = "The directory of the cluster.";
+
+  static final class DirectoryOption {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "The directory of the cluster.")
+    private Path path = Path.of("");
+  }
 
   @Command(
       name = "start",
       description = "Creates a cluster, or starts those of its nodes that are down.")
   int startCluster(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "DIRECTORY",
-              description = DIRECTORY_HELP)
-          Path directory,
+      @Mixin DirectoryOption directory,
       @Option(
               names = "--nodes",
               paramLabel = "COUNT",
@@ -62,7 +65,9 @@ public final class ClusterCommand {
           @Nullable Integer nodeId,
       @Mixin OutputOptions output) {
     LocalCluster existing =
-        LocalCluster.exists(directory) ? LocalCluster.open(directory, Lifetime.DETACHED) : null;
+        LocalCluster.exists(directory.path)
+            ? LocalCluster.open(directory.path, Lifetime.DETACHED)
+            : null;
     ClusterSpec spec =
         existing != null
             ? existing.getSpec()
@@ -76,7 +81,7 @@ public final class ClusterCommand {
       existing.updateSpec(spec);
     }
     LocalCluster cluster =
-        existing != null ? existing : LocalCluster.create(directory, spec, Lifetime.DETACHED);
+        existing != null ? existing : LocalCluster.create(directory.path, spec, Lifetime.DETACHED);
     try {
       if (nodeId != null) {
         cluster.startNode(nodeId);
@@ -91,29 +96,17 @@ public final class ClusterCommand {
   }
 
   @Command(name = "status", description = "Lists the nodes and their processes.")
-  int printStatus(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "DIRECTORY",
-              description = DIRECTORY_HELP)
-          Path directory,
-      @Mixin OutputOptions output) {
-    printNodes(LocalCluster.open(directory, Lifetime.DETACHED), output);
+  int printStatus(@Mixin DirectoryOption directory, @Mixin OutputOptions output) {
+    printNodes(LocalCluster.open(directory.path, Lifetime.DETACHED), output);
     return ExitCodes.SUCCESS;
   }
 
   @Command(name = "stop", description = "Stops the nodes gracefully.")
   int stopCluster(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "DIRECTORY",
-              description = DIRECTORY_HELP)
-          Path directory,
+      @Mixin DirectoryOption directory,
       @Option(names = "--node", paramLabel = "ID", description = "Stops only this node.")
           @Nullable Integer nodeId) {
-    LocalCluster cluster = LocalCluster.open(directory, Lifetime.DETACHED);
+    LocalCluster cluster = LocalCluster.open(directory.path, Lifetime.DETACHED);
     if (nodeId != null) {
       cluster.getNode(nodeId).stop();
     } else {

@@ -55,14 +55,7 @@ public final class ChangesCommand implements Callable<Integer> {
           "Also prints lines with the position at which --from continues. Needs the jsonl format.")
   private boolean printsPositions;
 
-  @Option(
-      names = "--buckets",
-      split = "\\s*,\\s*",
-      splitSynopsisLabel = ",",
-      paramLabel = "BUCKET",
-      description = "Reads only these buckets. Default: all.")
-  private @Nullable List<Integer> buckets;
-
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
@@ -76,7 +69,13 @@ public final class ChangesCommand implements Callable<Integer> {
             new PrinterSink(
                 readerName == null ? output::openPrinter : output::openSynchronousPrinter,
                 printsPositions)) {
-      new ChangeQuery(from, columns, follow, buckets, readerName, /* commitsOffsets= */ true)
+      new ChangeQuery(
+              from,
+              columns,
+              follow,
+              bucketOptions.getBuckets(),
+              readerName,
+              /* commitsOffsets= */ true)
           .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
       sink.finish();
     }

@@ -41,14 +41,7 @@ public final class ScanCommand implements Callable<Integer> {
       description = "A filter, such as \"stock < 5 AND state = 'open'\".")
   private @Nullable String where;
 
-  @Option(
-      names = "--buckets",
-      split = "\\s*,\\s*",
-      splitSynopsisLabel = ",",
-      paramLabel = "BUCKET",
-      description = "Reads only these buckets. Default: all.")
-  private @Nullable List<Integer> buckets;
-
+  @Mixin private BucketOptions bucketOptions = new BucketOptions();
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private OutputOptions output = new OutputOptions();
 
@@ -56,7 +49,7 @@ public final class ScanCommand implements Callable<Integer> {
   public Integer call() {
     try (Lodestar client = clientOptions.connect();
         var sink = new PrinterSink(output)) {
-      new ScanQuery(asOf, columns, where, buckets)
+      new ScanQuery(asOf, columns, where, bucketOptions.getBuckets())
           .run(client.openTable(tableName), sink, ScanAdmission.WHOLE_PROCESS);
     }
     return ExitCodes.SUCCESS;

@@ -3,6 +3,7 @@ package io.lodestar.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
+import io.lodestar.core.row.IsoTimes;
 import io.lodestar.core.row.Values;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
@@ -63,7 +64,7 @@ final class DateText {
 
   /** Returns the value of a DATE or TIMESTAMP column. A time without an offset is UTC. */
   Object parse(Column column, String text) {
-    Object value = IsoTimes.tryParse(column.type(), text);
+    Object value = tryParseIso(column.type(), text);
     if (value != null) {
       return value;
     }
@@ -87,6 +88,17 @@ final class DateText {
       }
     }
     return Values.parse(column, text);
+  }
+
+  private static @Nullable Object tryParseIso(DataType type, String text) {
+    try {
+      return type.kind() == DataType.Kind.DATE
+          ? IsoTimes.tryParseDate(text)
+          : IsoTimes.tryParseTimestamp(text);
+    } catch (DateTimeException e) {
+      // The general parser reports the error with the column's name.
+      return null;
+    }
   }
 
   private Object convertFields(Column column, String text, Matcher fields) {

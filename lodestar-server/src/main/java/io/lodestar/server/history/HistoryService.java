@@ -8,6 +8,7 @@ import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.S3Options;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.MarkerTracker;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
@@ -137,7 +138,7 @@ public final class HistoryService {
               "the node is at its limit of " + MAX_ACTIVE_READ_COUNT + " history reads"));
     }
     activeReadCount++;
-    return BlockingCalls.run(readExecutor, node.controlLoop(), read)
+    return Futures.callBlocking(readExecutor, node.controlLoop(), read)
         .handle(
             (result, failure) -> {
               activeReadCount--;

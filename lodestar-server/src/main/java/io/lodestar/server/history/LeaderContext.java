@@ -120,7 +120,7 @@ final class LeaderContext {
 
   /** Runs blocking work of the controller. The result completes on the control loop. */
   <T> CompletableFuture<T> runBlocking(Callable<T> work) {
-    return BlockingCalls.run(service.getCommitExecutor(), getLoop(), work);
+    return Futures.callBlocking(service.getCommitExecutor(), getLoop(), work);
   }
 
   /** Throws {@link RpcError#NOT_LEADER} if the term has ended. */

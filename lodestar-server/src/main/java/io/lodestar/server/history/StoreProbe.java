@@ -70,7 +70,7 @@ public final class StoreProbe {
   private CompletableFuture<Empty> runRequest(Runnable access) {
     if (request.isDone()) {
       request =
-          BlockingCalls.run(
+          Futures.callBlocking(
               executor,
               loop,
               () -> {

@@ -18,6 +18,7 @@ import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.bucket.HistoryFence;
 import io.lodestar.server.concurrent.Backoff;
+import io.lodestar.server.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -140,7 +141,7 @@ final class TablePublisher {
     return checkRecovered()
         .thenCompose(
             _ ->
-                BlockingCalls.run(
+                Futures.callBlocking(
                     context.getService().getOfferExecutor(),
                     context.getLoop(),
                     () -> checkVisible(request.file())))

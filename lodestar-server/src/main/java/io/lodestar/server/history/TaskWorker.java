@@ -7,6 +7,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.maintenance.MaintenanceTask;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.disk.IoClass;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class TaskWorker {
       busySinceNanos = loop.getNanoTime();
     }
     long seed = loop.getRandom().nextLong();
-    return BlockingCalls.run(executor, loop, () -> runBlocking(task, seed))
+    return Futures.callBlocking(executor, loop, () -> runBlocking(task, seed))
         .whenComplete(
             (_, _) -> {
               busy = false;
