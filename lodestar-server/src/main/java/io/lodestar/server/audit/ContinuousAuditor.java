@@ -113,7 +113,10 @@ public final class ContinuousAuditor {
                 Futures.repeatWhile(
                     shard.getLoop(),
                     () -> !shard.isClosed(),
-                    () -> runNextStep().thenCompose(_ -> saveAudits())));
+                    () ->
+                        runNextStep()
+                            .thenCompose(_ -> saveAudits())
+                            .thenCompose(_ -> waitForThrottle())));
   }
 
   /** May be called on any thread. */
@@ -148,6 +151,14 @@ public final class ContinuousAuditor {
                 && request.tableUuid().equals(entry.audit.tableUuid())
             ? entry.audit.agreement()
             : null);
+  }
+
+  /**
+   * A step that waited for its predecessor's last batch would hold an outdated snapshot, whose
+   * offset is below the peers' agreements, and so would read the base again.
+   */
+  private CompletableFuture<Empty> waitForThrottle() {
+    return throttle.acquireBytes(0);
   }
 
   private CompletableFuture<?> runNextStep() {

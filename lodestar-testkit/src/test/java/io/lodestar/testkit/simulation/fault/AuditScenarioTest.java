@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
@@ -123,6 +124,29 @@ class AuditScenarioTest {
     assertThat(getHashedBytes(nodes.get(1))).isEqualTo(indexBytes);
     assertThat(getHashedBytes(nodes.getFirst())).isEqualTo(2 * indexBytes);
     assertThat(seconds).isGreaterThan(1).isGreaterThan(indexBytes / 4096.0);
+  }
+
+  @Test
+  void indexSnapshotDoesNotWaitForTheRateOfThePreviousComparison() {
+    var scenario = new Scenario(1, 3, Map.of("audit.interval", "1s", "audit.rate", "4KiB"));
+    scenario.stopLoad();
+    IntStream.range(0, 500)
+        .mapToObj(_ -> scenario.client.write(Scenario.addStock(1)))
+        .toList()
+        .forEach(scenario::await);
+    scenario.runMillis(5000);
+    SimulatedNode node = scenario.awaitLeader();
+    int bucket = GroupIds.getBucket(scenario.groupId);
+
+    // One read of the bucket's history takes over 20 s at this rate, and one of its index under 2
+    // s.
+    for (int round = 0; round < 6; round++) {
+      long previousMicros = getReplica(node, bucket).agreementMicros();
+      scenario.cluster.pollUntil(
+          "the replica agrees again",
+          () -> getReplica(node, bucket).agreementMicros() != previousMicros);
+      assertThat(getReplica(node, bucket).ageMicros()).isLessThan(5_000_000);
+    }
   }
 
   @Test
