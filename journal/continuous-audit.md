@@ -30,3 +30,22 @@ Two thirds of the seeds audit twice a second. One large batch had 37 failures, a
 | 2 | The same | The test's rate: in the seed that I traced, one replay of 21 MB at 128 KiB/s takes 164 s. | Seeds with long rows get eight times the rate. |
 
 **Wrong guess:** I attributed the last row to the seeds that fill disks. Logging each batch's length showed an ordinary hot bucket with rows of up to 3 kB.
+
+## Timeouts at the low rate
+
+The higher rate lightened the test and was withdrawn. Seeds 6238165, 6138166 and 6109057 of 22,000 then exceeded the 120 s in which every replica must agree again.
+Logging each step's bytes and time showed two causes.
+
+**Wasted reads.** The throttle charges a batch afterwards, so a step began by waiting for its predecessor's last batch, for 65 s in one trace. It had already opened its index
+snapshot. The checksum was then below the peers' agreements, and the replica read 10 MB of history again. A step now starts after that wait, and the three seeds pass with the unchanged check.
+
+**Rounds that cannot fit.** With that fix, 3 of the 529 heaviest seeds from 6100000 to 6129999 still timed out. The check needs the running comparison to end, and then one round.
+
+| Seed | One round of the largest shard, by bytes and rate | Needed |
+|---|---|---|
+| 6119068 | 84 s | 125 s |
+| 6121267 | 135 s | 134 s |
+| 6123766 | 87 s | 120 s |
+
+The timeout of random runs is now two such rounds if that exceeds 120 s, as it does for 47 of the 529. `AuditTimeout` counts the bytes in history itself, because the auditor's own count would
+grow with any waste. All these runs are of `5b64761d` with only the two changes; later commits give the seeds other schedules.

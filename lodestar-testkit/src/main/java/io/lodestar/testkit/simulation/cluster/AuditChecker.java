@@ -34,9 +34,15 @@ public final class AuditChecker {
 
   /** Waits until every replica of the simulated table has a new agreement, and stops watching. */
   public void verifyAndStop() {
+    verifyAndStop(SimulatedCluster.TIMEOUT);
+  }
+
+  /** Like {@link #verifyAndStop()}, with a timeout from {@link AuditTimeout}. */
+  public void verifyAndStop(Duration timeout) {
     Map<String, Long> oldTimes = getAgreementTimes();
     cluster.pollUntil(
-        "every replica has a newer agreement than " + oldTimes,
+        "every replica has a newer agreement, within " + timeout + ", than " + oldTimes,
+        timeout,
         () -> {
           Map<String, Long> times = getAgreementTimes();
           return !times.isEmpty()

@@ -165,7 +165,11 @@ public final class SimulatedCluster {
 
   /** Runs until {@code condition} holds. It is tested every 100 ms, so it may be expensive. */
   public void pollUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
+    pollUntil(description, TIMEOUT, condition);
+  }
+
+  void pollUntil(String description, Duration timeout, BooleanSupplier condition) {
+    long deadlineNanos = simulation.getNanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (simulation.getNanoTime() > deadlineNanos) {
         throw new AssertionError(

@@ -4,6 +4,7 @@ import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.ClientHistory;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.AuditChecker;
+import io.lodestar.testkit.simulation.cluster.AuditTimeout;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.Workload;
@@ -84,9 +85,10 @@ public final class RandomRun {
                 || hasFaultsDuringLoss
                 || (replicaCount == 3 && random.nextInt(10) == 0));
     boolean auditsOften = seed % 3 != 0;
+    long auditBytesPerSecond = seed % 3 == 1 ? 256 << 10 : 64 << 20;
     if (auditsOften) {
       settings.put("audit.interval", AuditChecker.INTERVAL);
-      settings.put("audit.rate", seed % 3 == 1 ? "256KiB" : "64MiB");
+      settings.put("audit.rate", (auditBytesPerSecond >> 10) + "KiB");
     }
     if (seed % 4 != 0) {
       settings.put("index.peer-copy-rows", "0");
@@ -185,7 +187,8 @@ public final class RandomRun {
       nameReuse.ifPresent(NameReuse::verify);
       restores.ifPresent(RestoreChain::verify);
       if (auditsOften) {
-        audits.verifyAndStop();
+        audits.verifyAndStop(
+            AuditTimeout.computeTimeout(cluster, workload.getTable(), auditBytesPerSecond));
       }
     } catch (RuntimeException | AssertionError e) {
       logger.info("Replicas at the failure:{}", cluster.describeReplicas());
