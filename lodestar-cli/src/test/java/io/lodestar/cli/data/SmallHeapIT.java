@@ -12,6 +12,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.rpc.Empty;
@@ -48,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallHeapIT {
   private static final int ROW_BYTES = 1_000_000;
   private static final int MAX_CONNECTION_COUNT = 400;
+  private static final int MAX_SESSION_COUNT = 100_000;
 
   @TempDir static Path directory;
   private static ProcessCluster cluster;
@@ -209,6 +211,32 @@ class SmallHeapIT {
                 .toList())
         .allMatch(result -> result.join().isApplied());
     admin.getAdmin().dropTable("many");
+  }
+
+  @Test
+  void sessionsAboveLimitAreRefusedWhileOpenOnesContinue() throws InterruptedException {
+    Table table =
+        admin.createTable(
+            TableSpec.of("session_limit", Schema.parse("id INT", "id"))
+                .withBucketCount(1)
+                .withReplicaCount(1));
+    Write write = Write.upsert(Row.of("id", 0));
+    table.write(write);
+    NodeInfo node = admin.getAdmin().getClusterStatus().nodes().getFirst().node();
+    new SessionOpener(table, node, environment.getNetwork(), loop)
+        .openSessions(MAX_SESSION_COUNT - 2);
+
+    try (Lodestar last = Lodestar.connectToCluster(config);
+        Lodestar late =
+            Lodestar.connectToCluster(config.withRequestTimeout(Duration.ofSeconds(2)))) {
+      assertThat(last.openTable("session_limit").write(write).isApplied()).isTrue();
+      Table lateTable = late.openTable("session_limit");
+      assertThatThrownBy(() -> lateTable.write(write))
+          .hasMessageContaining("limit of 100000 sessions");
+      assertThat(table.write(write).isApplied()).isTrue();
+    } finally {
+      admin.getAdmin().dropAndPurgeTable("session_limit");
+    }
   }
 
   @Test
