@@ -67,6 +67,7 @@ public final class ProcessCluster implements AutoCloseable {
         .withJvmOptions(
             List.of(
                 "-Xmx768m",
+                "-ea:io.lodestar...",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2"));

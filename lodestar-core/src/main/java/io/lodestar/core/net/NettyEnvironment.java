@@ -137,7 +137,9 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
       return;
     }
     for (NettyEventLoop loop : loops) {
-      loop.getIoLoop().terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+      if (loop.getIoLoop().terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT.toMillis())) {
+        loop.getFrameBuffers().checkAllReleased();
+      }
     }
     for (ThreadPoolExecutor executor : executors) {
       if (!Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT)) {

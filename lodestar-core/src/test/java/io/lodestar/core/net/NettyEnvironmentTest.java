@@ -91,6 +91,50 @@ class NettyEnvironmentTest {
   }
 
   @Test
+  void borrowedBufferIsPoisonedAndReusedAfterEveryKindOfClose() throws Exception {
+    List<byte[]> buffers = new CopyOnWriteArrayList<>();
+    listen(
+        (connection, command) ->
+            connection.setBorrowingReceiver(
+                (buffer, length) -> {
+                  buffers.add(buffer);
+                  if (command[0] == 0) {
+                    throw new MalformedDataException("the receiver refuses the frame");
+                  }
+                  connection.send(buffer, 0, length);
+                  connection.close();
+                  assertThat(buffer[0]).isEqualTo((byte) 7);
+                }));
+    byte[] frame = new byte[100_000];
+    Arrays.fill(frame, (byte) 7);
+
+    for (int index = 0; index < 10; index++) {
+      var peer = connect(0);
+      peer.send(new byte[] {(byte) (index % 2)});
+      peer.send(frame);
+      peer.closeCause.get();
+      assertThat(peer.frames).hasSize(index % 2).allMatch(echo -> Arrays.equals(echo, frame));
+    }
+
+    server.close();
+    assertThat(buffers)
+        .hasSize(10)
+        .allSatisfy(buffer -> assertThat(buffer).isSameAs(buffers.get(0)));
+    assertThat(buffers.get(0)).containsOnly(-1);
+  }
+
+  @Test
+  void leakedBufferIsReportedWhenItsLoopEnds() throws Exception {
+    var loop = (NettyEventLoop) shards.get(0);
+    FrameBufferPool pool = loop.getFrameBuffers();
+    byte[] buffer = CompletableFuture.supplyAsync(() -> pool.acquireBuffer(100_000), loop).get();
+
+    assertThatThrownBy(server::close).hasMessage("1 of 1 frame buffers were leaked");
+
+    pool.releaseBuffer(buffer);
+  }
+
+  @Test
   void sharedFrameReachesEveryConnectionAndIsThenFreed() throws Exception {
     List<Connection> accepted = new ArrayList<>();
     var sentFrame = new CompletableFuture<DirectFrame>();
