@@ -24,6 +24,10 @@ final class ServerCounters implements AutoCloseable {
   private static final int SENT_BYTES_FIELD = 9;
   private static final int SENT_PACKETS_FIELD = 10;
   private static final int NETWORK_HEADER_LINE_COUNT = 2;
+  private static final int DISK_NAME_FIELD = 2;
+  private static final int READ_SECTORS_FIELD = 5;
+  private static final int WRITTEN_SECTORS_FIELD = 9;
+  private static final int SECTOR_LENGTH = 512;
 
   /** Stands for the machine among the process ids. */
   private static final long MACHINE_ID = 0;
@@ -49,6 +53,7 @@ final class ServerCounters implements AutoCloseable {
           Map<Integer, Long> processIds = servers.getProcessIds();
           if (!processIds.isEmpty()) {
             addIncrements(MACHINE_ID, readNetworkTotals(), increments);
+            addIncrements(MACHINE_ID, readDiskTotals(), increments);
           }
           processIds.values().forEach(id -> addIncrements(id, readProcessTotals(id), increments));
           processIds.forEach(
@@ -73,13 +78,23 @@ final class ServerCounters implements AutoCloseable {
     ProcessHandle.of(processId)
         .flatMap(process -> process.info().totalCpuDuration())
         .ifPresent(cpuTime -> totals.put(ServerCounter.CPU_NANOS, cpuTime.toNanos()));
-    for (List<String> fields : readFields(Path.of("/proc", Long.toString(processId), "io"))) {
-      switch (fields.getFirst()) {
-        case "read_bytes" ->
-            totals.put(ServerCounter.DISK_READ_BYTES, Long.valueOf(fields.getLast()));
-        case "write_bytes" ->
-            totals.put(ServerCounter.DISK_WRITTEN_BYTES, Long.valueOf(fields.getLast()));
-        default -> {}
+    return totals;
+  }
+
+  /** A process's own counter has the length of whole folios, however little of them it writes. */
+  private static Map<ServerCounter, Long> readDiskTotals() {
+    Map<ServerCounter, Long> totals = new EnumMap<>(ServerCounter.class);
+    for (List<String> fields : readFields(Path.of("/proc/diskstats"))) {
+      // Partitions and stacked devices would count a byte twice.
+      if (Files.exists(Path.of("/sys/block", fields.get(DISK_NAME_FIELD), "device"))) {
+        totals.merge(
+            ServerCounter.DISK_READ_BYTES,
+            SECTOR_LENGTH * Long.parseLong(fields.get(READ_SECTORS_FIELD)),
+            Long::sum);
+        totals.merge(
+            ServerCounter.DISK_WRITTEN_BYTES,
+            SECTOR_LENGTH * Long.parseLong(fields.get(WRITTEN_SECTORS_FIELD)),
+            Long::sum);
       }
     }
     return totals;
