@@ -27,6 +27,9 @@ public interface RaftContext {
   /** Returns false if {@code nodeId} has stopped answering heartbeats. */
   boolean isReachable(int nodeId);
 
+  /** Returns true if the node answers heartbeats much later than others do. */
+  boolean isSlow(int nodeId);
+
   /** Returns true if the node has answered nothing for an election timeout. */
   boolean isSilent(int nodeId);
 

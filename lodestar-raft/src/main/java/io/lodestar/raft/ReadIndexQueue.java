@@ -123,6 +123,7 @@ final class ReadIndexQueue {
   private boolean isResponsive(Progress follower) {
     return !follower.probing
         && follower.readiness == Readiness.READY
-        && !state.isCatchingUp(follower);
+        && !state.isCatchingUp(follower)
+        && !state.context.isSlow(follower.nodeId);
   }
 }

@@ -167,6 +167,11 @@ final class ModelNode implements RaftContext {
   }
 
   @Override
+  public boolean isSlow(int nodeId) {
+    return false;
+  }
+
+  @Override
   public boolean isReachable(int nodeId) {
     return cluster.isPerceivedReachable(id, nodeId);
   }

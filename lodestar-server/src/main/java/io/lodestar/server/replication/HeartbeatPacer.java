@@ -1,8 +1,8 @@
 package io.lodestar.server.replication;
 
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.LatencyEstimate;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Paces the heartbeats that carry announcements and confirmations. A read asks only the voters that
@@ -16,16 +16,16 @@ final class HeartbeatPacer {
 
   private final EventLoop loop;
   private final List<OutboundLink> links;
-  private final LatencyEstimate roundTrip;
+  private final LongSupplier roundTripNanos;
   private final PacedTask sendTask;
   private boolean lateCheckScheduled;
 
   /** {@code links} is a live view. */
   HeartbeatPacer(
-      EventLoop loop, long intervalNanos, List<OutboundLink> links, LatencyEstimate roundTrip) {
+      EventLoop loop, long intervalNanos, List<OutboundLink> links, LongSupplier roundTripNanos) {
     this.loop = loop;
     this.links = links;
-    this.roundTrip = roundTrip;
+    this.roundTripNanos = roundTripNanos;
     sendTask = new PacedTask(loop, intervalNanos, BURST_COUNT, this::sendHeartbeats);
   }
 
@@ -53,7 +53,7 @@ final class HeartbeatPacer {
     for (OutboundLink link : links) {
       ageNanos = Math.max(ageNanos, link.getConfirmationAgeNanos(nowNanos));
     }
-    long remainingNanos = Math.max(MIN_LATE_NANOS, 2 * roundTrip.getNanos()) - ageNanos;
+    long remainingNanos = Math.max(MIN_LATE_NANOS, 2 * roundTripNanos.getAsLong()) - ageNanos;
     if (remainingNanos <= 0) {
       links.forEach(OutboundLink::promoteSpareConfirmations);
       links.forEach(OutboundLink::flushHeartbeat);

@@ -7,6 +7,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
+import io.lodestar.core.runtime.LatencyEstimate;
 import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
 import io.lodestar.raft.RaftOptions;
@@ -46,6 +47,7 @@ final class OutboundLink implements ConnectionListener {
   private final ByteWriter heartbeatFrame = new ByteWriter();
   private final ByteReader reader = new ByteReader();
   private final ArrayDeque<Round> unansweredRounds = new ArrayDeque<>();
+  private final LatencyEstimate roundTrip = new LatencyEstimate();
 
   // Each maps a group id to a term. A change to term 0 withdraws an announcement.
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
@@ -80,6 +82,11 @@ final class OutboundLink implements ConnectionListener {
 
   boolean isSilent() {
     return silentTicks > options.electionTicks();
+  }
+
+  /** Returns 0 unless the link is answering. */
+  long getRoundTripNanos() {
+    return reachable ? roundTrip.getNanos() : 0;
   }
 
   boolean isWritable() {
@@ -212,7 +219,7 @@ final class OutboundLink implements ConnectionListener {
       throw new MalformedDataException("a reply to round=" + round + " answers no heartbeat");
     }
     if (unansweredRounds.isEmpty()) {
-      peers.getRoundTrip().addSample(peers.getNanoTime() - answered.startNanos());
+      roundTrip.addSample(peers.getNanoTime() - answered.startNanos());
     }
     ticksSinceAnswer = 0;
     silentTicks = 0;

@@ -8,7 +8,6 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
-import io.lodestar.core.runtime.LatencyEstimate;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.raft.RaftOptions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -26,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The links between this shard and its peer shards, opened on first use. */
 final class Peers {
+  /** A link is slow if its round trip exceeds twice the median by this much. */
+  private static final long SLOW_MARGIN_NANOS = 100_000;
 
   /** A node and the link to each of its shards. */
   private record PeerNode(NodeInfo info, @Nullable OutboundLink[] links) {}
@@ -44,7 +45,8 @@ final class Peers {
   /** How nodes have described themselves, for those that the directory does not know yet. */
   private final Int2ObjectMap<NodeInfo> handshakeNodes = new Int2ObjectOpenHashMap<>();
 
-  private final LatencyEstimate roundTrip = new LatencyEstimate();
+  private long medianRoundTripNanos;
+  private boolean hasSlowLink;
   private Set<Integer> lostNodes = Set.of();
   private long lastRound;
   private boolean closed;
@@ -63,7 +65,8 @@ final class Peers {
     this.options = options.raft();
     this.listener = listener;
     heartbeats =
-        new HeartbeatPacer(loop, options.confirmationIntervalNanos(), outboundLinks, roundTrip);
+        new HeartbeatPacer(
+            loop, options.confirmationIntervalNanos(), outboundLinks, this::getRoundTripNanos);
   }
 
   PeerListener getListener() {
@@ -117,9 +120,17 @@ final class Peers {
     }
   }
 
-  /** Returns the round trip of heartbeats, over all links. */
-  LatencyEstimate getRoundTrip() {
-    return roundTrip;
+  /** Returns the lower median of the links' round trips, which one busy peer does not raise. */
+  long getRoundTripNanos() {
+    return medianRoundTripNanos;
+  }
+
+  boolean hasSlowLink() {
+    return hasSlowLink;
+  }
+
+  boolean isSlow(OutboundLink link) {
+    return link.getRoundTripNanos() > 2 * medianRoundTripNanos + SLOW_MARGIN_NANOS;
   }
 
   long getNanoTime() {
@@ -174,6 +185,7 @@ final class Peers {
     List.copyOf(outboundLinks).forEach(OutboundLink::tick);
     inboundLinks.values().forEach(link -> link.tick(options.electionTicks()));
     inboundLinks.values().removeIf(InboundLink::isClosed);
+    updateRoundTrip();
   }
 
   void close() {
@@ -182,6 +194,17 @@ final class Peers {
     closeOutdatedLinks();
     inboundLinks.values().forEach(InboundLink::close);
     inboundLinks.clear();
+  }
+
+  private void updateRoundTrip() {
+    long[] roundTrips =
+        outboundLinks.stream()
+            .mapToLong(OutboundLink::getRoundTripNanos)
+            .filter(nanos -> nanos > 0)
+            .sorted()
+            .toArray();
+    medianRoundTripNanos = roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2];
+    hasSlowLink = outboundLinks.stream().anyMatch(this::isSlow);
   }
 
   private @Nullable NodeInfo findNode(int nodeId) {

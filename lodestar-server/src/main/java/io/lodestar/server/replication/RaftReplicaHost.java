@@ -195,7 +195,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   @Override
   public long getRoundTripNanos() {
-    return peers.getRoundTrip().getNanos();
+    return peers.getRoundTripNanos();
   }
 
   @Override

@@ -80,6 +80,15 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public boolean isSlow(int nodeId) {
+    if (!peers.hasSlowLink()) {
+      return false;
+    }
+    OutboundLink link = peers.getLink(nodeId, groupId);
+    return link != null && peers.isSlow(link);
+  }
+
+  @Override
   public boolean isSilent(int nodeId) {
     OutboundLink link = peers.getLink(nodeId, groupId);
     return link != null && link.isSilent();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lookup asks one follower first, and must not wait for it. All times are simulated. */
 class SpareConfirmationTest {
@@ -28,6 +29,28 @@ class SpareConfirmationTest {
       assertThat(Duration.ofNanos(scenario.simulation.getNanoTime() - startNanos))
           .isLessThan(Duration.ofMillis(5));
       scenario.runMillis(7);
+    }
+    scenario.verify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lookupsStopWaitingForSlowFollower(int followerIndex) {
+    var scenario = new Scenario(1);
+    scenario.network.setLatency(Duration.ofNanos(100_000));
+    scenario.listFollowers().get(followerIndex).getHost().setFrameDelay(_ -> 3_000_000);
+    for (int index = 0; index < 100; index++) {
+      assertThat(scenario.readStock(scenario.otherClient)).isZero();
+      scenario.runMillis(10);
+    }
+
+    for (int index = 0; index < 100; index++) {
+      long startNanos = scenario.simulation.getNanoTime();
+      assertThat(scenario.readStock(scenario.otherClient)).isZero();
+      // A confirmation is late only after 0.7 ms.
+      assertThat(Duration.ofNanos(scenario.simulation.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofNanos(700_000));
+      scenario.runMillis(10);
     }
     scenario.verify();
   }
