@@ -2,7 +2,6 @@ package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
@@ -17,6 +16,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -134,19 +134,20 @@ class AuditScenarioTest {
         .mapToObj(_ -> scenario.client.write(Scenario.addStock(1)))
         .toList()
         .forEach(scenario::await);
-    scenario.runMillis(5000);
-    SimulatedNode node = scenario.awaitLeader();
-    int bucket = GroupIds.getBucket(scenario.groupId);
+    scenario.runMillis(60_000);
 
-    // One read of the bucket's history takes over 20 s at this rate, and one of its index under 2
-    // s.
-    for (int round = 0; round < 6; round++) {
-      long previousMicros = getReplica(node, bucket).agreementMicros();
-      scenario.cluster.pollUntil(
-          "the replica agrees again",
-          () -> getReplica(node, bucket).agreementMicros() != previousMicros);
-      assertThat(getReplica(node, bucket).ageMicros()).isLessThan(5_000_000);
+    // At this rate, reading that bucket's history takes over 20 s, and any index under 2 s.
+    List<Long> ageMicros = new ArrayList<>();
+    for (int poll = 0; poll < 400; poll++) {
+      List<AuditStatus.Replica> before = listReplicas(scenario);
+      scenario.runMillis(250);
+      List<AuditStatus.Replica> after = listReplicas(scenario);
+      IntStream.range(0, after.size())
+          .filter(i -> after.get(i).agreementMicros() != before.get(i).agreementMicros())
+          .forEach(i -> ageMicros.add(after.get(i).ageMicros()));
     }
+
+    assertThat(ageMicros).isNotEmpty().allMatch(micros -> micros < 5_000_000);
   }
 
   @Test
