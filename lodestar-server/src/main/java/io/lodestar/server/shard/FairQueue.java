@@ -4,18 +4,21 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Weighted fair queuing: flows that wait get equal shares of bytes, and one that uses less than its
- * share goes first. A flow has at most one item in the queue.
+ * Start-time fair queuing: flows that wait get equal shares of bytes, and one that uses less than
+ * its share goes first, however many others wait. A flow has at most one item in the queue.
  */
 final class FairQueue<F extends FairQueue.Flow> {
   /** A source of items. */
   abstract static class Flow implements Comparable<Flow> {
+    private long startTime;
     private long finishTime;
     private long arrivalNumber;
-    private int byteCount;
 
     @Override
     public final int compareTo(Flow other) {
+      if (startTime != other.startTime) {
+        return Long.compare(startTime, other.startTime);
+      }
       return finishTime != other.finishTime
           ? Long.compare(finishTime, other.finishTime)
           : Long.compare(arrivalNumber, other.arrivalNumber);
@@ -24,7 +27,7 @@ final class FairQueue<F extends FairQueue.Flow> {
 
   private final PriorityQueue<F> flows = new PriorityQueue<>();
 
-  /** The bytes that a flow would have been served if it had always waited. */
+  /** The start time of the last removed item. Invariant: no waiting item starts earlier. */
   private long virtualTime;
 
   private long maxFinishTime;
@@ -37,9 +40,9 @@ final class FairQueue<F extends FairQueue.Flow> {
   /** Adds {@code flow}, which is not in the queue, with an item of {@code byteCount}. */
   void add(F flow, int byteCount) {
     Flow state = flow;
-    state.finishTime = Math.max(virtualTime, state.finishTime) + byteCount;
+    state.startTime = Math.max(virtualTime, state.finishTime);
+    state.finishTime = state.startTime + byteCount;
     state.arrivalNumber = arrivalCount++;
-    state.byteCount = byteCount;
     maxFinishTime = Math.max(maxFinishTime, state.finishTime);
     flows.add(flow);
   }
@@ -49,7 +52,6 @@ final class FairQueue<F extends FairQueue.Flow> {
     Flow state = flow;
     state.finishTime += byteCount;
     maxFinishTime = Math.max(maxFinishTime, state.finishTime);
-    virtualTime += Math.ceilDiv(byteCount, flows.size() + 1);
   }
 
   @Nullable F peek() {
@@ -57,13 +59,9 @@ final class FairQueue<F extends FairQueue.Flow> {
   }
 
   F remove() {
-    int flowCount = flows.size();
     F flow = flows.remove();
     // Once the queue is empty, no flow is charged for the past.
-    virtualTime =
-        flowCount == 1
-            ? maxFinishTime
-            : virtualTime + Math.ceilDiv(((Flow) flow).byteCount, flowCount);
+    virtualTime = flows.isEmpty() ? maxFinishTime : ((Flow) flow).startTime;
     return flow;
   }
 }

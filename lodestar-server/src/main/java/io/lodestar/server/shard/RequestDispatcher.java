@@ -62,7 +62,8 @@ final class RequestDispatcher {
     lookupCredit =
         new CreditPool(
             loop, RequestKind.LOOKUP, memory.openAccount(MemoryPool.LOOKUPS, shardCount));
-    scheduler = new WriteScheduler(loop, host.getSlices(), host::getBacklogBytes);
+    scheduler =
+        new WriteScheduler(loop, host.getSlices(), host::getBacklogBytes, host::getRoundTripNanos);
     this.buckets = buckets;
     this.wal = wal;
     this.host = host;

@@ -17,25 +17,24 @@ import org.jspecify.annotations.Nullable;
  * Decides when the write frames that a shard has received reach their buckets: in slices, so that
  * lookups overtake them; in fair order among connections; and only while few bytes are between
  * evaluation and result. Replication is first in, first out, so a queue there would delay every
- * client alike. See journal/admission.md.
+ * client alike. The frames of light connections bypass the order and the window, within a limit of
+ * their own. See journal/admission.md.
  */
 final class WriteScheduler {
-  /** Enough for a shard's highest rate on a slow disk or network. */
-  static final long WIDE_WINDOW_BYTES = 6 << 20;
+  /** A connection is light while its unanswered writes and its bursts cost no more than this. */
+  private static final int MAX_LIGHT_BYTES = 16 << 10;
 
-  /**
-   * Applies once a light connection has found more than this ahead of it: about 20 ms of a
-   * saturated shard's work.
-   */
-  static final long NARROW_WINDOW_BYTES = 1 << 20;
+  /** The inverse of a light connection's highest rate, which is 250 kB/s. */
+  private static final long LIGHT_NANOS_PER_BYTE = 4000;
 
-  /** A connection is light if it sends no more than this while none of its writes is unanswered. */
-  private static final int MAX_LIGHT_FRAME_BYTES = 16 << 10;
+  /** A connection is light again at most this long after its last frame. */
+  private static final long MAX_RATE_DEBT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long NARROW_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** The limit on unanswered priority frames. The rest of the window stays with the fair queue. */
+  static final long MAX_PRIORITY_BYTES = WriteWindow.MIN_BYTES / 4;
 
   /** A slow bucket takes no more of the window than this. */
-  private static final long MAX_BUCKET_SHARE_BYTES = NARROW_WINDOW_BYTES / 4;
+  private static final long MAX_BUCKET_SHARE_BYTES = WriteWindow.MIN_BYTES / 2;
 
   /** The frames of one turn share a response frame, and the client then sends larger frames. */
   private static final int TURN_BYTES = 96 << 10;
@@ -46,7 +45,7 @@ final class WriteScheduler {
   /** A bucket without a result for one to two intervals is stalled, and leaves the window. */
   private static final long STALL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Frame(List<WriteRun> runs, int cost, long arrivalNanos) {}
+  private record Frame(Source source, List<WriteRun> runs, int cost, long arrivalNanos) {}
 
   /** The frames of one connection, in the order of their arrival. */
   final class Source extends FairQueue.Flow {
@@ -54,7 +53,11 @@ final class WriteScheduler {
     private final Consumer<List<WriteRun>> evaluator;
 
     private long unansweredBytes;
+    private long unansweredPriorityBytes;
     private long queueingNanos;
+
+    /** When the frames so far would have been sent at a light connection's highest rate. */
+    private long rateDebtEndNanos = loop.getNanoTime();
 
     private Source(Consumer<List<WriteRun>> evaluator) {
       this.evaluator = evaluator;
@@ -62,16 +65,25 @@ final class WriteScheduler {
 
     /** Each of {@code runs} must reach {@link #finishRun} after its evaluation has begun. */
     void addFrame(List<WriteRun> runs, int cost) {
-      if (unansweredBytes == 0
-          && cost <= MAX_LIGHT_FRAME_BYTES
-          && windowUsedBytes >= NARROW_WINDOW_BYTES) {
-        windowBytes = NARROW_WINDOW_BYTES;
-        hasLightFrame = true;
-      }
+      long nowNanos = loop.getNanoTime();
+      long debtNanos = Math.max(0, rateDebtEndNanos - nowNanos) + cost * LIGHT_NANOS_PER_BYTE;
+      rateDebtEndNanos = nowNanos + Math.min(debtNanos, MAX_RATE_DEBT_NANOS);
       unansweredBytes += cost;
-      frames.addLast(new Frame(runs, cost, loop.getNanoTime()));
-      if (frames.size() == 1) {
-        sources.add(this, cost);
+      boolean isLight =
+          unansweredBytes <= MAX_LIGHT_BYTES && debtNanos <= MAX_LIGHT_BYTES * LIGHT_NANOS_PER_BYTE;
+      if (isLight) {
+        window.recordLightFrame(windowUsedBytes, nowNanos);
+      }
+      var frame = new Frame(this, runs, cost, nowNanos);
+      if (isLight && frames.isEmpty() && priorityBytes + cost <= MAX_PRIORITY_BYTES) {
+        unansweredPriorityBytes += cost;
+        priorityBytes += cost;
+        priorityFrames.addLast(frame);
+      } else {
+        frames.addLast(frame);
+        if (frames.size() == 1) {
+          sources.add(this, cost);
+        }
       }
       task.request();
     }
@@ -83,6 +95,9 @@ final class WriteScheduler {
 
     void finishRun(WriteRun run) {
       unansweredBytes -= run.getCost();
+      long releasedBytes = Math.min(run.getCost(), unansweredPriorityBytes);
+      unansweredPriorityBytes -= releasedBytes;
+      priorityBytes -= releasedBytes;
       releaseWindow(run);
     }
   }
@@ -101,15 +116,22 @@ final class WriteScheduler {
   private final EventLoop loop;
   private final LongSupplier backlogBytes;
   private final SliceScheduler.Task task;
+  private final WriteWindow window;
   private final FairQueue<Source> sources = new FairQueue<>();
   private final Long2ObjectOpenHashMap<BucketLoad> loads = new Long2ObjectOpenHashMap<>();
+
+  /** These precede every frame of {@link #sources}, which keeps the order of each connection. */
+  private final ArrayDeque<Frame> priorityFrames = new ArrayDeque<>();
+
+  private long priorityBytes;
 
   /** The sum of the buckets' shares. */
   private long windowUsedBytes;
 
-  private long windowBytes = WIDE_WINDOW_BYTES;
-  private boolean hasLightFrame;
-  private long lastLightFrameNanos;
+  /** The one run whose latency is being measured for {@link #window}. */
+  private @Nullable WriteRun timedRun;
+
+  private long timedRunStartNanos;
 
   /** The source whose turn continues with its next frame. It is not in {@link #sources}. */
   private @Nullable Source currentSource;
@@ -118,7 +140,12 @@ final class WriteScheduler {
   private boolean stallCheckScheduled;
 
   /** {@code backlogBytes} returns the size of the entries that are proposed but not applied. */
-  WriteScheduler(EventLoop loop, SliceScheduler slices, LongSupplier backlogBytes) {
+  WriteScheduler(
+      EventLoop loop,
+      SliceScheduler slices,
+      LongSupplier backlogBytes,
+      LongSupplier roundTripNanos) {
+    window = new WriteWindow(roundTripNanos);
     this.loop = loop;
     this.backlogBytes = backlogBytes;
     task = slices.newTask(this::evaluateNextFrame);
@@ -128,7 +155,11 @@ final class WriteScheduler {
     return new Source(evaluator);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void releaseWindow(WriteRun run) {
+    if (run == timedRun) {
+      recordLatency();
+    }
     BucketLoad load = requireNonNull(loads.get(run.groupId()));
     windowUsedBytes -= load.getShareBytes();
     load.byteCount -= run.getCost();
@@ -140,9 +171,16 @@ final class WriteScheduler {
     }
   }
 
+  private void recordLatency() {
+    timedRun = null;
+    long nowNanos = loop.getNanoTime();
+    window.recordLatency(nowNanos - timedRunStartNanos, nowNanos);
+  }
+
   private boolean canEvaluate() {
-    return (currentSource != null || !sources.isEmpty())
-        && windowUsedBytes < windowBytes
+    boolean hasQueuedFrame = currentSource != null || !sources.isEmpty();
+    return (!priorityFrames.isEmpty()
+            || (hasQueuedFrame && windowUsedBytes < window.getLimitBytes()))
         && backlogBytes.getAsLong() <= MAX_BACKLOG_BYTES;
   }
 
@@ -151,9 +189,27 @@ final class WriteScheduler {
     if (!canEvaluate()) {
       return false;
     }
+    Frame frame = priorityFrames.isEmpty() ? removeQueuedFrame() : priorityFrames.removeFirst();
+    long nowNanos = loop.getNanoTime();
+    frame.source().queueingNanos = nowNanos - frame.arrivalNanos();
+    if (timedRun == null) {
+      timedRun = frame.runs().getFirst();
+      timedRunStartNanos = nowNanos;
+    }
+    for (WriteRun run : frame.runs()) {
+      BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
+      windowUsedBytes -= load.getShareBytes();
+      load.progressed |= load.byteCount == 0;
+      load.byteCount += run.getCost();
+      windowUsedBytes += load.getShareBytes();
+    }
+    frame.source().evaluator.accept(frame.runs());
+    return canEvaluate();
+  }
+
+  private Frame removeQueuedFrame() {
     Source source = currentSource != null ? currentSource : sources.remove();
     Frame frame = source.frames.removeFirst();
-    source.queueingNanos = loop.getNanoTime() - frame.arrivalNanos();
     if (currentSource != null) {
       sources.charge(source, frame.cost());
     }
@@ -166,15 +222,7 @@ final class WriteScheduler {
         sources.add(source, next.cost());
       }
     }
-    for (WriteRun run : frame.runs()) {
-      BucketLoad load = loads.computeIfAbsent(run.groupId(), _ -> new BucketLoad());
-      windowUsedBytes -= load.getShareBytes();
-      load.progressed |= load.byteCount == 0;
-      load.byteCount += run.getCost();
-      windowUsedBytes += load.getShareBytes();
-    }
-    source.evaluator.accept(frame.runs());
-    return canEvaluate();
+    return frame;
   }
 
   private void scheduleStallCheck() {
@@ -186,11 +234,8 @@ final class WriteScheduler {
 
   private void checkStalls() {
     stallCheckScheduled = false;
-    if (hasLightFrame) {
-      hasLightFrame = false;
-      lastLightFrameNanos = loop.getNanoTime();
-    } else if (loop.getNanoTime() - lastLightFrameNanos > NARROW_DURATION_NANOS) {
-      windowBytes = WIDE_WINDOW_BYTES;
+    if (timedRun != null && loop.getNanoTime() - timedRunStartNanos >= STALL_INTERVAL_NANOS) {
+      recordLatency();
     }
     loads.values().removeIf(load -> load.byteCount == 0 && !load.progressed);
     for (BucketLoad load : loads.values()) {
@@ -200,7 +245,7 @@ final class WriteScheduler {
       }
       load.progressed = false;
     }
-    if (!sources.isEmpty() || !loads.isEmpty()) {
+    if (!sources.isEmpty() || !priorityFrames.isEmpty() || !loads.isEmpty()) {
       task.request();
     }
   }

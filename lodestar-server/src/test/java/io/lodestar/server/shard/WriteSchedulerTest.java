@@ -14,12 +14,11 @@ import org.junit.jupiter.api.Test;
 
 class WriteSchedulerTest {
   private static final int FRAME_COST = 64 << 10;
-  private static final int WINDOW_FRAME_COUNT =
-      (int) (WriteScheduler.WIDE_WINDOW_BYTES / FRAME_COST);
+  private static final int WINDOW_FRAME_COUNT = (int) (WriteWindow.MAX_BYTES / FRAME_COST);
 
   private final ManualEventLoop loop = new ManualEventLoop(new SplittableRandom(1));
   private final WriteScheduler scheduler =
-      new WriteScheduler(loop, new SliceScheduler(loop), () -> 0);
+      new WriteScheduler(loop, new SliceScheduler(loop), () -> 0, () -> 0);
   private final List<WriteRun> evaluated = new ArrayList<>();
 
   @Test
@@ -34,25 +33,57 @@ class WriteSchedulerTest {
   }
 
   @Test
-  void lightConnectionOvertakesTheQueueAndNarrowsTheWindow() {
-    List<WriteScheduler.Source> sources = new ArrayList<>();
-    for (int groupId = 0; groupId < 600; groupId++) {
-      sources.add(openSource());
-      addFrame(sources.getLast(), groupId, FRAME_COST);
-    }
+  void lightConnectionBypassesTheFullWindowAndNarrowsIt() {
+    List<WriteScheduler.Source> sources = fillWindow();
+    WriteScheduler.Source source = openSource();
+    WriteRun first = addFrame(source, 1000, 500);
+    WriteRun second = addFrame(source, 1000, 500);
     loop.runFor(Duration.ofMillis(1));
-    WriteRun light = addFrame(openSource(), 1000, 500);
-    loop.runFor(Duration.ofMillis(1));
-    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
+    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT + 2).endsWith(first, second);
 
     for (int index = 0; index < WINDOW_FRAME_COUNT; index++) {
       sources.get(index).finishRun(evaluated.get(index));
     }
     evaluated.clear();
     loop.runFor(Duration.ofMillis(1));
-    assertThat(evaluated)
-        .startsWith(light)
-        .hasSize(1 + (int) (WriteScheduler.NARROW_WINDOW_BYTES / FRAME_COST));
+    // The first result came within the target latency, which has widened the window by a tenth.
+    assertThat(evaluated).hasSize((int) (WriteWindow.NARROW_BYTES / FRAME_COST) + 2);
+  }
+
+  @Test
+  void priorityFramesHaveALimitUntilTheyAreAnswered() {
+    List<WriteScheduler.Source> unused = fillWindow();
+    evaluated.clear();
+    int cost = 8 << 10;
+    int maxFrameCount = (int) (WriteScheduler.MAX_PRIORITY_BYTES / cost);
+    WriteScheduler.Source first = openSource();
+    WriteRun firstRun = addFrame(first, 1000, cost);
+    for (int index = 0; index < 2 * maxFrameCount; index++) {
+      addFrame(openSource(), 1000, cost);
+    }
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(maxFrameCount);
+
+    first.finishRun(firstRun);
+    WriteRun next = addFrame(first, 1000, cost);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(maxFrameCount + 1).endsWith(next);
+  }
+
+  @Test
+  void connectionWithAHighRateIsNotLightBetweenItsFrames() {
+    WriteScheduler.Source source = openSource();
+    for (int index = 0; index < 10; index++) {
+      WriteRun run = addFrame(source, 1000, 8 << 10);
+      loop.runFor(Duration.ofMillis(1));
+      source.finishRun(run);
+    }
+    evaluated.clear();
+    List<WriteScheduler.Source> unused = fillWindow();
+
+    addFrame(source, 1000, 8 << 10);
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
   }
 
   @Test
@@ -92,6 +123,18 @@ class WriteSchedulerTest {
 
     loop.runFor(Duration.ofMillis(400));
     assertThat(evaluated).endsWith(other);
+  }
+
+  /** Returns 600 connections with one frame each, of which most wait for the window. */
+  private List<WriteScheduler.Source> fillWindow() {
+    List<WriteScheduler.Source> sources = new ArrayList<>();
+    for (int groupId = 0; groupId < 600; groupId++) {
+      sources.add(openSource());
+      addFrame(sources.getLast(), groupId, FRAME_COST);
+    }
+    loop.runFor(Duration.ofMillis(1));
+    assertThat(evaluated).hasSize(WINDOW_FRAME_COUNT);
+    return sources;
   }
 
   private WriteScheduler.Source openSource() {
