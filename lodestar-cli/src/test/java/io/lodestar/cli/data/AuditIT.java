@@ -57,6 +57,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -283,8 +284,9 @@ final class AuditIT {
             BucketIndex index;
 
             @Override
-            public byte[] captureState() {
-              return index.getDurableState();
+            public Supplier<byte[]> captureState() {
+              byte[] capturedState = index.getDurableState();
+              return () -> capturedState;
             }
 
             @Override

@@ -14,6 +14,7 @@ import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +28,11 @@ public final class Bucket implements StateMachine {
 
   private final class IndexListener implements BucketIndex.Listener {
     @Override
-    public byte[] captureState() {
+    public Supplier<byte[]> captureState() {
       // The log can be cut only at a sample, and only up to a flush.
       hotLog.getIndex().add(state.getPosition());
       return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset())
-          .encode(keyStore.getDurableNumber());
+          .capture(keyStore.getDurableNumber());
     }
 
     @Override

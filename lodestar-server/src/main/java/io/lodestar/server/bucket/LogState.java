@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -12,6 +13,7 @@ import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ final class LogState {
    * #position}, because a leader has its sessions only as of its own applied index.
    */
   private long sessionIndex;
+
+  /** The result of {@link #capture}, until it is encoded. */
+  private @Nullable Supplier<byte[]> pendingCapture;
 
   LogState() {
     this(LogPosition.EMPTY_LOG, List.of(), Epoch.FIRST, 0, new SessionTable(new KeyTable()));
@@ -85,6 +90,7 @@ final class LogState {
    * @return false if it starts an epoch that discards the changes that history does not have
    */
   boolean apply(long index, byte[] payload, long nowNanos) {
+    encodePendingCapture();
     position = position.advance(index, payload);
     ByteReader records = Entries.getRecords(payload);
     if (records.hasRemaining() && payload[records.getPosition()] == Entries.EPOCH) {
@@ -116,6 +122,29 @@ final class LogState {
     sessions.write(output);
     output.writeBoolean(fenced);
     unreliableTimes.write(output);
+  }
+
+  /**
+   * Returns what {@link #write} would encode now. The encoding, whose cost grows with the sessions,
+   * is deferred until the result is read or the next entry is applied.
+   */
+  Supplier<byte[]> capture(long durableKeyBlock) {
+    encodePendingCapture();
+    pendingCapture =
+        Suppliers.memoize(
+            () -> {
+              pendingCapture = null;
+              var output = new ByteWriter(1024);
+              write(position, durableKeyBlock, output);
+              return output.toByteArray();
+            });
+    return pendingCapture;
+  }
+
+  private void encodePendingCapture() {
+    if (pendingCapture != null) {
+      byte[] unused = pendingCapture.get();
+    }
   }
 
   static LogState read(ByteReader input, KeyStore.BlockSource keyBlocks) {

@@ -1,7 +1,9 @@
 package io.lodestar.server.bucket;
 
+import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import java.util.function.Supplier;
 
 /**
  * What a bucket stores atomically with its index: a restart replays only the log after it.
@@ -14,12 +16,13 @@ record StoredState(LogState logState, HotLogIndex hotLogIndex, long indexedOffse
     return new StoredState(logState, new HotLogIndex(logState.getPosition()), 0);
   }
 
-  byte[] encode(long durableKeyBlock) {
-    ByteWriter output = new ByteWriter(1024);
-    logState.write(logState.getPosition(), durableKeyBlock, output);
-    hotLogIndex.write(output);
-    output.writeLong(indexedOffset);
-    return output.toByteArray();
+  /** Returns the encoding of the state as it is now; see {@link LogState#capture}. */
+  Supplier<byte[]> capture(long durableKeyBlock) {
+    Supplier<byte[]> encodedLogState = logState.capture(durableKeyBlock);
+    var trailer = new ByteWriter();
+    hotLogIndex.write(trailer);
+    trailer.writeLong(indexedOffset);
+    return () -> Bytes.concat(encodedLogState.get(), trailer.toByteArray());
   }
 
   static StoredState decode(byte[] encoded, KeyStore.BlockSource keyBlocks) {

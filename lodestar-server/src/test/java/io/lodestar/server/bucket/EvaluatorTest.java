@@ -98,6 +98,22 @@ class EvaluatorTest {
   }
 
   @Test
+  void capturedStateExcludesLaterEntries() {
+    var write = new ByteWriter();
+    Result unused = drawWrite(write);
+    evaluate(write.toByteArray());
+    commitAll();
+    var expected = new ByteWriter();
+    state.write(state.getPosition(), 0, expected);
+    var captured = state.capture(0);
+
+    evaluate(write.toByteArray());
+    sealEntry();
+    applyEntry();
+    assertThat(captured.get()).isEqualTo(expected.toByteArray());
+  }
+
+  @Test
   void nonFiniteIncrementsOfNullAreRejected() {
     Schema schema = Schema.parse("id INT, score DOUBLE", "id");
     evaluator = new Evaluator(schema);
@@ -268,7 +284,8 @@ class EvaluatorTest {
     while (!unappliedEntries.isEmpty()) {
       applyEntry();
     }
-    byte[] stored = new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).encode(0);
+    byte[] stored =
+        new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).capture(0).get();
     return StoredState.decode(stored, _ -> List.of()).logState().getSessions().find(1);
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.storage.index;
 
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,10 @@ public interface BucketIndex {
   interface Listener {
     /**
      * Returns what must be stored atomically with the rows as they are now, such as the applied
-     * position and the sessions. Called in a loop task of its own, so never within an entry.
+     * position and the sessions. Called in a loop task of its own, so never within an entry. The
+     * result is read once, in a later loop task.
      */
-    byte[] captureState();
+    Supplier<byte[]> captureState();
 
     /** Reports that {@code state}, an earlier result of {@link #captureState}, is durable. */
     void onStateDurable(byte[] state);

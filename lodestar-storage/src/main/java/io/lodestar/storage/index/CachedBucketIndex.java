@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One bucket's view of the shard's row cache, over its partition of the engine. */
@@ -323,7 +324,7 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   /** Freezes the changes since the last flush. Returns null if there are none. */
-  IndexEngine.@Nullable Update beginFlush() {
+  @Nullable Supplier<IndexEngine.Update> beginFlush() {
     if (listener == null
         || failure != null
         || (owner.dirtyRows.getCount() == 0 && !isStateChanged)) {
@@ -331,21 +332,25 @@ final class CachedBucketIndex implements BucketIndex {
     }
     checkState(flushingRows == null, "groupId=%s is already being flushed", groupId);
     isStateChanged = false;
-    byte[] state = listener.captureState();
+    Supplier<byte[]> state = listener.captureState();
     DirtyRows.Snapshot rows = owner.dirtyRows.freeze(cache.getLog());
     flushingRows = rows;
     owner.dirtyRows = new DirtyRows(cache.getLog());
     StagingArea stagedRanges = sealedArea;
     sealedArea = null;
-    return new IndexEngine.Update(
-        partition,
-        () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
-        rows.count(),
-        rows.length(),
-        state,
-        cache.getLog().getActiveGeneration(),
-        cache.getCoverage(owner),
-        stagedRanges);
+    IndexEngine.Partition flushedPartition = partition;
+    var generation = cache.getLog().getActiveGeneration();
+    var coverage = cache.getCoverage(owner);
+    return () ->
+        new IndexEngine.Update(
+            flushedPartition,
+            () -> rows.sortRows(Long.MIN_VALUE, Long.MAX_VALUE),
+            rows.count(),
+            rows.length(),
+            state.get(),
+            generation,
+            coverage,
+            stagedRanges);
   }
 
   /** Records that {@code update} is durable. Must precede the eviction of its rows. */

@@ -9,12 +9,14 @@ import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.StagingArea;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ final class CachedShardIndex implements ShardIndex {
   private static final Logger LOG = LoggerFactory.getLogger(CachedShardIndex.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int STATE_BYTES_PER_ITERATION = 8 << 10;
 
   /** The fraction of the next write buffer that may fill before a flush has made any progress. */
   private static final double UNTHROTTLED_FILL = 0.5;
@@ -304,25 +308,39 @@ final class CachedShardIndex implements ShardIndex {
     batch.drain();
     isFlushRequested = false;
     List<CachedBucketIndex> changedBuckets = new ArrayList<>();
-    List<IndexEngine.Update> updates = new ArrayList<>();
+    ArrayDeque<Supplier<IndexEngine.Update>> pendingUpdates = new ArrayDeque<>();
     for (CachedBucketIndex bucket : buckets.values()) {
-      IndexEngine.Update update = bucket.beginFlush();
+      Supplier<IndexEngine.Update> update = bucket.beginFlush();
       if (update != null) {
         changedBuckets.add(bucket);
-        updates.add(update);
+        pendingUpdates.add(update);
       }
     }
     Flush flush =
         new Flush(
             changedBuckets,
-            updates,
+            new ArrayList<>(),
             takeAll(droppedPartitions),
             takeAll(flushCallbacks),
             cache.getActiveDirtyBytes());
     cache.freezeGeneration();
     putBytesAtLastFlush = batch.getTotalPutBytes();
     runningFlush = flush;
-    submitCommit(flush);
+    recordFlushProgress(flush, 0);
+    executeOnLoop(() -> encodeStates(flush, pendingUpdates));
+  }
+
+  /** Takes several loop iterations, since 600 clients on 200 buckets are 120,000 sessions. */
+  private void encodeStates(Flush flush, ArrayDeque<Supplier<IndexEngine.Update>> pendingUpdates) {
+    for (int byteCount = 0; byteCount < STATE_BYTES_PER_ITERATION && !pendingUpdates.isEmpty(); ) {
+      flush.updates().add(pendingUpdates.remove().get());
+      byteCount += flush.updates().getLast().state().length;
+    }
+    if (pendingUpdates.isEmpty()) {
+      submitCommit(flush);
+    } else {
+      executeOnLoop(() -> encodeStates(flush, pendingUpdates));
+    }
   }
 
   private void submitCommit(Flush flush) {

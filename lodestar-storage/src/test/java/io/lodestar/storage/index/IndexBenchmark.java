@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 
@@ -97,8 +98,9 @@ final class IndexBenchmark implements BucketIndex.Listener {
   }
 
   @Override
-  public byte[] captureState() {
-    return new byte[2000];
+  public Supplier<byte[]> captureState() {
+    byte[] capturedState = new byte[2000];
+    return () -> capturedState;
   }
 
   @Override

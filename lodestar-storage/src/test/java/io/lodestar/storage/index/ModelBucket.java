@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /** A bucket index beside a map of the expected rows. Every read is compared with the map. */
 final class ModelBucket implements BucketIndex.Listener {
@@ -88,11 +89,12 @@ final class ModelBucket implements BucketIndex.Listener {
   }
 
   @Override
-  public byte[] captureState() {
+  public Supplier<byte[]> captureState() {
     capturedRows.add(new HashMap<>(rows));
     byte[] state = new byte[Integer.BYTES];
     Bytes.putInt(state, 0, capturedRows.size() - 1);
-    return state;
+    byte[] capturedState = state;
+    return () -> capturedState;
   }
 
   @Override
