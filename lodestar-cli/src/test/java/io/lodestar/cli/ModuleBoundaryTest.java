@@ -4,7 +4,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -140,6 +142,15 @@ class ModuleBoundaryTest {
         .dependOnClassesThat()
         .haveNameMatching(testDoubleNames)
         .check(CLASSES);
+  }
+
+  @Test
+  void productClassesHaveDistinctNames() {
+    assertThat(CLASSES)
+        .filteredOn(type -> type.isTopLevelClass() && !type.getName().endsWith("package-info"))
+        .filteredOn(type -> !type.getName().matches("io\\.lodestar\\.(bench|check|testkit)\\..*"))
+        .map(JavaClass::getSimpleName)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -5,7 +5,7 @@ import io.lodestar.modeltest.flink.FlinkChecks;
 import io.lodestar.modeltest.flink.FlinkCluster;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.StorageInspector;
-import io.lodestar.modeltest.iceberg.IcebergCatalog;
+import io.lodestar.modeltest.iceberg.CatalogClient;
 import io.lodestar.modeltest.iceberg.JavaIcebergReader;
 import io.lodestar.modeltest.iceberg.PyIcebergReader;
 import io.lodestar.modeltest.iceberg.SparkEngine;
@@ -60,7 +60,7 @@ final class ReadSteps implements AutoCloseable {
 
   /** Starts Flink and the Iceberg readers, and adds their steps. */
   void startEngines(ModelCluster cluster, boolean usesPython) throws Exception {
-    var catalog = engines.register(new IcebergCatalog(cluster));
+    var catalog = engines.register(new CatalogClient(cluster));
     generalSteps.add(new TableStep("Iceberg Java", 1, new JavaIcebergReader(catalog)::checkTables));
     if (usesPython) {
       generalSteps.add(

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.bench.generator.TableModel;
 import io.lodestar.bench.store.Digests;
 import io.lodestar.bench.store.Row;
-import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;
+import io.lodestar.bench.workload.WorkloadTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ public final class TableChecker {
     boolean tracksKeys = verifiedBuckets != null;
     this.table = table;
     this.violations = violations;
-    TableSpec spec = table.getSpec();
+    WorkloadTable spec = table.getSpec();
     double keyShare = (double) spec.keys() / workload.getKeyCount();
     keys =
         new KeyStates(

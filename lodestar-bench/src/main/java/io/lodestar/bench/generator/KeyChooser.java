@@ -1,7 +1,7 @@
 package io.lodestar.bench.generator;
 
-import io.lodestar.bench.workload.TableSpec;
-import io.lodestar.bench.workload.TableSpec.Distribution;
+import io.lodestar.bench.workload.WorkloadTable;
+import io.lodestar.bench.workload.WorkloadTable.Distribution;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +27,7 @@ public final class KeyChooser {
   private final AtomicLong insertCount = new AtomicLong();
 
   /** {@code processIndex} and {@code processCount} refer to the processes that have clients. */
-  public KeyChooser(TableSpec table, long seed, int processIndex, int processCount) {
+  public KeyChooser(WorkloadTable table, long seed, int processIndex, int processCount) {
     Distribution distribution = table.distribution();
     keyCount = table.keys();
     type = distribution.type();

@@ -8,11 +8,11 @@ import io.lodestar.bench.store.Threshold;
 import io.lodestar.bench.store.Update;
 import io.lodestar.bench.workload.ColumnSpec;
 import io.lodestar.bench.workload.ColumnSpec.Role;
-import io.lodestar.bench.workload.TableSpec;
-import io.lodestar.bench.workload.TableSpec.Condition;
-import io.lodestar.bench.workload.TableSpec.HistoryQuery;
-import io.lodestar.bench.workload.TableSpec.Operation;
 import io.lodestar.bench.workload.Workload;
+import io.lodestar.bench.workload.WorkloadTable;
+import io.lodestar.bench.workload.WorkloadTable.Condition;
+import io.lodestar.bench.workload.WorkloadTable.HistoryQuery;
+import io.lodestar.bench.workload.WorkloadTable.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link TableSpec} with its column names checked and resolved to indexes. */
+/** A {@link WorkloadTable} with its column names checked and resolved to indexes. */
 public final class TableModel {
   /**
    * One kind of write.
@@ -38,7 +38,7 @@ public final class TableModel {
   /** A history query: the count of the rows that pass the filter, and the sum of a column. */
   public record Query(Duration every, Threshold filter, int sumColumn) {}
 
-  private final TableSpec spec;
+  private final WorkloadTable spec;
   private final TableDefinition definition;
   private final long keyCapacity;
   private final KeyCodec keyCodec;
@@ -56,7 +56,7 @@ public final class TableModel {
         .toList();
   }
 
-  private TableModel(Workload workload, TableSpec spec, String nameSuffix) {
+  private TableModel(Workload workload, WorkloadTable spec, String nameSuffix) {
     this.spec = spec;
     List<ColumnSpec> columns = spec.columns();
     allColumns = IntStream.range(0, columns.size()).toArray();
@@ -165,7 +165,7 @@ public final class TableModel {
     return column;
   }
 
-  public TableSpec getSpec() {
+  public WorkloadTable getSpec() {
     return spec;
   }
 

@@ -1,6 +1,6 @@
 package io.lodestar.bench.generator;
 
-import io.lodestar.bench.workload.TableSpec;
+import io.lodestar.bench.workload.WorkloadTable;
 
 /**
  * The value of a row's write id column.
@@ -13,7 +13,7 @@ import io.lodestar.bench.workload.TableSpec;
  */
 public final class WriteIds {
   /** The operation index of the upserts that preload a table. */
-  public static final int PRELOAD_OPERATION = TableSpec.MAX_OPERATION_COUNT;
+  public static final int PRELOAD_OPERATION = WorkloadTable.MAX_OPERATION_COUNT;
 
   private static final int TIME_SHIFT = 23;
   private static final long RANDOM_MASK = (1L << TIME_SHIFT) - 16;

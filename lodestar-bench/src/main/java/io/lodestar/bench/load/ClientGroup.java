@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.lodestar.bench.load.LoadClient.RequestKind;
 import io.lodestar.bench.store.ClientThread;
-import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Load;
+import io.lodestar.bench.workload.WorkloadTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +69,7 @@ final class ClientGroup {
   private void sendInBulk(RequestKind kind, long rowsPerClient) throws InterruptedException {
     double rowBytes =
         context.workload().tables().stream()
-            .mapToDouble(TableSpec::getAverageRowByteCount)
+            .mapToDouble(WorkloadTable::getAverageRowByteCount)
             .max()
             .orElseThrow();
     int rowCount = (int) Math.min(BULK_ROWS_IN_FLIGHT, BULK_BYTES_IN_FLIGHT / rowBytes);
@@ -103,7 +103,8 @@ final class ClientGroup {
       senders.forEach(sender -> sender.cancel(false));
     }
     checkState(
-        Progress.waitUntilZero(this::countRequestsInFlight, context.workload().checks().timeout()),
+        ProgressWaiter.waitUntilZero(
+            this::countRequestsInFlight, context.workload().checks().timeout()),
         "%s requests never completed",
         countRequestsInFlight());
   }

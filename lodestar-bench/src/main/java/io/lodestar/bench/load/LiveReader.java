@@ -181,7 +181,7 @@ final class LiveReader {
                 .mapToLong(bucket -> Math.max(0, expected[bucket] - checker.getPosition(bucket)))
                 .sum();
     checkState(
-        Progress.waitUntilZero(backlog, context.workload().checks().timeout()),
+        ProgressWaiter.waitUntilZero(backlog, context.workload().checks().timeout()),
         "%s stopped %s changes before the end of table %s",
         name,
         backlog.getAsLong(),

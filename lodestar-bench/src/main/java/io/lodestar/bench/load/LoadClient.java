@@ -14,8 +14,8 @@ import io.lodestar.bench.store.Row;
 import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.store.StoreTable;
 import io.lodestar.bench.store.WriteListener;
-import io.lodestar.bench.workload.TableSpec;
-import io.lodestar.bench.workload.TableSpec.Operation;
+import io.lodestar.bench.workload.WorkloadTable;
+import io.lodestar.bench.workload.WorkloadTable.Operation;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,7 +67,7 @@ final class LoadClient {
     foundCount = context.metrics().getCounter(Metrics.FOUND_LOOKUPS);
   }
 
-  private static WeightedChoice createTableChoice(List<TableSpec> tables, boolean isBurst) {
+  private static WeightedChoice createTableChoice(List<WorkloadTable> tables, boolean isBurst) {
     return new WeightedChoice(
         tables.stream().mapToDouble(table -> table.getWeight(isBurst)).toArray());
   }

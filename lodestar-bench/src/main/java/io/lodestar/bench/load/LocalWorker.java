@@ -23,7 +23,7 @@ public final class LocalWorker implements Worker {
   }
 
   @Override
-  public void prepareRun(Assignment assignment) {
+  public void prepareRun(ProcessAssignment assignment) {
     checkState(run == null, "the worker already has a run");
     run = new ProcessRun(assignment, adapter, threads);
   }

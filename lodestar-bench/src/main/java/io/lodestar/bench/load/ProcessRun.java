@@ -32,7 +32,7 @@ final class ProcessRun implements AutoCloseable {
   /** Planning a read of history takes long enough to delay a live reader on the same thread. */
   private static final int HISTORY_THREAD_COUNT = 2;
 
-  private final Assignment assignment;
+  private final ProcessAssignment assignment;
 
   private final Workload workload;
   private final ProcessPlan plan;
@@ -49,7 +49,7 @@ final class ProcessRun implements AutoCloseable {
   /** False if nothing needs the verifier during the load, which it then must not disturb. */
   private final boolean verifiesLive;
 
-  ProcessRun(Assignment assignment, StoreAdapter adapter, WorkerThreads threads) {
+  ProcessRun(ProcessAssignment assignment, StoreAdapter adapter, WorkerThreads threads) {
     this.assignment = assignment;
 
     workload = WorkloadFile.parseText(assignment.workloadText()).toWorkload();

@@ -5,9 +5,9 @@ import io.lodestar.bench.check.ReaderChecker;
 import io.lodestar.bench.check.StreamVerifier;
 import io.lodestar.bench.store.StoreClient;
 import io.lodestar.bench.store.StoreTable;
-import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.Workload.Start;
+import io.lodestar.bench.workload.WorkloadTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,7 +31,7 @@ final class ReaderSet {
   void startVerifier(String name, BucketSlice slice, boolean measuresDelivery) {
     StoreClient client = liveThreads.connectClient();
     for (RunContext.Table table : context.tables()) {
-      TableSpec spec = table.model().getSpec();
+      WorkloadTable spec = table.model().getSpec();
       double threadShare =
           context.workload().checks().threads() * context.workload().getShare(spec);
       int threadCount =
@@ -56,7 +56,7 @@ final class ReaderSet {
     Start start = reader.group().start();
     StoreClient client = (start == Start.HISTORY ? historyThreads : liveThreads).connectClient();
     for (RunContext.Table table : context.tables()) {
-      TableSpec spec = table.model().getSpec();
+      WorkloadTable spec = table.model().getSpec();
       String threadName = reader.name() + "-" + table.getName();
       StoreTable store = client.openTable(table.model().getDefinition());
       var checker = new ReaderChecker(table.checker(), reader.name(), reader.group().projection());

@@ -26,7 +26,7 @@ public interface Worker extends AutoCloseable {
   long getNanoTime();
 
   /** Opens the process's clients. The tables exist. */
-  void prepareRun(Assignment assignment);
+  void prepareRun(ProcessAssignment assignment);
 
   void startPreload();
 

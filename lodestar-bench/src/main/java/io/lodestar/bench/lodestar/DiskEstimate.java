@@ -2,8 +2,8 @@ package io.lodestar.bench.lodestar;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.Workload;
+import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.server.config.Machine;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
@@ -39,7 +39,7 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
     double log = 0;
     double untieredLog = 0;
     double history = 0;
-    for (TableSpec table : workload.tables()) {
+    for (WorkloadTable table : workload.tables()) {
       double rowBytes = table.getAverageRowByteCount();
       double writeCount = workload.estimateWriteCount() * workload.getShare(table);
       double rowCount = table.keys() + writeCount * table.getInsertShare();

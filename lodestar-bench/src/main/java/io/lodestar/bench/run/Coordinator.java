@@ -12,8 +12,8 @@ import io.lodestar.bench.check.TableChecker;
 import io.lodestar.bench.check.Violations;
 import io.lodestar.bench.check.WriteLedger;
 import io.lodestar.bench.generator.TableModel;
-import io.lodestar.bench.load.Assignment;
-import io.lodestar.bench.load.Progress;
+import io.lodestar.bench.load.ProcessAssignment;
+import io.lodestar.bench.load.ProgressWaiter;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
 import io.lodestar.bench.load.Worker;
@@ -110,7 +110,7 @@ public final class Coordinator {
     workers.prepareWorkers(
         clock,
         (index, originNanos) ->
-            new Assignment(
+            new ProcessAssignment(
                 workloadTree.toString(),
                 servers.getAddresses(),
                 tableNameSuffix,
@@ -177,7 +177,8 @@ public final class Coordinator {
     if (workload.readers().stream().anyMatch(r -> r.count() > 0 && r.start() == Start.HISTORY)) {
       progress.accept("waiting until most of the preload is in cold history");
       checkState(
-          Progress.waitUntilZero(() -> countUntieredExcess(stores), workload.checks().timeout()),
+          ProgressWaiter.waitUntilZero(
+              () -> countUntieredExcess(stores), workload.checks().timeout()),
           "the preloaded rows do not reach cold history");
     }
   }

@@ -2,7 +2,7 @@ package io.lodestar.bench.run;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lodestar.bench.load.Assignment;
+import io.lodestar.bench.load.ProcessAssignment;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
 import io.lodestar.bench.load.Worker;
@@ -40,7 +40,7 @@ final class WorkerGroup implements AutoCloseable {
   }
 
   /** Gives each worker its assignment, built from its index and its zero of {@code clock}. */
-  void prepareWorkers(RunClock clock, BiFunction<Integer, Long, Assignment> assign) {
+  void prepareWorkers(RunClock clock, BiFunction<Integer, Long, ProcessAssignment> assign) {
     callAll(
         index -> {
           Worker worker = workers.get(index);

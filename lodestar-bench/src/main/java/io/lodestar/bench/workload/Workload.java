@@ -18,7 +18,7 @@ public record Workload(
     Load lookups,
     Burst burst,
     double ramp,
-    List<TableSpec> tables,
+    List<WorkloadTable> tables,
     List<ReaderGroup> readers,
     Limits limits,
     Checks checks,
@@ -33,7 +33,7 @@ public record Workload(
     checkArgument(ramp >= 0, "ramp=%s must not be negative", ramp);
     checkArgument(!tables.isEmpty(), "tables must not be empty");
     checkArgument(
-        tables.stream().map(TableSpec::name).distinct().count() == tables.size(),
+        tables.stream().map(WorkloadTable::name).distinct().count() == tables.size(),
         "table names must be distinct");
     checkArgument(writes.perWrite() == 0, "per_write applies to lookups, not to writes");
     checkArgument(
@@ -42,7 +42,7 @@ public record Workload(
     checkArgument(
         writes.isEnabled() || lookups.isEnabled(), "neither writes nor lookups have a rate");
     for (ReaderGroup group : readers) {
-      for (TableSpec table : tables) {
+      for (WorkloadTable table : tables) {
         checkArgument(
             group.projection() == null || table.projections().containsKey(group.projection()),
             "table %s has no projection named %s",
@@ -230,15 +230,15 @@ public record Workload(
   }
 
   public long getKeyCount() {
-    return tables.stream().mapToLong(TableSpec::keys).sum();
+    return tables.stream().mapToLong(WorkloadTable::keys).sum();
   }
 
   /** Returns the highest fraction of all requests that goes to {@code table} at any time. */
-  public double getShare(TableSpec table) {
+  public double getShare(WorkloadTable table) {
     return Math.max(getShare(table, /* isBurst= */ false), getShare(table, /* isBurst= */ true));
   }
 
-  private double getShare(TableSpec table, boolean isBurst) {
+  private double getShare(WorkloadTable table, boolean isBurst) {
     return table.getWeight(isBurst)
         / tables.stream().mapToDouble(other -> other.getWeight(isBurst)).sum();
   }

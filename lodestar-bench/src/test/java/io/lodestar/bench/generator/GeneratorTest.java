@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.github.luben.zstd.Zstd;
 import io.lodestar.bench.store.Row;
-import io.lodestar.bench.workload.TableSpec;
 import io.lodestar.bench.workload.WorkloadFile;
+import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.core.bytes.ByteWriter;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ class GeneratorTest {
   void hotKeyIsSharedByProcessesAndMovesEveryInterval() {
     WorkloadFile file = readReferenceWorkload();
     file.scaleTables("keys", 10_000);
-    TableSpec table = file.toWorkload().tables().getFirst();
+    WorkloadTable table = file.toWorkload().tables().getFirst();
 
     long hotKey = findHottestKey(new KeyChooser(table, 7, 0, 2), 1_000_000);
 

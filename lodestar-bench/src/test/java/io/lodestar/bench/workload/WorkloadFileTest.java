@@ -54,7 +54,7 @@ class WorkloadFileTest {
     Workload workload = WorkloadFile.parseText(file.toTree().toString()).toWorkload();
 
     assertThat(workload).isEqualTo(file.toWorkload());
-    assertThat(workload.tables()).extracting(TableSpec::keys).containsExactly(900L, 100L);
+    assertThat(workload.tables()).extracting(WorkloadTable::keys).containsExactly(900L, 100L);
     assertThat(workload.cluster().settings()).containsEntry("tiering.interval", "1s");
   }
 

@@ -12,7 +12,7 @@ import com.google.common.collect.Multiset;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Row;
@@ -56,7 +56,7 @@ public final class CommandEndpoint implements Endpoint {
   }
 
   /** Scans with {@code lodestar sql}, which cannot name offsets. */
-  public ScanResult queryRows(ScanQuery query) {
+  public ScanResult queryRows(ScanParameters query) {
     String relation =
         query.timeMicros() == null
             ? tableName
@@ -80,7 +80,7 @@ public final class CommandEndpoint implements Endpoint {
   }
 
   /** Computes the current rows from {@code changes --from snapshot}. */
-  public ScanResult replaySnapshot(ScanQuery query) {
+  public ScanResult replaySnapshot(ScanParameters query) {
     Multiset<Row> rows = HashMultiset.create();
     for (JsonNode line :
         startCommand(formats.formatScanQuery(query), "changes", tableName, "--from", "snapshot")
@@ -123,7 +123,7 @@ public final class CommandEndpoint implements Endpoint {
   }
 
   @Override
-  public ScanResult scanRows(ScanQuery query) {
+  public ScanResult scanRows(ScanParameters query) {
     return new ScanResult(
         startCommand(formats.formatScanQuery(query), "scan", tableName)
             .getOutput()
@@ -174,7 +174,7 @@ public final class CommandEndpoint implements Endpoint {
   }
 
   /** Makes the images of one row equal, even if a column was added between their deliveries. */
-  private Row omitAddedColumns(Row row, ScanQuery query) {
+  private Row omitAddedColumns(Row row, ScanParameters query) {
     return query.columns() == null
         ? Row.copyOf(Maps.filterKeys(row.toMap(), schema::hasColumn))
         : row;

@@ -3,7 +3,7 @@ package io.lodestar.check.endpoint;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Row;
@@ -39,7 +39,7 @@ public interface Endpoint extends AutoCloseable {
 
   CompletableFuture<Optional<VersionedItem>> submitLookup(Key key);
 
-  ScanResult scanRows(ScanQuery query);
+  ScanResult scanRows(ScanParameters query);
 
   ChangeSource openStream(StreamQuery query);
 

@@ -6,7 +6,7 @@ import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Assignment;
@@ -106,7 +106,7 @@ public final class JavaEndpoint implements Endpoint {
   }
 
   @Override
-  public ScanResult scanRows(ScanQuery query) {
+  public ScanResult scanRows(ScanParameters query) {
     if (query.owner() != null) {
       return new ScanResult(
           table

@@ -1,9 +1,9 @@
 package io.lodestar.check.endpoint;
 
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event.ProjectedDelivery;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.ProjectedRow;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.client.Row;
 import io.lodestar.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record RowChange(
     int bucket, long offset, long timestampMicros, @Nullable Row before, @Nullable Row after) {
   /** Converts a change that has all columns of {@code schema}. */
-  public Change toChange(Schema schema) {
-    return new Change(
+  public StreamedChange toChange(Schema schema) {
+    return new StreamedChange(
         bucket,
         offset,
         timestampMicros,

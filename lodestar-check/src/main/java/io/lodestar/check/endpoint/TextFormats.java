@@ -9,7 +9,7 @@ import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Row;
@@ -73,7 +73,7 @@ public final class TextFormats {
   }
 
   /** Returns the parameters of a scan, under their names in the HTTP API. */
-  Map<String, String> formatScanQuery(ScanQuery query) {
+  Map<String, String> formatScanQuery(ScanParameters query) {
     Map<String, String> parameters = new TreeMap<>();
     if (query.timeMicros() != null) {
       parameters.put("as_of", toInstant(query.timeMicros()).toString());

@@ -59,7 +59,7 @@ public sealed interface Event
       String client,
       long startNanos,
       long endNanos,
-      ScanQuery query,
+      ScanParameters query,
       @Nullable Map<Integer, Long> endOffsets,
       List<Item> rows)
       implements Event {}
@@ -69,7 +69,7 @@ public sealed interface Event
       String client,
       long startNanos,
       long endNanos,
-      ScanQuery query,
+      ScanParameters query,
       @Nullable Map<Integer, Long> endOffsets,
       List<ProjectedRow> rows)
       implements Event {}
@@ -80,7 +80,7 @@ public sealed interface Event
       implements Event {}
 
   /** A change that a reader received. */
-  record Delivery(long streamId, long endNanos, Change change) implements Event {}
+  record Delivery(long streamId, long endNanos, StreamedChange change) implements Event {}
 
   /** A change that a reader of some columns received. */
   record ProjectedDelivery(

@@ -6,7 +6,7 @@ import io.lodestar.check.endpoint.CommandEndpoint;
 import io.lodestar.check.endpoint.Endpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
 import io.lodestar.check.endpoint.TextFormats;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +36,7 @@ final class RandomReads {
   void scanOwner(JavaEndpoint endpoint) {
     client.scanRows(
         endpoint.getName(),
-        new ScanQuery(null, null, null, List.of(), generator.drawKey().owner()),
+        new ScanParameters(null, null, null, List.of(), generator.drawKey().owner()),
         endpoint::scanRows);
   }
 
@@ -46,7 +46,7 @@ final class RandomReads {
     client.scanRows(
         endpoint.getName(),
         usesOffsets
-            ? new ScanQuery(
+            ? new ScanParameters(
                 null, offsets, selections.drawColumns(List.of()), selections.drawFilter(), null)
             : drawScanWithoutOffsets(),
         endpoint::scanRows);
@@ -55,7 +55,7 @@ final class RandomReads {
   void scanAsOfNow(Endpoint endpoint) {
     client.scanRows(
         endpoint.getName(),
-        new ScanQuery(getWallClockMicros(), null, null, List.of(), null),
+        new ScanParameters(getWallClockMicros(), null, null, List.of(), null),
         endpoint::scanRows);
   }
 
@@ -131,17 +131,17 @@ final class RandomReads {
         () ->
             client.scanRows(
                 "cli",
-                new ScanQuery(
+                new ScanParameters(
                     null, null, selections.drawColumns(List.of("owner")), List.of(), null),
                 endpoint::replaySnapshot),
         () -> replayChanges(endpoint));
   }
 
-  private ScanQuery drawScanWithoutOffsets() {
+  private ScanParameters drawScanWithoutOffsets() {
     Long timeMicros = ThreadLocalRandom.current().nextBoolean() ? drawTimeMicros() : null;
     // The offsets of a current scan are searched per bucket, so each row must identify its bucket.
     List<String> requiredColumns = timeMicros == null ? List.of("owner") : List.of();
-    return new ScanQuery(
+    return new ScanParameters(
         timeMicros, null, selections.drawColumns(requiredColumns), selections.drawFilter(), null);
   }
 

@@ -8,7 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.check.endpoint.CommandEndpoint;
 import io.lodestar.check.endpoint.Endpoint;
-import io.lodestar.check.endpoint.HttpEndpoint;
+import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
 import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.check.event.Event.Failure;
@@ -20,7 +20,7 @@ import io.lodestar.check.event.EventLog;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.core.schema.Column;
@@ -62,10 +62,10 @@ public final class Recorder implements AutoCloseable {
   private final HistorySampler history;
   private final ReusedNameAdmin reusedNameAdmin;
   private final List<ReusedNameClient> reusedNameClients = new ArrayList<>();
-  private final HttpEndpoint http;
+  private final HttpApiEndpoint http;
   private final JavaEndpoint longTimeoutClient;
   private final JavaEndpoint shortTimeoutClient;
-  private final List<Follower> followers = new ArrayList<>();
+  private final List<ResumingReader> followers = new ArrayList<>();
   private final List<Thread> loadThreads = new ArrayList<>();
   private final List<Thread> followerThreads = new ArrayList<>();
   private final List<String> addedColumns = new ArrayList<>();
@@ -94,7 +94,7 @@ public final class Recorder implements AutoCloseable {
         "--buckets=" + BUCKET_COUNT,
         "--replicas=" + replicaCount);
     tableProbe = new TableProbe(client, servers, httpAddresses, tableName, replicaCount);
-    http = new HttpEndpoint(httpAddresses, tableName, schema);
+    http = new HttpApiEndpoint(httpAddresses, tableName, schema);
     longTimeoutClient =
         new JavaEndpoint(
             "java", servers, tableName, schema, Duration.ofSeconds(30), MAX_OPEN_ATTEMPT_COUNT);
@@ -145,7 +145,7 @@ public final class Recorder implements AutoCloseable {
           new KeyedWriter(client, generator, List.of(http, http))::submitWrites);
     }
     for (Endpoint endpoint : List.of(longTimeoutClient, http)) {
-      var follower = new Follower(client, endpoint, BUCKET_COUNT);
+      var follower = new ResumingReader(client, endpoint, BUCKET_COUNT);
       followers.add(follower);
       followerThreads.add(
           startThread(
@@ -202,15 +202,17 @@ public final class Recorder implements AutoCloseable {
             () ->
                 retryUntilRecovered(
                     "final java scan",
-                    () -> client.scanRows("java", ScanQuery.CURRENT, longTimeoutClient::scanRows)),
+                    () ->
+                        client.scanRows(
+                            "java", ScanParameters.CURRENT, longTimeoutClient::scanRows)),
             () ->
                 retryUntilRecovered(
                     "final http scan",
-                    () -> client.scanRows("http", ScanQuery.CURRENT, http::scanRows)),
+                    () -> client.scanRows("http", ScanParameters.CURRENT, http::scanRows)),
             () ->
                 retryUntilRecovered(
                     "final sql scan",
-                    () -> client.scanRows("sql", ScanQuery.CURRENT, command::queryRows)),
+                    () -> client.scanRows("sql", ScanParameters.CURRENT, command::queryRows)),
             () -> retryUntilRecovered("final named reader", () -> readAsNamedReader(false)),
             () -> retryUntilRecovered("final audit", () -> command.runCommand("audit", tableName)),
             () -> retryUntilRecovered("final tables", tableProbe::checkAbsentTables),

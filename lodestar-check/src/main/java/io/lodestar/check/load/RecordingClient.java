@@ -20,7 +20,7 @@ import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ProjectedRow;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.core.schema.Schema;
 import java.util.List;
@@ -106,7 +106,8 @@ final class RecordingClient {
             });
   }
 
-  void scanRows(String client, ScanQuery query, Function<ScanQuery, Endpoint.ScanResult> scanner) {
+  void scanRows(
+      String client, ScanParameters query, Function<ScanParameters, Endpoint.ScanResult> scanner) {
     long startNanos = log.getNanos();
     Endpoint.ScanResult result = scanner.apply(query);
     long endNanos = log.getNanos();

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.lodestar.check.endpoint.Endpoint;
-import io.lodestar.check.endpoint.HttpEndpoint;
+import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.JavaEndpoint;
 import io.lodestar.check.event.Event.Failure;
 import io.lodestar.check.event.EventLog;
@@ -46,7 +46,7 @@ final class ReusedNameClient implements AutoCloseable {
   private final RecordingClient client;
   private final String server;
   private final String tableName;
-  private final HttpEndpoint http;
+  private final HttpApiEndpoint http;
 
   /** A handle that stays open until the name has resolved to another table. */
   private @Nullable JavaEndpoint oldHandle;
@@ -59,7 +59,7 @@ final class ReusedNameClient implements AutoCloseable {
     this.client = client;
     this.server = server;
     this.tableName = tableName;
-    http = new HttpEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA);
+    http = new HttpApiEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA);
   }
 
   static TableOpened describeTable(String client, long startNanos, long endNanos, TableInfo table) {

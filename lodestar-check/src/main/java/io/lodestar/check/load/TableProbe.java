@@ -2,7 +2,7 @@ package io.lodestar.check.load;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lodestar.check.endpoint.HttpEndpoint;
+import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
@@ -93,7 +93,7 @@ final class TableProbe implements AutoCloseable {
   }
 
   private void checkRow(String httpAddress, String tableName) {
-    try (var http = new HttpEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA)) {
+    try (var http = new HttpApiEndpoint(List.of(httpAddress), tableName, ItemRows.PLAIN_SCHEMA)) {
       var row = http.submitLookup(new Key(0, 0)).join();
       checkState(
           row.isPresent() && row.get().item().writeId() == tableCount,

@@ -1,9 +1,9 @@
 package io.lodestar.check.verify;
 
 import com.google.common.collect.Lists;
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Item;
 import io.lodestar.check.event.Key;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.check.event.VersionedItem;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The final changelog of one bucket, with the times at which clients learned of its prefixes. */
 final class BucketLog {
-  private final List<Change> changes = new ArrayList<>();
-  private final Map<Key, NavigableMap<Long, Change>> changesByKey = new HashMap<>();
+  private final List<StreamedChange> changes = new ArrayList<>();
+  private final Map<Key, NavigableMap<Long, StreamedChange>> changesByKey = new HashMap<>();
 
   /** By time: the exclusive end of the changes that were acknowledged by then. */
   private final NavigableMap<Long, Long> acknowledgedEnds = new TreeMap<>();
@@ -27,7 +27,7 @@ final class BucketLog {
   private final NavigableMap<Long, Long> submittedStarts = new TreeMap<>();
 
   /** Appends the change at the end offset. */
-  void addChange(Change change) {
+  void addChange(StreamedChange change) {
     changes.add(change);
     changesByKey
         .computeIfAbsent(change.findKey(), _ -> new TreeMap<>())
@@ -42,7 +42,7 @@ final class BucketLog {
     return changesByKey.keySet();
   }
 
-  @Nullable Change findChange(long offset) {
+  @Nullable StreamedChange findChange(long offset) {
     return offset >= 0 && offset < changes.size() ? changes.get((int) offset) : null;
   }
 
@@ -58,7 +58,7 @@ final class BucketLog {
   long findEndOffsetAsOf(long timeMicros) {
     return -1L
         - Collections.binarySearch(
-            Lists.transform(changes, Change::timestampMicros),
+            Lists.transform(changes, StreamedChange::timestampMicros),
             timeMicros,
             (timestamp, time) -> timestamp <= time ? -1 : 1);
   }

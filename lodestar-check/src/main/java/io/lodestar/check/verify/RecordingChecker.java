@@ -3,7 +3,6 @@ package io.lodestar.check.verify;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
@@ -25,6 +24,7 @@ import io.lodestar.check.event.Event.Trailer;
 import io.lodestar.check.event.Event.WriteAttempt;
 import io.lodestar.check.event.Event.WrongClockMajority;
 import io.lodestar.check.event.EventLog;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.check.event.TableEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class RecordingChecker {
 
   private final List<Event> events;
   private final Report report;
-  private final Changelog changelog;
+  private final FinalChangelog changelog;
   private final List<LinearizabilityChecker> linearizability = new ArrayList<>();
 
   /** What a named reader's offsets may be: the last acknowledged commit, or any failed one. */
@@ -52,7 +52,7 @@ public final class RecordingChecker {
 
   private Map<Integer, Long> acknowledgedCommit = Map.of();
 
-  private RecordingChecker(List<Event> events, Changelog changelog, Report report) {
+  private RecordingChecker(List<Event> events, FinalChangelog changelog, Report report) {
     this.events = events;
     this.changelog = changelog;
     this.report = report;
@@ -72,9 +72,10 @@ public final class RecordingChecker {
     ReusedNameChecker.checkEvents(events, report);
     report.updateMaximum("columns", header.schema().getColumnCount());
     report.updateMaximum("key columns", header.schema().getKeyColumnCount());
-    List<Change> changes = readFinalChanges(events, header.bucketCount(), report);
+    List<StreamedChange> changes = readFinalChanges(events, header.bucketCount(), report);
     if (changes != null) {
-      new RecordingChecker(events, new Changelog(header.bucketCount(), changes, report), report)
+      new RecordingChecker(
+              events, new FinalChangelog(header.bucketCount(), changes, report), report)
           .checkRequests(header);
     }
     return report;
@@ -107,20 +108,20 @@ public final class RecordingChecker {
   }
 
   /** Returns null if the changelog cannot serve as the reference. */
-  private static @Nullable List<Change> readFinalChanges(
+  private static @Nullable List<StreamedChange> readFinalChanges(
       List<Event> events, int bucketCount, Report report) {
     Optional<Trailer> trailer = selectEvents(events, Trailer.class).findFirst();
     if (trailer.isEmpty()) {
       report.addViolation(Violation.Rule.STREAM_END, "the final changelog was not read");
       return null;
     }
-    List<Change> changes =
+    List<StreamedChange> changes =
         selectEvents(events, Delivery.class)
             .filter(delivery -> delivery.streamId() == trailer.get().streamId())
             .map(Delivery::change)
             .toList();
     long[] endOffsets = new long[bucketCount];
-    for (Change change : changes) {
+    for (StreamedChange change : changes) {
       if (change.offset() != endOffsets[change.bucket()]++) {
         report.addViolation(
             Violation.Rule.STREAM_ORDER,

@@ -1,8 +1,8 @@
 package io.lodestar.check.verify;
 
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Item;
 import io.lodestar.check.event.Key;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.check.event.VersionedItem;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ final class RowDifference<R> {
     }
   }
 
-  void applyChange(Change change) {
+  void applyChange(StreamedChange change) {
     addItem(change.before(), 1);
     addItem(change.after(), -1);
   }

@@ -12,7 +12,7 @@ import io.lodestar.check.event.Item;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.ProjectedRow;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.core.schema.Schema;
 import java.util.ArrayList;
@@ -31,14 +31,14 @@ final class ScanChecker {
   /** The inclusive bounds of the end offset at which a scan may have read a bucket. */
   private record EndRange(long lowest, long highest) {}
 
-  private final Changelog changelog;
+  private final FinalChangelog changelog;
   private final Schema schema;
   private final TimeChecker times;
   private final List<LinearizabilityChecker> linearizability;
   private final Report report;
 
   ScanChecker(
-      Changelog changelog,
+      FinalChangelog changelog,
       Schema schema,
       TimeChecker times,
       List<LinearizabilityChecker> linearizability,
@@ -127,7 +127,7 @@ final class ScanChecker {
   /** A range is empty if the scan reported an offset outside it. */
   private List<EndRange> findEndRanges(
       Event scan,
-      ScanQuery query,
+      ScanParameters query,
       long startNanos,
       long endNanos,
       @Nullable Map<Integer, Long> reportedOffsets) {
@@ -186,7 +186,7 @@ final class ScanChecker {
     }
   }
 
-  private boolean matchesFilter(ScanQuery query, Item item) {
+  private boolean matchesFilter(ScanParameters query, Item item) {
     return query.filter().stream().allMatch(term -> term.matchesRow(ItemRows.toRow(schema, item)));
   }
 }

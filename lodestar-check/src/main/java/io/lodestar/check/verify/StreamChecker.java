@@ -2,7 +2,6 @@ package io.lodestar.check.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.Delivery;
 import io.lodestar.check.event.Event.ProjectedDelivery;
@@ -12,6 +11,7 @@ import io.lodestar.check.event.Item;
 import io.lodestar.check.event.ItemRows;
 import io.lodestar.check.event.ProjectedRow;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.core.schema.Schema;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +25,7 @@ final class StreamChecker {
   /** The inclusive bounds of a stream's first offset. */
   private record StartRange(long lowest, long highest) {}
 
-  private final Changelog changelog;
+  private final FinalChangelog changelog;
   private final Schema schema;
   private final TimeChecker times;
   private final Report report;
@@ -34,7 +34,7 @@ final class StreamChecker {
   /** The exclusive end of what all processes of the named reader have printed, by bucket. */
   private final Map<Integer, Long> namedReaderEnds = new HashMap<>();
 
-  StreamChecker(Changelog changelog, Schema schema, TimeChecker times, Report report) {
+  StreamChecker(FinalChangelog changelog, Schema schema, TimeChecker times, Report report) {
     this.changelog = changelog;
     this.schema = schema;
     this.times = times;
@@ -47,9 +47,9 @@ final class StreamChecker {
 
   void checkDelivery(Delivery delivery) {
     OpenStream stream = requireNonNull(streams.get(delivery.streamId()));
-    Change change = delivery.change();
+    StreamedChange change = delivery.change();
     checkPosition(stream, change.bucket(), change.offset(), delivery);
-    Change expected = changelog.getBucket(change.bucket()).findChange(change.offset());
+    StreamedChange expected = changelog.getBucket(change.bucket()).findChange(change.offset());
     if (!change.equals(expected)) {
       reportContent(stream, delivery, expected);
     }
@@ -59,7 +59,7 @@ final class StreamChecker {
     OpenStream stream = requireNonNull(streams.get(delivery.streamId()));
     checkPosition(stream, delivery.bucket(), delivery.offset(), delivery);
     report.incrementCount("projected changes: " + stream.opened().client());
-    Change expected = changelog.getBucket(delivery.bucket()).findChange(delivery.offset());
+    StreamedChange expected = changelog.getBucket(delivery.bucket()).findChange(delivery.offset());
     if (expected == null
         || expected.timestampMicros() != delivery.timestampMicros()
         || !Objects.equals(projectImage(stream, expected.before()), delivery.before())
@@ -117,7 +117,7 @@ final class StreamChecker {
             ItemRows.toRow(schema, item), requireNonNull(stream.opened().query().columns()));
   }
 
-  private void reportContent(OpenStream stream, Event delivery, @Nullable Change expected) {
+  private void reportContent(OpenStream stream, Event delivery, @Nullable StreamedChange expected) {
     report.addViolation(
         Violation.Rule.STREAM_CONTENT,
         "%s got %s, but the changelog has %s",

@@ -2,11 +2,11 @@ package io.lodestar.check.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event.WriteAttempt;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
+import io.lodestar.check.event.StreamedChange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -76,7 +76,7 @@ final class WriteChecker {
   }
 
   private void claimChanges(WriteAttempt write, long offset) {
-    Change first = bucket.findChange(offset);
+    StreamedChange first = bucket.findChange(offset);
     if (first == null || explainedOffsets.get((int) offset) || !canHaveCaused(write, first)) {
       report.addViolation(Violation.Rule.LOST_WRITE, "%s, but that offset has %s", write, first);
       return;
@@ -93,7 +93,7 @@ final class WriteChecker {
           expected.status());
     }
     for (int index = 0; index < expected.afterImages().size(); index++) {
-      Change change = bucket.findChange(offset + index);
+      StreamedChange change = bucket.findChange(offset + index);
       if (change == null
           || explainedOffsets.get((int) offset + index)
           || !change.findKey().equals(write.operations().get(index).key())
@@ -110,7 +110,7 @@ final class WriteChecker {
     explainedOffsets.set((int) offset, (int) resolved.getEndOffset());
   }
 
-  private static boolean canHaveCaused(WriteAttempt write, Change change) {
+  private static boolean canHaveCaused(WriteAttempt write, StreamedChange change) {
     Operation operation = write.operations().getFirst();
     return change.findKey().equals(operation.key())
         && (change.after() == null
@@ -138,7 +138,7 @@ final class WriteChecker {
     for (int offset = explainedOffsets.nextClearBit(0);
         offset < bucket.getEndOffset();
         offset = explainedOffsets.nextClearBit(offset + 1)) {
-      Change change = requireNonNull(bucket.findChange(offset));
+      StreamedChange change = requireNonNull(bucket.findChange(offset));
       List<WriteAttempt> writes = candidates.getOrDefault(change.findKey(), new ArrayList<>());
       List<WriteAttempt> causes =
           writes.stream()

@@ -2,7 +2,6 @@ package io.lodestar.check.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.check.event.Change;
 import io.lodestar.check.event.Event;
 import io.lodestar.check.event.Event.DeclaredLoss;
 import io.lodestar.check.event.Event.Delivery;
@@ -30,8 +29,9 @@ import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
 import io.lodestar.check.event.ProjectedRow;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.check.event.TableEvent.PositionUse;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Row;
@@ -65,13 +65,13 @@ class RecordingCheckerTest {
       new Operation(Operation.Kind.DELETE, KEY, 0, Operation.Condition.NONE, 0);
   private static final Outcome CONDITION_FAILED = new Outcome(Outcome.Status.CONDITION_FAILED, -1);
 
-  private final List<Change> changelog =
+  private final List<StreamedChange> changelog =
       new ArrayList<>(
           List.of(
-              new Change(0, 0, 1000, null, INSERTED),
-              new Change(0, 1, 2000, INSERTED, RESERVED),
-              new Change(0, 2, 2000, null, OTHER),
-              new Change(0, 3, 3000, RESERVED, null)));
+              new StreamedChange(0, 0, 1000, null, INSERTED),
+              new StreamedChange(0, 1, 2000, INSERTED, RESERVED),
+              new StreamedChange(0, 2, 2000, null, OTHER),
+              new StreamedChange(0, 3, 3000, RESERVED, null)));
 
   private long originMicros;
 
@@ -92,13 +92,14 @@ class RecordingCheckerTest {
     addLookup(31, 32, new VersionedItem(INSERTED, 0));
     addLookup(60, 61, new VersionedItem(RESERVED, 1));
     addLookup(70, 71, null);
-    addScan(41, ScanQuery.CURRENT, RESERVED, OTHER);
-    addScan(80, new ScanQuery(1999L, null, null, List.of(), null), INSERTED);
+    addScan(41, ScanParameters.CURRENT, RESERVED, OTHER);
+    addScan(80, new ScanParameters(1999L, null, null, List.of(), null), INSERTED);
     addScan(
         80,
-        new ScanQuery(null, Map.of(0, 3L), null, List.of(new FilterTerm("stock", ">=", "5")), null),
+        new ScanParameters(
+            null, Map.of(0, 3L), null, List.of(new FilterTerm("stock", ">=", "5")), null),
         OTHER);
-    addScan(80, new ScanQuery(null, null, null, List.of(), 1L), OTHER);
+    addScan(80, new ScanParameters(null, null, null, List.of(), 1L), OTHER);
     addStream(41, StreamQuery.ofOffsets(Map.of(0, 1L), false), 1, 2);
     addProjectedScan("item", List.of(), 0L, 1L);
     addProjectedScan("owner", List.of(), 1L, 1L);
@@ -150,7 +151,7 @@ class RecordingCheckerTest {
 
   @Test
   void detectsAWriteThatWasAppliedTwice() {
-    changelog.add(new Change(0, 4, 4000, null, INSERTED));
+    changelog.add(new StreamedChange(0, 4, 4000, null, INSERTED));
     assertViolated(Violation.Rule.UNEXPLAINED_CHANGE);
   }
 
@@ -175,14 +176,14 @@ class RecordingCheckerTest {
 
   @Test
   void detectsAWrongIncrement() {
-    changelog.set(2, new Change(0, 2, 2000, null, new Item(OTHER_KEY, 2, 18L, null)));
+    changelog.set(2, new StreamedChange(0, 2, 2000, null, new Item(OTHER_KEY, 2, 18L, null)));
     assertViolated(Violation.Rule.WRITE_EFFECT);
   }
 
   @Test
   void detectsAnOversell() {
     events.set(2, createWrite(3, 50, 55, createApplied(3), RESERVE));
-    changelog.set(3, new Change(0, 3, 3000, RESERVED, new Item(KEY, 3, -1L, null)));
+    changelog.set(3, new StreamedChange(0, 3, 3000, RESERVED, new Item(KEY, 3, -1L, null)));
     assertViolated(Violation.Rule.CONDITION);
   }
 
@@ -235,7 +236,7 @@ class RecordingCheckerTest {
 
   @Test
   void detectsAStaleBucketKeyScan() {
-    addScan(41, new ScanQuery(null, null, null, List.of(), 1L), INSERTED);
+    addScan(41, new ScanParameters(null, null, null, List.of(), 1L), INSERTED);
     assertViolated(Violation.Rule.LINEARIZABILITY);
   }
 
@@ -277,15 +278,15 @@ class RecordingCheckerTest {
 
   @Test
   void detectsAWrongBeforeImageAndTimestamp() {
-    changelog.set(3, new Change(0, 3, 1999, INSERTED, null));
+    changelog.set(3, new StreamedChange(0, 3, 1999, INSERTED, null));
     assertViolated(Violation.Rule.BEFORE_IMAGE, Violation.Rule.TIMESTAMP_ORDER);
   }
 
   @Test
   void detectsStaleIncompleteAndDuplicatedScanRows() {
-    addScan(41, ScanQuery.CURRENT, INSERTED);
-    addScan(80, new ScanQuery(2000L, null, null, List.of(), null), OTHER);
-    addScan(80, new ScanQuery(null, Map.of(0, 3L), null, List.of(), null), OTHER, OTHER);
+    addScan(41, ScanParameters.CURRENT, INSERTED);
+    addScan(80, new ScanParameters(2000L, null, null, List.of(), null), OTHER);
+    addScan(80, new ScanParameters(null, Map.of(0, 3L), null, List.of(), null), OTHER, OTHER);
     assertViolated(Violation.Rule.SCAN, Violation.Rule.SCAN, Violation.Rule.SCAN);
   }
 
@@ -329,7 +330,7 @@ class RecordingCheckerTest {
   @Test
   void detectsReadsByTimeThatTrustAClockThatWasAhead() {
     originMicros = -10_000_000;
-    addScan(80, new ScanQuery(-5_000_000L, null, null, List.of(), null));
+    addScan(80, new ScanParameters(-5_000_000L, null, null, List.of(), null));
     addStream(
         81, new StreamQuery(StreamQuery.Start.TIME, Map.of(), -5_000_000, true, null, false), 0);
     assertViolated(Violation.Rule.TRUE_TIME, Violation.Rule.TRUE_TIME);
@@ -340,7 +341,7 @@ class RecordingCheckerTest {
   @Test
   void detectsAReadByTimeThatTrustsAClockThatWasBehind() {
     originMicros = 10_000_000;
-    addScan(80, new ScanQuery(5_000_000L, null, null, List.of(), null), OTHER);
+    addScan(80, new ScanParameters(5_000_000L, null, null, List.of(), null), OTHER);
     assertViolated(Violation.Rule.TRUE_TIME);
   }
 
@@ -397,7 +398,7 @@ class RecordingCheckerTest {
             "http",
             80,
             81,
-            new ScanQuery(null, Map.of(0, 3L), List.of(column), filter, null),
+            new ScanParameters(null, Map.of(0, 3L), List.of(column), filter, null),
             null,
             Arrays.stream(values)
                 .map(value -> ProjectedRow.copyOf(Row.of(column, value)))
@@ -432,7 +433,7 @@ class RecordingCheckerTest {
     events.add(new Lookup("java", startNanos, endNanos, KEY, result));
   }
 
-  private void addScan(long nanos, ScanQuery query, Item... rows) {
+  private void addScan(long nanos, ScanParameters query, Item... rows) {
     events.add(new Scan("java", nanos, nanos + 1, query, null, List.of(rows)));
   }
 

@@ -27,7 +27,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.ByteBuffers;
 
 /** Reads the Iceberg tables with Iceberg's Java library, which prunes files by their statistics. */
-public record JavaIcebergReader(IcebergCatalog catalog) {
+public record JavaIcebergReader(CatalogClient catalog) {
   public void checkTables(RandomTable table, Random random) throws IOException {
     for (IcebergRelation relation : catalog.awaitRelations(table)) {
       Selection selection =

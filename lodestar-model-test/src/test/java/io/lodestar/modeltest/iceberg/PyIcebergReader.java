@@ -20,10 +20,10 @@ import java.util.Random;
 
 /** Reads the Iceberg tables and views with PyIceberg, and so with Arrow's Parquet reader. */
 public final class PyIcebergReader implements Closeable {
-  private final IcebergCatalog catalog;
+  private final CatalogClient catalog;
   private final PythonProcess process;
 
-  public PyIcebergReader(ModelCluster cluster, IcebergCatalog catalog) throws IOException {
+  public PyIcebergReader(ModelCluster cluster, CatalogClient catalog) throws IOException {
     this.catalog = catalog;
     process = new PythonProcess(cluster.getDirectory(), List.of(cluster.getCatalogUri()));
   }

@@ -22,10 +22,10 @@ import java.util.UUID;
 
 /** Queries the Iceberg tables and the view of the current rows with Spark SQL. */
 public final class SparkEngine implements SqlEngine, Closeable {
-  private final IcebergCatalog catalog;
+  private final CatalogClient catalog;
   private final PythonProcess process;
 
-  public SparkEngine(ModelCluster cluster, IcebergCatalog catalog) throws IOException {
+  public SparkEngine(ModelCluster cluster, CatalogClient catalog) throws IOException {
     this.catalog = catalog;
     process =
         new PythonProcess(

@@ -7,7 +7,7 @@ import java.util.Set;
 final class AcknowledgedWriteChecker {
   private AcknowledgedWriteChecker() {}
 
-  static void check(ClientHistory history, Changelog changelog) {
+  static void check(ClientHistory history, StreamedChangelog changelog) {
     Set<ItemChange> claimedChanges = new HashSet<>();
     for (WriteRecord write : history.writes.values()) {
       if (write.outcome() != WriteRecord.Outcome.APPLIED) {

@@ -106,14 +106,14 @@ public final class ClientHistory {
   /** Returns the newest change that streams have delivered for each key. */
   public Map<ItemKey, ItemChange> findLastChanges() {
     Map<ItemKey, ItemChange> lastChanges = new TreeMap<>();
-    new Changelog(this)
+    new StreamedChangelog(this)
         .changesByKey.forEach((key, changes) -> lastChanges.put(key, changes.getLast()));
     return lastChanges;
   }
 
   /** Checks P1 to P6. Streams must have delivered the whole changelog after the last write. */
   public void checkPromises() {
-    var changelog = new Changelog(this);
+    var changelog = new StreamedChangelog(this);
     StreamContinuityChecker.check(changelog);
     AcknowledgedWriteChecker.check(this, changelog);
     ExactlyOnceChecker.check(this, changelog);

@@ -14,7 +14,7 @@ import java.util.Set;
 final class ExactlyOnceChecker {
   private ExactlyOnceChecker() {}
 
-  static void check(ClientHistory history, Changelog changelog) {
+  static void check(ClientHistory history, StreamedChangelog changelog) {
     Set<Long> seenWriteIds = new HashSet<>();
     for (List<ItemChange> changes : changelog.changesByBucket.values()) {
       for (int offset = 0; offset < changes.size(); offset++) {
@@ -48,7 +48,7 @@ final class ExactlyOnceChecker {
   }
 
   /** A delete leaves no write id, so only the number of them can be checked. */
-  private static void checkDeleteCounts(ClientHistory history, Changelog changelog) {
+  private static void checkDeleteCounts(ClientHistory history, StreamedChangelog changelog) {
     Map<ItemKey, Integer> possibleCounts = new HashMap<>();
     for (WriteRecord write : history.writes.values()) {
       if (write.getFirstOperation().kind() == Operation.Kind.DELETE

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 final class HistoryReplayChecker {
   private HistoryReplayChecker() {}
 
-  static void check(ClientHistory history, Changelog changelog) {
+  static void check(ClientHistory history, StreamedChangelog changelog) {
     for (ScanRecord scan : history.scans) {
       Map<ItemKey, VersionedItem> replayed = new TreeMap<>();
       for (long offset = 0; offset < scan.endOffset(); offset++) {

@@ -34,15 +34,15 @@ final class LinearizabilityChecker {
 
   private record Completion(long time, int position, Object source) {}
 
-  private final Changelog changelog;
+  private final StreamedChangelog changelog;
   private final Map<ItemKey, List<Access>> accessesByKey = new TreeMap<>();
   private final Map<ItemKey, List<@Nullable VersionedItem>> statesByKey = new HashMap<>();
 
-  private LinearizabilityChecker(Changelog changelog) {
+  private LinearizabilityChecker(StreamedChangelog changelog) {
     this.changelog = changelog;
   }
 
-  static void check(ClientHistory history, Changelog changelog) {
+  static void check(ClientHistory history, StreamedChangelog changelog) {
     var checker = new LinearizabilityChecker(changelog);
     history.writes.values().forEach(checker::addWriteResult);
     history.lookups.forEach(checker::addLookup);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LookupFreshnessChecker {
   private LookupFreshnessChecker() {}
 
-  static void check(ClientHistory history, Changelog changelog) {
+  static void check(ClientHistory history, StreamedChangelog changelog) {
     // By key and time of acknowledgment, the position of the state that a write produced.
     Map<ItemKey, TreeMap<Long, Integer>> acknowledgedPositions = new HashMap<>();
     for (WriteRecord write : history.writes.values()) {

@@ -22,7 +22,7 @@ final class StreamContinuityChecker {
     }
   }
 
-  static void check(Changelog changelog) {
+  static void check(StreamedChangelog changelog) {
     for (List<ItemChange> changes : changelog.changesByBucket.values()) {
       Map<ItemKey, @Nullable Item> rows = new HashMap<>();
       long timestampMicros = Long.MIN_VALUE;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** One change of a stream. */
-public record Change(
+public record StreamedChange(
     int bucket, long offset, long timestampMicros, @Nullable Item before, @Nullable Item after) {
   /** Returns the key of either image. */
   public Key findKey() {

@@ -7,7 +7,7 @@ package io.lodestar.bench.load;
  * @param originNanos the zero of the {@link RunClock}, as a {@code nanoTime} of that process
  * @param hasExclusiveCores whether no server runs on the cores of that process
  */
-public record Assignment(
+public record ProcessAssignment(
     String workloadText,
     String servers,
     String tableNameSuffix,

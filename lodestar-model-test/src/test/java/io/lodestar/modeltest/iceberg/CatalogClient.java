@@ -21,10 +21,10 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 
 /** Iceberg's own client of the cluster's REST catalog. */
-public final class IcebergCatalog implements Closeable {
+public final class CatalogClient implements Closeable {
   private final RESTCatalog catalog = new RESTCatalog();
 
-  public IcebergCatalog(ModelCluster cluster) {
+  public CatalogClient(ModelCluster cluster) {
     catalog.initialize(
         "lodestar", Map.of("uri", cluster.getCatalogUri(), "io-impl", LocalFileIo.class.getName()));
   }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lodestar.check.event.Key;
 import io.lodestar.check.event.Operation;
 import io.lodestar.check.event.Outcome;
-import io.lodestar.check.event.ScanQuery;
+import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.core.schema.Schema;
@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. Each request goes to a random node. */
-public final class HttpEndpoint implements Endpoint {
+public final class HttpApiEndpoint implements Endpoint {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   /** Above the 10 s within which a stream repeats its position. */
@@ -43,7 +43,7 @@ public final class HttpEndpoint implements Endpoint {
   private final String tableName;
   private final TextFormats formats;
 
-  public HttpEndpoint(List<String> addresses, String tableName, Schema schema) {
+  public HttpApiEndpoint(List<String> addresses, String tableName, Schema schema) {
     this.addresses = addresses;
     this.tableName = tableName;
     formats = new TextFormats(schema);
@@ -114,7 +114,7 @@ public final class HttpEndpoint implements Endpoint {
   }
 
   @Override
-  public ScanResult scanRows(ScanQuery query) {
+  public ScanResult scanRows(ScanParameters query) {
     return new ScanResult(
         requestLines("scan", formats.formatScanQuery(query)).readAll().stream()
             .map(formats::parseRow)

@@ -12,11 +12,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that streams delivered, indexed for the checkers. */
-final class Changelog {
+final class StreamedChangelog {
   final Map<Integer, List<ItemChange>> changesByBucket = new TreeMap<>();
   final Map<ItemKey, List<ItemChange>> changesByKey = new TreeMap<>();
 
-  Changelog(ClientHistory history) {
+  StreamedChangelog(ClientHistory history) {
     history.streamedChanges.forEach(
         (bucket, records) -> {
           List<ItemChange> changes = records.values().stream().map(StreamRecord::change).toList();

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param filter a conjunction
  * @param owner a bucket key, whose rows are read from the index
  */
-public record ScanQuery(
+public record ScanParameters(
     @Nullable Long timeMicros,
     @Nullable Map<Integer, Long> endOffsets,
     @Nullable List<String> columns,
     List<FilterTerm> filter,
     @Nullable Long owner) {
-  public static final ScanQuery CURRENT = new ScanQuery(null, null, null, List.of(), null);
+  public static final ScanParameters CURRENT =
+      new ScanParameters(null, null, null, List.of(), null);
 }

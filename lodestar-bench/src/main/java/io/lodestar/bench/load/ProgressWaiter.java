@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** Waits for work whose duration is unknown, for as long as it advances. */
-public final class Progress {
-  private Progress() {}
+public final class ProgressWaiter {
+  private ProgressWaiter() {}
 
   /** Returns false if {@code remainingWork} does not fall for {@code timeout}. */
   public static boolean waitUntilZero(LongSupplier remainingWork, Duration timeout)

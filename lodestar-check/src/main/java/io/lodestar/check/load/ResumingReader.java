@@ -9,12 +9,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A reader of all changes that resumes at its own offsets after a failure. */
-final class Follower {
+final class ResumingReader {
   private final RecordingClient client;
   private final Endpoint endpoint;
   private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
 
-  Follower(RecordingClient client, Endpoint endpoint, int bucketCount) {
+  ResumingReader(RecordingClient client, Endpoint endpoint, int bucketCount) {
     this.client = client;
     this.endpoint = endpoint;
     IntStream.range(0, bucketCount).forEach(bucket -> positions.put(bucket, 0L));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the number of rows to preload, which are the keys that the distribution draws from
  * @param projections named column lists; each also includes the key and the write id
  */
-public record TableSpec(
+public record WorkloadTable(
     String name,
     double weight,
     @Nullable Double burstWeight,
@@ -32,7 +32,7 @@ public record TableSpec(
   public static final long MAX_KEY_COUNT = 4_000_000_000L;
   public static final int MAX_OPERATION_COUNT = 15;
 
-  public TableSpec {
+  public WorkloadTable {
     checkArgument(weight > 0, "weight=%s must be positive", weight);
     checkArgument(
         burstWeight == null || burstWeight > 0, "burst_weight=%s must be positive", burstWeight);

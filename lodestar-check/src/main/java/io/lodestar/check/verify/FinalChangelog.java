@@ -1,6 +1,6 @@
 package io.lodestar.check.verify;
 
-import io.lodestar.check.event.Change;
+import io.lodestar.check.event.StreamedChange;
 import io.lodestar.check.event.VersionedItem;
 import java.util.HashMap;
 import java.util.List;
@@ -9,14 +9,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The final changelog of all buckets. Its construction checks images and timestamps. */
-final class Changelog {
+final class FinalChangelog {
   private final List<BucketLog> buckets;
   private final Map<Long, Integer> bucketsByOwner = new HashMap<>();
 
   /** The offsets of each bucket in {@code changes} must be dense from 0. */
-  Changelog(int bucketCount, List<Change> changes, Report report) {
+  FinalChangelog(int bucketCount, List<StreamedChange> changes, Report report) {
     buckets = Stream.generate(BucketLog::new).limit(bucketCount).toList();
-    for (Change change : changes) {
+    for (StreamedChange change : changes) {
       BucketLog bucket = buckets.get(change.bucket());
       VersionedItem row = bucket.findRow(change.findKey(), change.offset());
       if (!Objects.equals(change.before(), row == null ? null : row.item())
@@ -24,7 +24,7 @@ final class Changelog {
               != change.bucket()) {
         report.addViolation(Violation.Rule.BEFORE_IMAGE, "%s follows %s", change, row);
       }
-      Change previous = bucket.findChange(change.offset() - 1);
+      StreamedChange previous = bucket.findChange(change.offset() - 1);
       if (previous != null && previous.timestampMicros() > change.timestampMicros()) {
         report.addViolation(Violation.Rule.TIMESTAMP_ORDER, "%s follows %s", change, previous);
       }
