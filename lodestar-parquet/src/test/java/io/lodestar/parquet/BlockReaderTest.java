@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,17 +29,7 @@ class BlockReaderTest {
 
   @Test
   void readsRandomRangesAndProjectionsAcrossAnAddedColumn() throws IOException {
-    List<FileSlice> slices = new ArrayList<>(table.appendFile(5000, 0, 1));
-    table.addColumn();
-    slices.addAll(table.appendFile(5000, 0, 1));
-    SplittableRandom random = new SplittableRandom(3);
-    for (int round = 0; round < 20; round++) {
-      BitSet columns = BitSet.valueOf(new long[] {round == 0 ? 0 : random.nextLong(1 << 19)});
-      List<FileSlice> selected =
-          RandomTable.clipSlices(slices, random.nextInt(5000), random.nextInt(5000, 10_001));
-      assertThat(ChangelogFileTest.project(readChanges(columns, selected), columns))
-          .isEqualTo(ChangelogFileTest.project(table.getChanges(selected), columns));
-    }
+    ChangelogFileTest.checkRandomRanges(table, 3, this::readChanges);
   }
 
   @Test

@@ -22,6 +22,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangelogFileTest {
+  interface SliceReader {
+    List<Change> readChanges(BitSet columns, List<FileSlice> slices) throws IOException;
+  }
+
   private final RandomTable table = new RandomTable(1, 8, 2000);
 
   @ParameterizedTest
@@ -33,16 +37,21 @@ class ChangelogFileTest {
 
   @Test
   void readsRandomRangesAndProjectionsAcrossAnAddedColumn() throws IOException {
+    checkRandomRanges(table, 2, this::readChanges);
+  }
+
+  static void checkRandomRanges(RandomTable table, long seed, SliceReader reader)
+      throws IOException {
     List<FileSlice> slices = new ArrayList<>(table.appendFile(5000, 0, 1));
     table.addColumn();
     slices.addAll(table.appendFile(5000, 0, 1));
-    SplittableRandom random = new SplittableRandom(2);
+    SplittableRandom random = new SplittableRandom(seed);
     for (int round = 0; round < 20; round++) {
       BitSet columns = BitSet.valueOf(new long[] {round == 0 ? 0 : random.nextLong(1 << 19)});
       long startOffset = random.nextInt(5000);
       long endOffset = random.nextInt(5000, 10_001);
       List<FileSlice> selected = RandomTable.clipSlices(slices, startOffset, endOffset);
-      assertThat(project(readChanges(columns, selected), columns))
+      assertThat(project(reader.readChanges(columns, selected), columns))
           .isEqualTo(project(table.getChanges(selected), columns));
     }
   }

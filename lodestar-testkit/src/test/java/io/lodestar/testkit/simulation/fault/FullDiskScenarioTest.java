@@ -1,11 +1,9 @@
 package io.lodestar.testkit.simulation.fault;
 
-import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
@@ -265,17 +263,7 @@ class FullDiskScenarioTest {
 
   private static void expireChanges(Scenario scenario, long endOffset) {
     TableInfo table = scenario.workload.getTable();
-    scenario.await(
-        getContext(scenario.workload.getAdminClient())
-            .callMutation(
-                AdminRpcs.SET_TABLE_OPTIONS,
-                id ->
-                    new AdminRpcs.SetTableOptions(
-                        id,
-                        table.name(),
-                        table.uuid(),
-                        Long.MAX_VALUE,
-                        Map.of("retention", "2s"))));
+    scenario.await(HistoryScenarioTest.setShortRetention(scenario.workload));
     scenario.cluster.pollUntil(
         "the changes before offset " + endOffset + " expire",
         () -> {

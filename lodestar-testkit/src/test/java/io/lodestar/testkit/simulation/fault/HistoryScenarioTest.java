@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commits, outages, compaction and restore under load. {@code -Dseed=N} varies the schedules. */
 class HistoryScenarioTest {
   private static final long SEED = Long.getLong("seed", 1);
-  private static final Map<String, String> SETTINGS =
+  static final Map<String, String> SETTINGS =
       Map.of(
           "wal.retained-size", "0",
           "tiering.interval", "500ms",
@@ -244,18 +244,7 @@ class HistoryScenarioTest {
     var cluster = new SimulatedCluster(simulation, 4, SETTINGS);
     var workload = Workload.createOnHealthyCluster(cluster, 1, 3);
     TableInfo table = workload.getTable();
-    workload.await(
-        "the retention is set",
-        getContext(workload.getAdminClient())
-            .callMutation(
-                AdminRpcs.SET_TABLE_OPTIONS,
-                id ->
-                    new AdminRpcs.SetTableOptions(
-                        id,
-                        table.name(),
-                        table.uuid(),
-                        Long.MAX_VALUE,
-                        Map.of("retention", "2s"))));
+    workload.await("the retention is set", setShortRetention(workload));
     writePeriodically(simulation, workload.addClient(SimulatedCluster.TIMEOUT));
     Supplier<Head> head =
         () -> new BlobChecker(cluster, table).getReader().openIndex(table).getHead();
@@ -427,5 +416,16 @@ class HistoryScenarioTest {
   private void verifyScenario() {
     setFault(MemoryFileIO.FaultInjector.NONE);
     scenario.verify();
+  }
+
+  /** Skips the client's check that no existing history expires. */
+  static CompletableFuture<TableInfo> setShortRetention(Workload workload) {
+    TableInfo table = workload.getTable();
+    return getContext(workload.getAdminClient())
+        .callMutation(
+            AdminRpcs.SET_TABLE_OPTIONS,
+            id ->
+                new AdminRpcs.SetTableOptions(
+                    id, table.name(), table.uuid(), Long.MAX_VALUE, Map.of("retention", "2s")));
   }
 }

@@ -1,6 +1,5 @@
 package io.lodestar.testkit.simulation.fault;
 
-import static io.lodestar.client.internal.ClientInternals.getContext;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +10,6 @@ import io.lodestar.client.OutcomeUnknownException;
 import io.lodestar.client.Row;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
-import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -126,11 +124,7 @@ class IdempotencyScenarioTest {
     victims.forEach(victim -> scenario.network.resetConnections(victim.getHostName(), 1));
     scenario.network.heal();
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
-    for (SimulatedNode victim : victims) {
-      var request = new AdminRpcs.RemoveNode(victim.getId(), true);
-      scenario.await(
-          getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
-    }
+    victims.forEach(scenario::declareLost);
     scenario.runMillis(8000);
   }
 }

@@ -497,11 +497,7 @@ class LostNodeScenarioTest {
     scenario.workload.discardClients();
     scenario.network.heal();
     absentNodes.forEach(SimulatedNode::start);
-    for (SimulatedNode victim : victims) {
-      var request = new AdminRpcs.RemoveNode(victim.getId(), true);
-      scenario.await(
-          getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
-    }
+    victims.forEach(scenario::declareLost);
     scenario.runMillis(8000);
   }
 

@@ -12,7 +12,6 @@ import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
-import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
@@ -89,19 +88,13 @@ class SavedPositionScenarioTest {
     victims.forEach(SimulatedNode::destroy);
     scenario.workload.discardClients();
     survivor.start();
-    victims.stream().filter(node -> node.getId() <= 5).forEach(this::declareLost);
+    victims.stream().filter(node -> node.getId() <= 5).forEach(scenario::declareLost);
     cluster.getBlobs().setFaultInjector((_, _) -> false);
     scenario.runMillis(15_000);
 
     assertThat(writeChanges(10).getEpochs().get(bucket))
         .isGreaterThan(lost.getEpochs().get(bucket));
     assertInvalid(lost);
-  }
-
-  private void declareLost(SimulatedNode node) {
-    var request = new AdminRpcs.RemoveNode(node.getId(), true);
-    scenario.await(
-        getContext(scenario.workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
   }
 
   /** Returns the end position after the writes. */
@@ -121,7 +114,7 @@ class SavedPositionScenarioTest {
     TablePosition end = writeChanges(3);
     SimulatedNode leader = scenario.awaitLeader();
     leader.destroy();
-    declareLost(leader);
+    scenario.declareLost(leader);
     scenario.cluster.addNode();
     scenario.runMillis(15_000);
     scenario.cluster.getBlobs().setFaultInjector((_, _) -> false);

@@ -1,8 +1,10 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
 import io.lodestar.testkit.simulation.Simulation;
@@ -122,6 +124,11 @@ final class Scenario {
   @CanIgnoreReturnValue
   <T> T await(CompletableFuture<T> future) {
     return simulation.await("a request completes", SimulatedCluster.TIMEOUT, future);
+  }
+
+  void declareLost(SimulatedNode node) {
+    var request = new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true);
+    await(getContext(workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
   }
 
   void stopLoad() {

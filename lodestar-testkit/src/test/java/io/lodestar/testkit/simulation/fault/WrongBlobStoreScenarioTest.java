@@ -31,15 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node sees an empty mount point, or another cluster's store, at its blob location. */
 class WrongBlobStoreScenarioTest {
   private static final long SEED = Long.getLong("seed", 1);
-  private static final Map<String, String> SETTINGS =
-      Map.of(
-          "wal.retained-size", "0",
-          "tiering.interval", "500ms",
-          "history.compaction-interval", "2s",
-          "history.base-interval", "3s",
-          "history.plan-lifetime", "2s");
 
-  private final SimulatedCluster cluster = new SimulatedCluster(new Simulation(SEED), 3, SETTINGS);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new Simulation(SEED), 3, HistoryScenarioTest.SETTINGS);
   private final MemoryFileIO wrongVolume = new MemoryFileIO();
 
   @ParameterizedTest
