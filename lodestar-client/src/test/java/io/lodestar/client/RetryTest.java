@@ -297,7 +297,7 @@ class RetryTest {
   }
 
   @Test
-  void outcomesAreTruthfulUnderRandomFaults() {
+  void outcomesAreAccurateUnderRandomFaults() {
     Set<ErrorCode> observedFailures = new HashSet<>();
     for (int seed = 0; seed < 300; seed++) {
       List<CompletableFuture<WriteResult>> results = runWithRandomFaults(seed);

@@ -65,7 +65,10 @@ public final class LocalNode {
     return directory.resolve("server.log");
   }
 
-  /** Returns the node's process, whoever started it, or nothing if the node is down. */
+  /**
+   * Returns the node's process, also one that another process started, or nothing if the node is
+   * down.
+   */
   public Optional<ProcessHandle> findProcess() {
     Process startedProcess = child;
     if (startedProcess != null && startedProcess.isAlive()) {

@@ -208,7 +208,7 @@ public final class AsOfReader implements RowCursor {
   private void selectRound(List<BucketHistory> histories) {
     Set<Integer> previous = listBuckets(roundHistories);
     Set<Integer> selected = listBuckets(histories);
-    // A new plan may have left no room for a bucket of the failed round.
+    // A new plan may have left no capacity for a bucket of the failed round.
     Sets.difference(previous, selected).stream()
         .map(bucket -> buckets.get((int) bucket))
         .filter(Objects::nonNull)

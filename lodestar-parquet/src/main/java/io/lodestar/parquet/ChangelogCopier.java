@@ -11,7 +11,7 @@ import java.util.List;
  * are copied without decoding; other rows are encoded again. All checksums are verified.
  */
 public final class ChangelogCopier {
-  /** The pages of a smaller row group are worth merging, because they compress badly. */
+  /** The pages of a smaller row group are merged, because they compress badly. */
   private static final int MIN_COPIED_BYTES = 64 << 10;
 
   private final FooterCache footers;

@@ -72,7 +72,8 @@ final class RowAssembler {
   }
 
   /**
-   * Returns the room that the key, value and undo section of any loaded row need, padding included.
+   * Returns the bytes that the key, value and undo section of any loaded row need, padding
+   * included.
    */
   int getMaxRowLength() {
     return maxRowLength;

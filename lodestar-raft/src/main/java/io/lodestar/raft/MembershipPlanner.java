@@ -39,7 +39,7 @@ final class MembershipPlanner {
           ? new Change(voters, learners)
           : Action.NONE;
     }
-    // A new replica must hear from every member, so dead members go first.
+    // A new replica needs an answer from every member, so dead members go first.
     for (Progress follower : replicator.getFollowers()) {
       boolean surplus = !placement.voters().contains(follower.nodeId);
       int timeoutCount = follower.unreachableTicks / state.options.electionTicks();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the batches of several clients from their {@link ClientThread}.
  *
  * <p>An open loop schedules batches as a Poisson process, and never moves that schedule: a batch
- * that waits for room among the requests in flight counts the wait as latency. Lateness without
+ * that waits for a slot among the requests in flight counts the wait as latency. Lateness without
  * such a wait is the generator's own, and is recorded as dispatch lag.
  */
 final class RequestSender {

@@ -66,7 +66,7 @@ public interface Servers {
     throw new UnsupportedOperationException("faults need a cluster that the run has started");
   }
 
-  /** Servers that someone else started. */
+  /** Servers that this process did not start. */
   record External(String addresses, int coreCount, List<Long> processIds) implements Servers {
     @Override
     public String getAddresses() {

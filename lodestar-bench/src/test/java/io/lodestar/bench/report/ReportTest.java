@@ -96,7 +96,7 @@ class ReportTest {
   }
 
   @Test
-  void judgesWindowsInsteadOfIntervalsWithRecoveryTime() {
+  void evaluatesWindowsInsteadOfIntervalsWithRecoveryTime() {
     addIntervals(1, 250, 0);
     windows.add(new Window(15, 20, createPeriod(10, 0)));
     assertThat(createReport("node-loss").path("limits_met").asBoolean()).isTrue();

@@ -30,7 +30,7 @@ class DropIT {
   private ProcessCluster cluster;
 
   @Test
-  void droppedTableServesNobodyAndStaysRestorable() {
+  void droppedTableServesNoClientAndStaysRestorable() {
     try (ProcessCluster started =
             ProcessCluster.startWithProxies(
                 directory,

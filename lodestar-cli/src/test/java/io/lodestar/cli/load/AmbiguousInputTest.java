@@ -127,7 +127,7 @@ class AmbiguousInputTest {
   }
 
   @Test
-  void keepsBackslashesInCsvUnlessToldOtherwise() throws IOException {
+  void keepsBackslashesInCsvByDefault() throws IOException {
     assertThat(readRows(NOTE_COLUMNS, "id\tv\tstock\n1\tC:\\temp\t1\n2\tC:\\Users\t1\n"))
         .map(row -> row.getValue("v"))
         .containsExactly("C:\\temp", "C:\\Users");

@@ -97,7 +97,7 @@ class RowSourcesTest {
   }
 
   @Test
-  void skipsOrImportsATotalRowAsTold() throws IOException {
+  void skipsOrImportsATotalRowAsConfigured() throws IOException {
     String text = "sku,stock\nsum,1\nb,2\nTotal,3\n";
     options.totalRow = InputOptions.TotalRow.SKIP;
     assertThat(readRows(text, StandardCharsets.UTF_8))

@@ -29,7 +29,7 @@ class ResultPrinterTest {
   }
 
   @Test
-  void csvTellsNullFromEmptyAndKeepsFormulasText() {
+  void csvDistinguishesNullFromEmptyAndKeepsFormulasText() {
     Object[] cells = {"", null, "a,\"b\"\n", -5, "=SUM(A1)", "-12.5"};
     assertThat(print(out -> new CsvPrinter(out, FIELDS, false), cells))
         .isEqualTo("name,value\n\"\",\n\"a,\"\"b\"\"\n\",-5\n'=SUM(A1),-12.5\n");

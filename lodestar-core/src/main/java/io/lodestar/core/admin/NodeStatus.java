@@ -9,7 +9,7 @@ import io.lodestar.core.metadata.NodeInfo;
  * @param controller whether the node hosts a replica of the controller
  * @param replicaCount bucket replicas placed on the node
  * @param leaderCount buckets that the node reported leading
- * @param recoveringCount replicas on the node that cannot vote until they have heard from all
+ * @param recoveringCount replicas on the node that cannot vote until they have answers from all
  *     voters and caught up
  */
 public record NodeStatus(

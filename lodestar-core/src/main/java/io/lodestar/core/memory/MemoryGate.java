@@ -2,7 +2,7 @@ package io.lodestar.core.memory;
 
 import java.util.ArrayDeque;
 
-/** Starts tasks in order, each once its account has room for it. Confined to one thread. */
+/** Starts tasks in order, each once its account has capacity for it. Confined to one thread. */
 public final class MemoryGate {
   private record Waiter(long byteCount, Runnable task) {}
 

@@ -44,7 +44,7 @@ public enum MemoryPool {
   SESSIONS(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
   /** The results of idempotency keys. A leader refuses new keys while its part is full. */
   IDEMPOTENCY_KEYS(MemoryClass.REQUESTS, 0, 20, 4, Integer.MAX_VALUE),
-  /** The first part of the row cache, which guarantees room for rows that are not flushed yet. */
+  /** The first part of the row cache, which guarantees memory for rows that are not flushed yet. */
   WRITE_BUFFERS(MemoryClass.WRITE_BUFFERS, 15, 15, 0, Integer.MAX_VALUE),
   FILTERS(MemoryClass.FILTERS, 0, 50, 0, Integer.MAX_VALUE),
   ROWS(MemoryClass.ROWS, 5, 100, 0, Integer.MAX_VALUE),

@@ -15,7 +15,9 @@ final class SendQueue {
   private static final int HIGH_WATER_MARK_BYTES = 2 << 20;
   private static final int MAX_BYTES = 256 << 20;
 
-  /** A connection below this backlog keeps up, and is spared when the shared memory runs short. */
+  /**
+   * A connection below this backlog keeps up, and is not closed when the shared memory runs short.
+   */
   private static final int MIN_BACKLOG_BYTES = 64 << 10;
 
   private final @Nullable ClientMemory memory;

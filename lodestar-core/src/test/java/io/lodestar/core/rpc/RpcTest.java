@@ -80,7 +80,7 @@ class RpcTest {
   }
 
   @Test
-  void tellsRefusedConnectionFromTimeout() throws IOException {
+  void distinguishesRefusedConnectionFromTimeout() throws IOException {
     assertThat(getFailure(call("a")).getError()).isEqualTo(RpcError.UNAVAILABLE);
     listen((request, context) -> new CompletableFuture<>());
     assertThat(getFailure(client.call(address, ECHO, new Text("a"), 1_000_000)).getError())

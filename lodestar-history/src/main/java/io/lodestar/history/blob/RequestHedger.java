@@ -128,7 +128,7 @@ final class RequestHedger {
       }
     }
 
-    /** An attempt includes the SDK's retries, so only another endpoint is worth a further one. */
+    /** An attempt includes the SDK's retries, so only another endpoint justifies a further one. */
     private void handleFailure(Throwable failure) {
       boolean isAnswer = !isEndpointFailure.test(failure);
       if (!isAnswer && attemptCount < Math.min(MAX_ATTEMPT_COUNT, endpoints.getEndpointCount())) {

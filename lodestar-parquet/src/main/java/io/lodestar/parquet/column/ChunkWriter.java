@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkWriter {
   /**
    * The number of chunks for which a dictionary, or compression, is not tried again after it did
-   * not pay.
+   * not reduce the size enough.
    */
   private static final int BACKOFF_CHUNK_COUNT = 16;
 

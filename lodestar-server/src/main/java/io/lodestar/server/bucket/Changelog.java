@@ -38,7 +38,7 @@ public interface Changelog {
   /** Returns whether the table was dropped. The replica then exists only to tier its changes. */
   boolean isDropped();
 
-  /** Returns whether this replica believes that it leads. That is no proof. */
+  /** Returns whether this replica is in the leader role. A quorum has not confirmed that. */
   boolean isLeader();
 
   /** Returns the node id of the leader, or {@code NodeInfo.NO_NODE}. */

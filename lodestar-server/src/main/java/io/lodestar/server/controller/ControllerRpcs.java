@@ -79,7 +79,7 @@ public final class ControllerRpcs {
    *
    * @param metadataVersion the version that the node's shards have applied
    * @param leaderlessCount its replicas that know no leader
-   * @param maxReplicaCount the replicas for which its heap has room
+   * @param maxReplicaCount the replicas for which its heap has capacity
    * @param lostNodeIds nodes that were declared lost and are still members in its metadata
    * @param unknownSchemaTableIds tables of which a replica has a column that its metadata lacks
    * @param spareIndexGroupIds buckets that it is leaving, and of which it has an index

@@ -74,7 +74,9 @@ final class DiskSpace {
     return getUsage(nodeId).incomingBytes;
   }
 
-  /** Returns whether the node has room for a replica without an index, like the controller's. */
+  /**
+   * Returns whether the node has capacity for a replica without an index, like the controller's.
+   */
   boolean hasCapacityForLog(int nodeId) {
     return getUsage(nodeId).freeBytes >= Headroom.MINIMUM.fixedBytes;
   }

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The replicas that have committed entries to apply. They take turns, in passes over the queue. */
+/**
+ * The replicas that have committed entries to apply. They are served round-robin, in passes over
+ * the queue.
+ */
 final class ApplyQueue {
   /** A callback ends in a socket write of 10 to 20 microseconds, which follows the slice. */
   private static final int CALLBACKS_PER_ITERATION = 6;

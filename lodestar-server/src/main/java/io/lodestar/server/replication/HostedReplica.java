@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class HostedReplica implements Replica {
   private static final Logger logger = LoggerFactory.getLogger(HostedReplica.class);
 
-  /** Leaves room for the headers within a WAL record and a frame. */
+  /** Reserves space for the headers within a WAL record and a frame. */
   private static final int MAX_PAYLOAD_BYTES = 30 << 20;
 
   /** A follower that is further behind is catching up, or its entries would leave the cache. */

@@ -25,7 +25,7 @@ public interface Replica {
   /** Returns true between {@link StateMachine#onLeadershipGained} and its loss. */
   boolean isLeader();
 
-  /** Returns the node that is believed to lead, or {@code NodeInfo.NO_NODE}. */
+  /** Returns the last known leader, or {@code NodeInfo.NO_NODE}. */
   int getLeaderId();
 
   long getTerm();

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Runs a shard's bulk work in one slice per loop iteration. A lookup passes through three
  * iterations of shard loops, so its latency then follows the length of a slice instead of the
- * shard's backlog. Tasks with work take turns. See journal/loop-slices.md.
+ * shard's backlog. Tasks with work run round-robin. See journal/loop-slices.md.
  */
 public final class SliceScheduler {
   /** Polling the sockets between two slices costs about 2% of this. */

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Periodically adds up the memory that grows slowly in a shard's buckets, which costs writes
- * nothing, and lets the row cache make room for it.
+ * nothing, and lets the row cache free memory for it.
  */
 final class MemorySampler {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -24,10 +24,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Serves the subscribers that are behind the cache from the log. Channels take turns, with one read
- * each at a time. The reads are encoded on one other thread, which bounds their share of the node
- * and keeps them from delaying live readers. Channels that prefer history have a thread of less
- * weight.
+ * Serves the subscribers that are behind the cache from the log. Channels are served round-robin,
+ * with one read each at a time. The reads are encoded on one other thread, which bounds their share
+ * of the node and keeps them from delaying live readers. Channels that prefer history have a thread
+ * of less weight.
  */
 final class CatchUpScheduler {
   private static final int MAX_ACTIVE_READ_COUNT = 2;

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
  *
  * @param loop the control loop
  * @param executor encodes and uploads
- * @param fileBytes the encoded size of the changes that make a file worth writing early
+ * @param fileBytes the encoded size of the changes from which a file is written early
  */
 record TieringContext(
     int nodeId,

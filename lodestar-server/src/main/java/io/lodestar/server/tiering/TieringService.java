@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node writes the changes of the buckets that it leads: one round per table, after
- * the tiering interval or once a file's worth has accumulated. Runs on the control loop.
+ * the tiering interval or once enough bytes for a file have accumulated. Runs on the control loop.
  */
 public final class TieringService {
   /** Keeps a small WAL from filling up between rounds; it also holds the followers' changes. */

@@ -52,7 +52,7 @@ class LargeNodeTest {
   }
 
   @Test
-  void drainStopsWhenNoDiskHasRoom() {
+  void drainStopsWhenNoDiskHasSpace() {
     var model = new CopyModel(6, 1, _ -> 11_500_000_000_000L);
     model.cluster.setNodeState(6, NodeState.DRAINING);
 
@@ -82,7 +82,7 @@ class LargeNodeTest {
       assertThat(model.getFreeBytes(1)).isGreaterThan(TERABYTE * 9 / 10);
     }
 
-    // It has room for about 150 of its 200 replicas.
+    // It has capacity for about 150 of its 200 replicas.
     assertThat(model.getCopyCount()).isBetween(40, 70);
   }
 }

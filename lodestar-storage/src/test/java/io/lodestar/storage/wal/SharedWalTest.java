@@ -100,7 +100,7 @@ class SharedWalTest {
   }
 
   @Test
-  void nearlyFullDiskRefusesWritesAndLeavesRoomForCompaction() {
+  void nearlyFullDiskRefusesWritesAndLeavesSpaceForCompaction() {
     // Two of these segments are the reserve.
     fixture.disk.setCapacityBytes(14 * SEGMENT_SIZE);
     while (!fixture.wal.isFull()) {

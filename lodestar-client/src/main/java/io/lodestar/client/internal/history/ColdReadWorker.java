@@ -99,7 +99,7 @@ final class ColdReadWorker {
     resume();
   }
 
-  /** Starts the next step, if there is one and its result has room. */
+  /** Starts the next step, if there is one and the queue has capacity for its result. */
   void resume() {
     if (busy) {
       return;

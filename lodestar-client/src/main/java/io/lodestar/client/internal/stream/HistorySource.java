@@ -47,7 +47,7 @@ final class HistorySource {
     }
   }
 
-  /** Continues to read, if the queue has room. */
+  /** Continues to read, if the queue has capacity. */
   void resume() {
     if (reader != null && !reading && !closed && !queue.isFull()) {
       reading = true;

@@ -26,9 +26,7 @@ final class BlockIndexCache {
     this.memory = memory;
   }
 
-  /**
-   * Returns the shortest block length at which the indexes of {@code diskBytes} leave room to grow.
-   */
+  /** Returns the shortest block length at which the indexes of {@code diskBytes} leave headroom. */
   int chooseBlockLength(long diskBytes) {
     double blockCount =
         TARGET_FILL * (double) memory.getLimitBytes() / BlockIndex.MEMORY_BYTES_PER_BLOCK;

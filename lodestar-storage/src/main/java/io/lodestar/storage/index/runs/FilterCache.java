@@ -19,7 +19,7 @@ final class FilterCache {
   /** With fewer, a filter saves less per byte than with more. */
   private static final double MIN_BITS_PER_KEY = 2.4;
 
-  /** Favors what is in memory, so that similar filters do not take turns being read. */
+  /** Favors what is in memory, so that similar filters do not evict each other repeatedly. */
   private static final double RESIDENT_WEIGHT = 1.5;
 
   /** The planned size of one run's filter. */
@@ -104,7 +104,7 @@ final class FilterCache {
     shrinkPlans(plans);
     isShortOfMemory = plans.stream().anyMatch(plan -> !plan.isBase && plan.foldCount > 0);
     plans.forEach(plan -> plan.run.shrinkFilter(plan.foldCount));
-    // Before the loads, so that the row cache starts to make room for them.
+    // Before the loads, so that the row cache starts to free memory for them.
     memory.reportUsage(plans.stream().mapToLong(Plan::getByteCount).sum());
     for (Plan plan : plans) {
       if (plan.foldCount < plan.run.getFilterFoldCount()) {
@@ -115,7 +115,7 @@ final class FilterCache {
 
   private void shrinkPlans(List<Plan> plans) {
     long excessBytes = plans.stream().mapToLong(Plan::getByteCount).sum() - memory.getLimitBytes();
-    // The upper half of the account is worth more as row cache than as filters of bases.
+    // The upper half of the account saves more reads as row cache than as filters of bases.
     long upperHalfBytes = memory.getLimitBytes() / 2;
     if (excessBytes + upperHalfBytes <= 0) {
       return;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The changelog fixes the order of a key's states, so no search is needed. A write must produce
  * a state after every state that a completed operation has seen. Any other operation takes the
- * earliest such state that explains its result, which leaves the most room for later ones.
+ * earliest such state that explains its result, which leaves the most states for later ones.
  */
 final class LinearizabilityChecker {
   /**

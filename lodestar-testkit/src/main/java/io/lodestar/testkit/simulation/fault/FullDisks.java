@@ -36,7 +36,9 @@ final class FullDisks {
 
   private static final Logger logger = LoggerFactory.getLogger(FullDisks.class);
 
-  /** A disk fills only above this size, so that it has room for the index once the WAL is gone. */
+  /**
+   * A disk fills only above this size, so that it has capacity for the index once the WAL is gone.
+   */
   private static final long MIN_USED_BYTES = 6 << 20;
 
   /** A burst of the load's largest writes, with their before-images. */

@@ -66,7 +66,7 @@ class FullDiskScenarioTest {
 
   /** The leader has space, so only the follower itself can keep its WAL from taking all of it. */
   @Test
-  void followerKeepsRoomToReleaseItsWalAfterBlobOutage() {
+  void followerReservesSpaceToReleaseItsWalAfterBlobOutage() {
     var scenario = new Scenario(2);
     scenario.stopLoad();
     SimulatedNode follower = scenario.listFollowers().getFirst();

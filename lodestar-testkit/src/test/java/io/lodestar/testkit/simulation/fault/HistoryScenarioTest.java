@@ -82,7 +82,7 @@ class HistoryScenarioTest {
   private Scenario scenario;
 
   @Test
-  void lagCheckTellsStalledTieringFromIdleBuckets() {
+  void lagCheckDistinguishesStalledTieringFromIdleBuckets() {
     scenario = new Scenario(SEED);
     scenario.stopLoad();
     scenario.runMillis(8000);
@@ -239,7 +239,7 @@ class HistoryScenarioTest {
 
   /** Expiry must not drop the segments that the compaction is about to replace. */
   @Test
-  void expirySparesTheSegmentsOfRunningCompaction() {
+  void expirySkipsTheSegmentsOfRunningCompaction() {
     var simulation = new Simulation(SEED);
     var cluster = new SimulatedCluster(simulation, 4, SETTINGS);
     var workload = Workload.createOnHealthyCluster(cluster, 1, 3);

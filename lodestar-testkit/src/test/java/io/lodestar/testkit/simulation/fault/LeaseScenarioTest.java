@@ -31,7 +31,7 @@ class LeaseScenarioTest {
   }
 
   @Test
-  void successorOutwaitsTheLease() {
+  void successorWaitsUntilTheLeaseExpires() {
     scenario.awaitLeader().kill();
 
     assertThat(scenario.measureWrite()).isBetween(Duration.ofMillis(250), Duration.ofSeconds(1));

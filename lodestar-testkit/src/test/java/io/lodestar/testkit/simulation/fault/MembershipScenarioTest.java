@@ -136,7 +136,7 @@ class MembershipScenarioTest {
   }
 
   @Test
-  void fillingDiskShedsItsReplicaToTheNodeThatHasRoom() {
+  void fillingDiskShedsItsReplicaToTheNodeThatHasSpace() {
     List<SimulatedNode> spareNodes = listSpareNodes();
     limitFreeBytes(spareNodes.getFirst(), 1500 << 20);
     simulation.runFor(Duration.ofSeconds(3));
@@ -154,7 +154,7 @@ class MembershipScenarioTest {
   }
 
   @Test
-  void repairWaitsForRoomForTheIndexAndItsMerge() {
+  void repairWaitsForSpaceForTheIndexAndItsMerge() {
     // Leaders report no size below 4 MiB.
     UnindexedVoters.writeColdRows(cluster, workload, 700);
     listSpareNodes().forEach(node -> limitFreeBytes(node, (1024 + 8) << 20));
