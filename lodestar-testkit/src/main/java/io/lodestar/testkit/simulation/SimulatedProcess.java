@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The {@link Environment} of one simulated process, and its fault injection. */
@@ -27,6 +28,7 @@ public final class SimulatedProcess implements Environment {
   private final long nanoTimeOffset;
 
   private BiConsumer<String, Throwable> haltHandler;
+  private Consumer<Runnable> eventRunner = Runnable::run;
   private boolean running = true;
   private boolean paused;
 
@@ -47,6 +49,11 @@ public final class SimulatedProcess implements Environment {
   /** Replaces the default, which fails the simulation. The process is dead when it is called. */
   public void setHaltHandler(BiConsumer<String, Throwable> handler) {
     haltHandler = handler;
+  }
+
+  /** Has {@code runner} run each event of this process, so that it can count or time them. */
+  public void setEventRunner(Consumer<Runnable> runner) {
+    eventRunner = runner;
   }
 
   /** Ends the process like SIGKILL: its peers see their connections close. */
@@ -125,7 +132,7 @@ public final class SimulatedProcess implements Environment {
       return;
     }
     try {
-      event.run();
+      eventRunner.accept(event::run);
     } catch (RuntimeException | Error e) {
       // A process that was killed in the middle of a task unwinds with an exception.
       halt("uncaught " + e, e);
