@@ -12,12 +12,10 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +43,9 @@ public final class Dispatcher {
 
   /** The queues that have had a request since the last tick. */
   private final List<BucketQueue> activeQueues = new ArrayList<>();
+
+  /** The links that need ticks. An idle connection costs nothing, however many there are. */
+  private List<ShardLink> activeLinks = new ArrayList<>();
 
   private long nextWriteQueueId;
   private int releasedBytes;
@@ -117,6 +118,14 @@ public final class Dispatcher {
 
   ShardLink getLink(ShardAddress address) {
     return links.computeIfAbsent(address, unused -> new ShardLink(this, address));
+  }
+
+  /** Ticks {@code link} until {@link ShardLink#isIdle}. */
+  void activateLink(ShardLink link) {
+    if (!link.active) {
+      link.active = true;
+      activeLinks.add(link);
+    }
   }
 
   WriteQueue newWriteQueue(WriteRequest first) {
@@ -203,17 +212,17 @@ public final class Dispatcher {
       return;
     }
     long nowNanos = loop.getNanoTime();
-    Set<ShardLink> linksInUse = new HashSet<>();
+
     for (BucketQueue queue : activeQueues) {
       if (!queue.isEmpty()) {
         queue.tick(nowNanos);
         if (queue.link != null) {
-          linksInUse.add(queue.link);
+          queue.link.inUse = true;
+          activateLink(queue.link);
         }
       }
     }
-    // A failing link makes its queues open others.
-    List.copyOf(links.values()).forEach(link -> link.tick(nowNanos, linksInUse.contains(link)));
+    tickLinks(nowNanos);
     activeQueues.removeIf(this::deactivateIfEmpty);
     if (tables.values().removeIf(TableQueues::isDropped)) {
       writeQueues.values().removeIf(queue -> !queue.active && queue.table.getFailure() != null);
@@ -228,6 +237,19 @@ public final class Dispatcher {
           unreleasedRequestCount == 0,
           "the queues are empty, but unreleasedRequestCount=%s",
           unreleasedRequestCount);
+    }
+  }
+
+  private void tickLinks(long nowNanos) {
+    // A failing link makes its queues activate others.
+    List<ShardLink> tickedLinks = activeLinks;
+    activeLinks = new ArrayList<>();
+    for (ShardLink link : tickedLinks) {
+      link.tick(nowNanos);
+      link.active = false;
+      if (!link.isIdle()) {
+        activateLink(link);
+      }
     }
   }
 

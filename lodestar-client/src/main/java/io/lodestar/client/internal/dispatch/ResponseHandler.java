@@ -65,6 +65,11 @@ final class ResponseHandler implements Responses.Handler {
     return !lookups.isEmpty();
   }
 
+  /** Returns whether no lookup refers to this link. */
+  boolean isEmpty() {
+    return lookups.isEmpty() && retriedLookups.isEmpty();
+  }
+
   /** Returns the unanswered lookups to their queues. */
   void abandonRequests(boolean isConnected) {
     awaitedWriteCount = 0;

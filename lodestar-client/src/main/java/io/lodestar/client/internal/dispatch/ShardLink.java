@@ -54,6 +54,13 @@ final class ShardLink implements ConnectionListener {
   private final LinkCredit lookupCredit = new LinkCredit(this, RequestKind.LOOKUP);
   private final LinkCredit writeCredit = new LinkCredit(this, RequestKind.WRITE);
   private final long coalescingNanos;
+
+  /** Whether the dispatcher lists this link among those that it ticks. */
+  boolean active;
+
+  /** Whether a queue has requests for this link at the coming tick. */
+  boolean inUse;
+
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
   private String failureReason = "";
@@ -89,6 +96,7 @@ final class ShardLink implements ConnectionListener {
     if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
       state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
       silentTickCount = 0;
+      dispatcher.activateLink(this);
       connection = dispatcher.getNetwork().connect(loop, address.address(), address.shard(), this);
       connection.send(PING, 0, PING.length);
     }
@@ -96,6 +104,7 @@ final class ShardLink implements ConnectionListener {
 
   /** Returns the tag of a lookup that is being sent. */
   long registerLookup(Lookup lookup) {
+    dispatcher.activateLink(this);
     return responses.registerLookup(lookup);
   }
 
@@ -128,8 +137,11 @@ final class ShardLink implements ConnectionListener {
     requestFlush();
   }
 
-  /** Called every {@link Dispatcher#TICK_NANOS} while the client has requests. */
-  void tick(long nowNanos, boolean inUse) {
+  /**
+   * Called every {@link Dispatcher#TICK_NANOS} while the link is {@link #active} and the client has
+   * requests.
+   */
+  void tick(long nowNanos) {
     responses.tick(nowNanos);
     if (connection == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
       silentTickCount = 0;
@@ -140,6 +152,13 @@ final class ShardLink implements ConnectionListener {
     } else if (silentTickCount == CLOSE_TICK_COUNT) {
       disconnect("the node is not responding");
     }
+    inUse = false;
+  }
+
+  /** Returns whether further ticks would change nothing until the link is used again. */
+  boolean isIdle() {
+    return (connection == null || (state == State.READY && silentTickCount == 0))
+        && responses.isEmpty();
   }
 
   void disconnect(String reason) {
@@ -205,12 +224,17 @@ final class ShardLink implements ConnectionListener {
   }
 
   private void fail(State newState, String reason) {
+    boolean wasAvailable = isAvailable();
     state = newState;
     failureReason = reason;
     lookupCredit.reset(connection != null);
     writeCredit.reset(connection != null);
     responses.abandonRequests(connection != null);
-    dispatcher.handleLinkFailure(this, reason);
+    // No queue uses an unavailable link, so the attempts to reconnect to it need not visit them
+    // all.
+    if (wasAvailable) {
+      dispatcher.handleLinkFailure(this, reason);
+    }
   }
 
   /** The flush follows the tasks that are queued already, so a busy client sends larger frames. */
