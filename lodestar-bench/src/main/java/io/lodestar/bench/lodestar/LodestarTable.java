@@ -176,12 +176,13 @@ final class LodestarTable implements StoreTable {
     TableContext context = getContext(table);
     List<CompletableFuture<ReplicaSummary>> summaries =
         waitForResult(
-            CompletableFuture.supplyAsync(
-                () ->
-                    context.getReplicas(bucket).stream()
-                        .map(nodeId -> summarizeReplica(context, bucket, nodeId))
-                        .toList(),
-                context.getClient().getLoop()));
+            context
+                .fetchShards(bucket)
+                .thenApply(
+                    shards ->
+                        shards.stream()
+                            .map(shard -> summarizeReplica(context, bucket, shard))
+                            .toList()));
     try {
       return summaries.stream().map(this::waitForResult).toList();
     } catch (RuntimeException e) {
@@ -192,8 +193,7 @@ final class LodestarTable implements StoreTable {
   }
 
   private static CompletableFuture<ReplicaSummary> summarizeReplica(
-      TableContext context, int bucket, int nodeId) {
-    ShardAddress shard = context.getShard(bucket, nodeId);
+      TableContext context, int bucket, ShardAddress shard) {
     return AuditRpcs.callWhileAlive(
             context.getClient().getRpc(),
             context.getClient().getLoop(),
@@ -203,7 +203,8 @@ final class LodestarTable implements StoreTable {
             new AuditRpcs.SummaryRequest(context.getInfo().getGroupId(bucket)))
         .thenApply(
             index ->
-                new ReplicaSummary(nodeId, index.endOffset(), index.rowCount(), index.hashSum()));
+                new ReplicaSummary(
+                    shard.nodeId(), index.endOffset(), index.rowCount(), index.hashSum()));
   }
 
   @Override

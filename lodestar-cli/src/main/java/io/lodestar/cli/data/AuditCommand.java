@@ -103,12 +103,8 @@ public final class AuditCommand implements Callable<Integer> {
 
   /** Any replica can run the audit, so the first that is available does. */
   private CompletableFuture<AuditRpcs.BucketReport> auditBucket(TableContext table, int bucket) {
-    return CompletableFuture.supplyAsync(
-            () ->
-                table.getReplicas(bucket).stream()
-                    .map(nodeId -> table.getShard(bucket, nodeId))
-                    .toList(),
-            table.getClient().getLoop())
+    return table
+        .fetchShards(bucket)
         .thenCompose(shards -> callFirstAvailable(table, bucket, shards));
   }
 

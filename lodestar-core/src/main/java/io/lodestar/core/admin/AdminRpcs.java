@@ -1,5 +1,7 @@
 package io.lodestar.core.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -9,6 +11,7 @@ import io.lodestar.core.security.Permission;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +28,55 @@ public final class AdminRpcs {
   /**
    * Asks where the buckets of a table are.
    *
-   * @param knownVersion the {@link TableRouting#version} that the caller has, or 0 for everything
+   * @param knownVersion the {@link TableRouting#version} that the caller has, or 0
    * @param fresh whether the node first fetches the controller's newest metadata, if it can reach
    *     the controller; use it to open a table or to look for a new column, not after each refusal
+   * @param query null to open the table, which returns all buckets of a small table and a few of a
+   *     large one
    */
-  public record GetRouting(String table, long knownVersion, boolean fresh) {}
+  public record GetRouting(
+      String table, long knownVersion, boolean fresh, @Nullable PlacementQuery query) {
+    private static final int MAX_SMALL_BUCKET_COUNT = 256;
+    private static final int SAMPLE_BUCKET_COUNT = 4;
+
+    public static GetRouting forOpening(String table) {
+      return new GetRouting(table, 0, /* fresh= */ true, null);
+    }
+
+    /** Returns what to answer, given that the name now belongs to {@code current}. */
+    public PlacementQuery getQuery(TableInfo current) {
+      if (query != null && query.tableId() == current.id()) {
+        return query;
+      }
+      return new PlacementQuery(
+          current.id(),
+          0,
+          current.bucketCount() <= MAX_SMALL_BUCKET_COUNT
+              ? null
+              : IntStream.range(0, SAMPLE_BUCKET_COUNT).boxed().toList());
+    }
+  }
+
+  /**
+   * Selects those of {@code buckets}, or for null of all buckets, whose placement changed after
+   * {@code baseVersion}.
+   */
+  public record PlacementQuery(int tableId, long baseVersion, @Nullable List<Integer> buckets) {
+    /** Returns the selected numbers, after checking them against {@code bucketCount}. */
+    public int[] listBuckets(int bucketCount) {
+      if (buckets == null) {
+        return IntStream.range(0, bucketCount).toArray();
+      }
+      for (Integer bucket : buckets) {
+        checkArgument(
+            bucket != null && bucket >= 0 && bucket < bucketCount,
+            "bucket %s is outside 0..%s",
+            bucket,
+            bucketCount - 1);
+      }
+      return buckets.stream().mapToInt(Integer::intValue).toArray();
+    }
+  }
 
   public record ProbeBucket(UUID tableUuid, long groupId) {}
 

@@ -26,6 +26,10 @@ public record BucketPlacement(
     MOVING
   }
 
+  /** Stands for a placement that {@link ClusterMetadata#partial} metadata lacks. */
+  public static final BucketPlacement UNKNOWN =
+      new BucketPlacement(List.of(), List.of(), Phase.STABLE, 0, 0);
+
   public BucketPlacement {
     replicas = List.copyOf(replicas);
     leaving = List.copyOf(leaving);
@@ -34,6 +38,12 @@ public record BucketPlacement(
   /** Returns the placement of a new group. */
   public static BucketPlacement createInitial(List<Integer> replicas, long version) {
     return new BucketPlacement(replicas, List.of(), Phase.NEW, version, version);
+  }
+
+  /** Returns false for {@link #UNKNOWN}. */
+  @JsonIgnore
+  public boolean isKnown() {
+    return !replicas.isEmpty();
   }
 
   /** Returns whether {@code nodeId} must run a replica of the group. */

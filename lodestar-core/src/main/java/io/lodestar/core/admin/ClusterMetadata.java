@@ -11,11 +11,13 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.Address;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param controller the placement of {@link GroupIds#CONTROLLER}
  * @param nodes by id, removed ones included
  * @param tables by id, with the dropped ones that still have replicas
+ * @param partial whether a bucket that the holder does not host may be {@link
+ *     BucketPlacement#UNKNOWN}
  */
 public record ClusterMetadata(
     UUID clusterId,
@@ -34,7 +38,8 @@ public record ClusterMetadata(
     int lastTableId,
     BucketPlacement controller,
     SortedMap<Integer, NodeMetadata> nodes,
-    SortedMap<Integer, TableMetadata> tables) {
+    SortedMap<Integer, TableMetadata> tables,
+    boolean partial) {
 
   /** Receives a group and its placement. */
   public interface PlacementConsumer {
@@ -49,15 +54,25 @@ public record ClusterMetadata(
   /** Returns version 1 of a new cluster, whose {@code founders} all run the controller. */
   public static ClusterMetadata createInitial(UUID clusterId, List<NodeInfo> founders) {
     SortedMap<Integer, NodeMetadata> nodes = new TreeMap<>();
-    founders.forEach(node -> nodes.put(node.id(), new NodeMetadata(node, NodeState.ACTIVE, 1)));
+    founders.forEach(
+        node ->
+            nodes.put(
+                node.id(), new NodeMetadata(node, NodeState.ACTIVE, /* partial= */ false, 1)));
     var controller = BucketPlacement.createInitial(List.copyOf(nodes.keySet()), 1);
-    return new ClusterMetadata(clusterId, 1, 0, controller, nodes, new TreeMap<>());
+    return new ClusterMetadata(
+        clusterId, 1, 0, controller, nodes, new TreeMap<>(), /* partial= */ false);
   }
 
-  /** Returns the metadata that a complete delta holds. */
+  /** Returns the metadata that a delta with a {@code baseVersion} of 0 holds. */
   public static ClusterMetadata fromDelta(MetadataDelta delta) {
     return new ClusterMetadata(
-            delta.clusterId(), 0, 0, delta.controller(), new TreeMap<>(), new TreeMap<>())
+            delta.clusterId(),
+            0,
+            0,
+            delta.controller(),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            delta.partial())
         .applyDelta(delta);
   }
 
@@ -80,6 +95,17 @@ public record ClusterMetadata(
   /** Returns the nodes that have not left the cluster, by id. */
   public List<NodeMetadata> getMembers() {
     return nodes.values().stream().filter(node -> node.state().isMember()).toList();
+  }
+
+  /** Returns the members that receive the placement of all buckets, by id. */
+  public List<NodeInfo> listCompleteNodes() {
+    return getMembers().stream().filter(node -> !node.partial()).map(NodeMetadata::info).toList();
+  }
+
+  /** Returns whether {@code nodeId} receives only the placement of the buckets that it hosts. */
+  public boolean isNodePartial(int nodeId) {
+    NodeMetadata node = nodes.get(nodeId);
+    return node != null && node.partial();
   }
 
   /** Returns the member that listens on {@code address}, or null. */
@@ -154,16 +180,18 @@ public record ClusterMetadata(
     return tableId >= 1 && tableId <= lastTableId && !tables.containsKey(tableId);
   }
 
-  /** Returns the placement of a bucket or of the controller, or null if there is no such group. */
+  /** Returns the placement of a bucket or of the controller, or null if it is not known. */
   public @Nullable BucketPlacement findPlacement(long groupId) {
     if (groupId == GroupIds.CONTROLLER) {
       return controller;
     }
     TableMetadata table = tables.get(GroupIds.getTableId(groupId));
     int bucket = GroupIds.getBucket(groupId);
-    return table == null || bucket < 0 || bucket >= table.buckets().size()
-        ? null
-        : table.buckets().get(bucket);
+    if (table == null || bucket < 0 || bucket >= table.buckets().size()) {
+      return null;
+    }
+    BucketPlacement placement = table.buckets().get(bucket);
+    return placement.isKnown() ? placement : null;
   }
 
   /** Visits every bucket in the order of its group id. The controller's group is not a bucket. */
@@ -177,17 +205,38 @@ public record ClusterMetadata(
 
   /** Returns the changes after {@code baseVersion}. */
   public MetadataDelta createDelta(long baseVersion) {
+    return createDelta(baseVersion, TableMetadata::listKnownBuckets, partial);
+  }
+
+  /**
+   * Like {@link #createDelta(long)}, for a node that keeps only the buckets of {@code selector}.
+   */
+  public MetadataDelta createPartialDelta(
+      long baseVersion, Function<TableMetadata, List<Integer>> selector) {
+    return createDelta(baseVersion, selector, /* isPartial= */ true);
+  }
+
+  private MetadataDelta createDelta(
+      long baseVersion, Function<TableMetadata, List<Integer>> selector, boolean isPartial) {
     List<TableDelta> changedTables = new ArrayList<>();
     for (TableMetadata table : tables.values()) {
       if (table.version() > baseVersion) {
         SortedMap<Integer, BucketPlacement> changedBuckets = new TreeMap<>();
-        for (int bucket = 0; bucket < table.buckets().size(); bucket++) {
+        List<Integer> retainedBuckets = new ArrayList<>();
+        for (int bucket : selector.apply(table)) {
           if (table.buckets().get(bucket).version() > baseVersion) {
             changedBuckets.put(bucket, table.buckets().get(bucket));
+          } else if (isPartial) {
+            retainedBuckets.add(bucket);
           }
         }
         changedTables.add(
-            new TableDelta(table.info(), changedBuckets, table.drop(), table.version()));
+            new TableDelta(
+                table.info(),
+                changedBuckets,
+                isPartial ? retainedBuckets : null,
+                table.drop(),
+                table.version()));
       }
     }
     return new MetadataDelta(
@@ -198,7 +247,8 @@ public record ClusterMetadata(
         controller,
         nodes.values().stream().filter(node -> node.version() > baseVersion).toList(),
         List.copyOf(tables.keySet()),
-        changedTables);
+        changedTables,
+        isPartial);
   }
 
   /**
@@ -226,11 +276,20 @@ public record ClusterMetadata(
       newTables.put(table.info().id(), applyTableDelta(table));
     }
     return new ClusterMetadata(
-        clusterId, delta.version(), delta.lastTableId(), delta.controller(), newNodes, newTables);
+        clusterId,
+        delta.version(),
+        delta.lastTableId(),
+        delta.controller(),
+        newNodes,
+        newTables,
+        delta.partial() || (partial && delta.baseVersion() > 0));
   }
 
   private TableMetadata applyTableDelta(TableDelta delta) {
     TableMetadata previous = tables.get(delta.info().id());
+    if (delta.retainedBuckets() != null) {
+      return applyPartialTableDelta(previous, delta, delta.retainedBuckets());
+    }
     if (previous == null) {
       checkArgument(
           delta.buckets().size() == delta.info().bucketCount(),
@@ -242,6 +301,24 @@ public record ClusterMetadata(
           delta.info(), List.copyOf(delta.buckets().values()), delta.drop(), delta.version());
     }
     List<BucketPlacement> buckets = new ArrayList<>(previous.buckets());
+    delta.buckets().forEach(buckets::set);
+    return new TableMetadata(delta.info(), buckets, delta.drop(), delta.version());
+  }
+
+  private static TableMetadata applyPartialTableDelta(
+      @Nullable TableMetadata previous, TableDelta delta, List<Integer> retainedBuckets) {
+    List<BucketPlacement> buckets =
+        new ArrayList<>(Collections.nCopies(delta.info().bucketCount(), BucketPlacement.UNKNOWN));
+    for (int bucket : retainedBuckets) {
+      BucketPlacement placement =
+          previous == null ? BucketPlacement.UNKNOWN : previous.buckets().get(bucket);
+      checkArgument(
+          placement.isKnown(),
+          "delta retains bucket %s of table '%s', whose placement is unknown",
+          bucket,
+          delta.info().name());
+      buckets.set(bucket, placement);
+    }
     delta.buckets().forEach(buckets::set);
     return new TableMetadata(delta.info(), buckets, delta.drop(), delta.version());
   }

@@ -1,5 +1,6 @@
 package io.lodestar.core.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
 import java.util.SortedMap;
@@ -8,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What changed in the {@link ClusterMetadata} after {@code baseVersion}, up to {@code version}. A
- * delta with a {@code baseVersion} of 0 is the complete metadata.
+ * delta with a {@code baseVersion} of 0 needs no earlier one.
  *
  * @param tableIds the ids of all tables in the metadata, changed or not
+ * @param partial whether its tables have only the placement that one node uses
  */
 public record MetadataDelta(
     UUID clusterId,
@@ -20,12 +22,18 @@ public record MetadataDelta(
     BucketPlacement controller,
     List<NodeMetadata> nodes,
     List<Integer> tableIds,
-    List<TableDelta> tables) {
+    List<TableDelta> tables,
+    boolean partial) {
 
-  /** A changed table, with its changed buckets by number. */
+  /**
+   * A changed table, with its changed buckets by number.
+   *
+   * @param retainedBuckets in a partial delta, the unchanged buckets whose placement the node keeps
+   */
   public record TableDelta(
       TableInfo info,
       SortedMap<Integer, BucketPlacement> buckets,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> retainedBuckets,
       @Nullable TableDrop drop,
       long version) {}
 }

@@ -2,6 +2,7 @@ package io.lodestar.core.admin;
 
 import io.lodestar.core.metadata.TableInfo;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,5 +24,13 @@ public record TableMetadata(
   /** Returns false once another table may take this one's name. */
   public boolean holdsName() {
     return drop == null || !drop.fenced();
+  }
+
+  /** Returns the numbers of the buckets whose placement is not {@link BucketPlacement#UNKNOWN}. */
+  public List<Integer> listKnownBuckets() {
+    return IntStream.range(0, buckets.size())
+        .filter(bucket -> buckets.get(bucket).isKnown())
+        .boxed()
+        .toList();
   }
 }

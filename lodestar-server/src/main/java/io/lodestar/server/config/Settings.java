@@ -210,6 +210,13 @@ public final class Settings {
           config -> Math.clamp(config.get(SEEDS).size(), 3, 9),
           "The number of nodes that run the controller. It grows to this as nodes join.");
 
+  public static final Setting<Integer> COMPLETE_NODE_COUNT =
+      define(
+          "controller.complete-nodes",
+          ofInteger(1, 64),
+          "16",
+          "The number of nodes that store the placement of all buckets, the controller's included. The others store that of their own buckets.");
+
   public static final Setting<Integer> CONTROLLER_SNAPSHOT_ENTRIES =
       define(
           "controller.snapshot-entries",

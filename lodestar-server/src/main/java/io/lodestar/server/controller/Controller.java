@@ -18,6 +18,7 @@ import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Caller;
+import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.ReplicaHost;
@@ -63,7 +64,7 @@ public final class Controller {
         (current, request) -> current.leadership().handleHeartbeat(request));
     registerRpc(
         ControllerRpcs.FETCH_METADATA,
-        (current, request) -> current.leadership().fetchMetadata(request.knownVersion()));
+        (current, request) -> current.leadership().fetchMetadata(request));
     registerRpc(
         ControllerRpcs.GET_STATUS, (current, _) -> getConfirmedStatus(current.leadership()));
     registerRpc(ControllerRpcs.JOIN, (current, request) -> current.nodes().joinNode(request));
@@ -185,7 +186,8 @@ public final class Controller {
               leadership,
               new TableAdmin(leadership, state.getModules()),
               dropper,
-              new NodeAdmin(leadership, node.controlLoop()));
+              new NodeAdmin(
+                  leadership, node.controlLoop(), node.config().get(Settings.COMPLETE_NODE_COUNT)));
       state.getModules().forEach(ControllerModule::onLeadershipGained);
       new PlacementDriver(node, leadership, raftReplica).runRound();
       dropper.runRound();

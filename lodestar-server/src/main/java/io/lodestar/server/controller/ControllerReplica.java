@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -168,6 +169,11 @@ final class ControllerReplica implements StateMachine {
     }
     // The log of a new cluster has no metadata, and that of a new epoch may lack the newest.
     ClusterMetadata cached = node.metadata().get();
+    checkState(
+        !cached.partial(),
+        "node %s hosts the controller, but its metadata version %s is partial",
+        node.self().id(),
+        cached.version());
     // At equal versions, only cached is known to have been committed: stored can end with an entry
     // that the lost majority had replaced.
     ClusterMetadata newest =

@@ -8,7 +8,6 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
-import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
 import io.lodestar.raft.Configuration;
 import io.lodestar.server.placement.BucketLoad;
@@ -105,7 +104,6 @@ public final class ControllerRpcs {
    * newer metadata or after {@code maxWaitMillis}.
    *
    * @param baseReportId the report to which the two lists are a delta, or 0 if they are complete
-   * @param acceptsReferral false if the previous referral failed
    */
   public record Heartbeat(
       UUID clusterId,
@@ -114,23 +112,18 @@ public final class ControllerRpcs {
       long reportId,
       List<LeaderReport> changedLeaders,
       List<Long> formerLeaders,
-      long maxWaitMillis,
-      boolean acceptsReferral) {}
+      long maxWaitMillis) {}
 
   /** {@code accepted} is false if the leader lacks the base report. */
-  public record HeartbeatResponse(
-      boolean accepted, byte @Nullable [] delta, @Nullable Referral referral) {}
-
-  public record DeltaId(long baseVersion, long version) {}
+  public record HeartbeatResponse(boolean accepted, byte @Nullable [] delta) {}
 
   /**
-   * Names a delta that other nodes may ask the recipient for.
-   *
-   * @param source the node to fetch it from, or null if the response includes it
+   * Asks for the changes that {@code nodeId} uses, or with {@link NodeInfo#NO_NODE} for the
+   * complete metadata.
    */
-  public record Referral(DeltaId deltaId, @Nullable Address source) {}
-
-  public record FetchMetadata(long knownVersion) {}
+  public record FetchMetadata(long knownVersion, int nodeId) {
+    public static final FetchMetadata COMPLETE = new FetchMetadata(0, NodeInfo.NO_NODE);
+  }
 
   /** Holds a delta in the encoding of {@link MetadataCodec}, or null if nothing changed. */
   public record MetadataUpdate(byte @Nullable [] delta) {}
@@ -175,8 +168,13 @@ public final class ControllerRpcs {
 
   /**
    * Returns the least time between two heartbeats of a node, which bounds bursts at 1,000 a second.
+   * The few complete nodes have a limit of their own, because all others wait until they have a
+   * change.
    */
-  public static Duration getMinHeartbeatInterval(ClusterMetadata metadata) {
-    return Duration.ofMillis(metadata.nodes().size());
+  public static Duration getMinHeartbeatInterval(ClusterMetadata metadata, int nodeId) {
+    return Duration.ofMillis(
+        metadata.isNodePartial(nodeId)
+            ? metadata.nodes().size()
+            : metadata.listCompleteNodes().size());
   }
 }

@@ -7,6 +7,7 @@ import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.MetadataDelta;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
@@ -112,7 +113,8 @@ final class ControllerState {
   byte[] createSnapshot() {
     var output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);
-    byte[] encodedMetadata = metadata == null ? null : snapshotDeltas.getDelta(metadata, 0);
+    byte[] encodedMetadata =
+        metadata == null ? null : snapshotDeltas.getDelta(metadata, 0, NodeInfo.NO_NODE);
     output.writeSizedBytes(
         Json.encode(
             new MetadataSnapshot(

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -38,11 +36,7 @@ final class Leadership {
   private final Executor planningExecutor;
   private final NodeTracker tracker;
 
-  private final DeltaCache deltas = new DeltaCache();
-  private final DeltaDistributor distributor = new DeltaDistributor(deltas);
-
-  /** The heartbeats that wait for newer metadata, by node id. */
-  private final SortedMap<Integer, CompletableFuture<Empty>> heldHeartbeats = new TreeMap<>();
+  private final DeltaDistributor distributor;
 
   private CompletableFuture<?> lastEdit = completedFuture(Empty.INSTANCE);
   private int queuedEditCount;
@@ -58,6 +52,7 @@ final class Leadership {
     this.replica = replica;
     this.planningExecutor = planningExecutor;
     tracker = new NodeTracker(node.controlLoop(), getMetadata());
+    distributor = new DeltaDistributor(node.controlLoop(), tracker, getMetadata());
   }
 
   ClusterMetadata getMetadata() {
@@ -81,7 +76,7 @@ final class Leadership {
 
   void end() {
     ended = true;
-    releaseHeartbeats();
+    distributor.answerAllHeartbeats();
   }
 
   CompletableFuture<ControllerRpcs.HeartbeatResponse> handleHeartbeat(
@@ -101,30 +96,44 @@ final class Leadership {
     NodeMetadata sender = getMetadata().nodes().get(nodeId);
     boolean accepted =
         sender != null && sender.state().isMember() && tracker.recordHeartbeat(heartbeat);
-    var release = new CompletableFuture<Empty>();
+    distributor.updateRelease();
     // A complete report may have waited among those of all nodes, and would be sent again if it
     // timed out.
-    if (accepted && heartbeat.baseReportId() != 0 && knownVersion >= getMetadata().version()) {
-      heldHeartbeats.put(nodeId, release);
-      node.controlLoop()
-          .schedule(
-              TimeUnit.MILLISECONDS.toNanos(heartbeat.maxWaitMillis()),
-              () -> release.complete(Empty.INSTANCE));
-    } else {
-      release.complete(Empty.INSTANCE);
-    }
-    return release.thenApply(
+    CompletableFuture<Empty> completion =
+        accepted && heartbeat.baseReportId() != 0
+            ? distributor.holdHeartbeat(
+                nodeId, knownVersion, TimeUnit.MILLISECONDS.toNanos(heartbeat.maxWaitMillis()))
+            : completedFuture(Empty.INSTANCE);
+    return completion.thenApply(
         _ -> {
           checkLeading();
-          return distributor.createResponse(getMetadata(), heartbeat, accepted);
+          return new ControllerRpcs.HeartbeatResponse(
+              accepted, distributor.getDelta(knownVersion, nodeId));
         });
   }
 
-  CompletableFuture<ControllerRpcs.MetadataUpdate> fetchMetadata(long knownVersion) {
+  CompletableFuture<ControllerRpcs.MetadataUpdate> fetchMetadata(
+      ControllerRpcs.FetchMetadata request) {
     return replica
         .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              long version = getMetadata().version();
+              return pollNodes(
+                  () ->
+                      request.knownVersion() >= version
+                          || distributor.getAvailableVersion(request.nodeId()) >= version);
+            })
         .thenApply(
-            _ -> new ControllerRpcs.MetadataUpdate(deltas.getDelta(getMetadata(), knownVersion)));
+            isAvailable -> {
+              checkLeading();
+              if (!isAvailable) {
+                throw new RpcException(
+                    RpcError.UNAVAILABLE, "too few complete nodes have stored the newest metadata");
+              }
+              return new ControllerRpcs.MetadataUpdate(
+                  distributor.getDelta(request.knownVersion(), request.nodeId()));
+            });
   }
 
   /** Completes with the members that are running now, not just within the liveness timeout. */
@@ -132,7 +141,7 @@ final class Leadership {
     long startNanos = node.controlLoop().getNanoTime();
     List<Integer> nodeIds =
         getMetadata().getMembers().stream().map(member -> member.info().id()).toList();
-    releaseHeartbeats();
+    distributor.answerAllHeartbeats();
     return pollNodes(
             () ->
                 nodeIds.stream()
@@ -284,7 +293,7 @@ final class Leadership {
         .thenRun(
             () -> {
               tracker.updateMetadata(getMetadata());
-              releaseHeartbeats();
+              distributor.updateMetadata(getMetadata(), delta);
             });
   }
 
@@ -294,12 +303,6 @@ final class Leadership {
         node.controlLoop(),
         tracker.getLivenessTimeoutNanos(),
         () -> ended || condition.getAsBoolean());
-  }
-
-  private void releaseHeartbeats() {
-    List<CompletableFuture<Empty>> released = List.copyOf(heldHeartbeats.values());
-    heldHeartbeats.clear();
-    released.forEach(release -> release.complete(Empty.INSTANCE));
   }
 
   private void checkLeading() {

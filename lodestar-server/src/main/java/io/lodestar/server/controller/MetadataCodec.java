@@ -17,9 +17,13 @@ public final class MetadataCodec {
 
   /** Encodes the changes after {@code baseVersion}; all of {@code metadata} if that is 0. */
   public static byte[] encode(ClusterMetadata metadata, long baseVersion) {
+    return encode(metadata.createDelta(baseVersion));
+  }
+
+  static byte[] encode(MetadataDelta delta) {
     var output = new ByteArrayOutputStream();
     try (var gzip = new GZIPOutputStream(output)) {
-      gzip.write(Json.encode(metadata.createDelta(baseVersion)));
+      gzip.write(Json.encode(delta));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -65,8 +65,21 @@ public final class MetadataEditor {
   }
 
   public void putNode(NodeInfo node, NodeState state) {
-    nodes.put(node.id(), new NodeMetadata(node, state, version));
+    nodes.put(node.id(), new NodeMetadata(node, state, isPartial(node.id()), version));
     changed = true;
+  }
+
+  /** Sets whether a node receives only the placement of the buckets that it hosts. */
+  public void setPartial(int nodeId, boolean partial) {
+    checkArgument(
+        !partial || !controller.isHostedBy(nodeId),
+        "node %s hosts the controller, and cannot be partial",
+        nodeId);
+    if (partial != isPartial(nodeId)) {
+      NodeMetadata old = requireNonNull(nodes.get(nodeId));
+      nodes.put(nodeId, new NodeMetadata(old.info(), old.state(), partial, version));
+      changed = true;
+    }
   }
 
   /** Adds a table whose id follows {@link ClusterMetadata#lastTableId}. */
@@ -143,7 +156,13 @@ public final class MetadataEditor {
           TableMetadata old = getTable(tableId);
           tables.put(tableId, new TableMetadata(old.info(), buckets, old.drop(), version));
         });
-    return new ClusterMetadata(base.clusterId(), version, lastTableId, controller, nodes, tables);
+    return new ClusterMetadata(
+        base.clusterId(), version, lastTableId, controller, nodes, tables, /* partial= */ false);
+  }
+
+  private boolean isPartial(int nodeId) {
+    NodeMetadata node = nodes.get(nodeId);
+    return node != null && node.partial();
   }
 
   private void setDrop(int tableId, TableDrop drop) {
@@ -168,6 +187,7 @@ public final class MetadataEditor {
   private void setPlacement(long groupId, BucketPlacement placement) {
     if (groupId == GroupIds.CONTROLLER) {
       controller = placement;
+      placement.getHosts().forEach(nodeId -> setPartial(nodeId, false));
     } else {
       getEditedBuckets(groupId).set(GroupIds.getBucket(groupId), placement);
     }

@@ -41,8 +41,10 @@ final class NodeAdmin {
   private @Nullable JoinBatch openBatch;
 
   private final EventLoop loop;
+  private final int completeNodeCount;
 
-  NodeAdmin(Leadership leadership, EventLoop loop) {
+  NodeAdmin(Leadership leadership, EventLoop loop, int completeNodeCount) {
+    this.completeNodeCount = completeNodeCount;
     this.loop = loop;
     this.leadership = leadership;
   }
@@ -82,7 +84,7 @@ final class NodeAdmin {
                 }
               }
             })
-        .thenCompose(_ -> leadership.fetchMetadata(0))
+        .thenCompose(_ -> leadership.fetchMetadata(ControllerRpcs.FetchMetadata.COMPLETE))
         .thenApply(metadata -> new JoinResult(metadata, refusals));
   }
 
@@ -142,7 +144,7 @@ final class NodeAdmin {
         .thenApply(_ -> Empty.INSTANCE);
   }
 
-  private static void addNode(MetadataEditor editor, ControllerRpcs.Join request) {
+  private void addNode(MetadataEditor editor, ControllerRpcs.Join request) {
     ClusterMetadata metadata = editor.build();
     NodeInfo node = request.node();
     if (metadata.findMember(node.address()) != null) {
@@ -157,6 +159,7 @@ final class NodeAdmin {
     }
     editor.putNode(
         new NodeInfo(nodeId, node.address(), node.rack(), node.shardCount()), request.state());
+    editor.setPartial(nodeId, metadata.listCompleteNodes().size() >= completeNodeCount);
     LOG.info("Adding node {} at {}", nodeId, node.address());
   }
 

@@ -1,5 +1,9 @@
 package io.lodestar.server.controller;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.TablePlacement;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
@@ -7,9 +11,11 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.security.Permission;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The calls between nodes that need no controller. */
@@ -21,8 +27,11 @@ public final class NodeRpcs {
    *
    * @param node with id {@link NodeInfo#NO_NODE} if the node has not joined and asks for no id
    * @param clusterId null until the node has joined
-   * @param delta the metadata after the caller's version, if there is any
+   * @param delta the metadata after the caller's version, if there is any, and the node's is
+   *     complete
    * @param metadataVersion 0 until the node has joined
+   * @param deltaSources the complete nodes, if this one has newer metadata than the caller but
+   *     cannot send it
    */
   public record Description(
       NodeInfo node,
@@ -30,7 +39,16 @@ public final class NodeRpcs {
       @Nullable UUID clusterId,
       byte @Nullable [] delta,
       List<Integer> lostNodeIds,
-      long metadataVersion) {}
+      long metadataVersion,
+      List<Address> deltaSources) {
+    Description withDelta(byte @Nullable [] newDelta) {
+      return new Description(
+          node, seeds, clusterId, newDelta, lostNodeIds, metadataVersion, List.of());
+    }
+  }
+
+  /** Asks a complete node for the routing that a partial one lacks. */
+  public record GetPlacement(int tableId, AdminRpcs.PlacementQuery query) {}
 
   /** {@code delta} is the newest metadata that the sender found, if the receiver lacks it. */
   public record MarkLost(int nodeId, byte @Nullable [] delta) {}
@@ -54,19 +72,40 @@ public final class NodeRpcs {
       RpcMethod.of(
           "node.pushMetadata", ControllerRpcs.MetadataUpdate.class, Empty.class, Permission.NODE);
 
-  /** Answers once the node has received the delta itself. */
-  public static final RpcMethod<ControllerRpcs.DeltaId, ControllerRpcs.MetadataUpdate> GET_DELTA =
-      RpcMethod.of(
-          "node.getDelta",
-          ControllerRpcs.DeltaId.class,
-          ControllerRpcs.MetadataUpdate.class,
-          Permission.NODE);
+  /** Fails unless the receiver has the table's complete placement. */
+  public static final RpcMethod<GetPlacement, TablePlacement> GET_PLACEMENT =
+      RpcMethod.of("node.getPlacement", GetPlacement.class, TablePlacement.class, Permission.NODE);
 
   private NodeRpcs() {}
 
   public static CompletableFuture<Description> describeNode(
-      RpcClient client, Address address, long knownVersion) {
-    return client.call(
-        address, DESCRIBE, new ControllerRpcs.FetchMetadata(knownVersion), TIMEOUT_NANOS);
+      RpcClient client, Address address, ControllerRpcs.FetchMetadata request) {
+    return client.call(address, DESCRIBE, request, TIMEOUT_NANOS);
+  }
+
+  /**
+   * Like {@link #describeNode}, and takes a delta that the node cannot send from one of its
+   * sources, if that answers.
+   */
+  public static CompletableFuture<Description> describeNodeWithDelta(
+      RpcClient client,
+      RandomGenerator random,
+      Address address,
+      ControllerRpcs.FetchMetadata request) {
+    return describeNode(client, address, request)
+        .thenCompose(
+            description -> {
+              List<Address> sources = description.deltaSources();
+              if (sources.isEmpty()) {
+                return completedFuture(description);
+              }
+              return describeNode(client, sources.get(random.nextInt(sources.size())), request)
+                  .handle(
+                      (source, failure) ->
+                          failure == null
+                                  && Objects.equals(source.clusterId(), description.clusterId())
+                              ? description.withDelta(source.delta())
+                              : description);
+            });
   }
 }

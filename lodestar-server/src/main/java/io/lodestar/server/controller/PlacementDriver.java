@@ -17,6 +17,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.placement.BucketLoad;
+import io.lodestar.server.placement.CompleteNodePlanner;
 import io.lodestar.server.placement.MovePlanner;
 import io.lodestar.server.placement.PlanningInput;
 import io.lodestar.server.placement.PlanningInput.IncompleteGroup;
@@ -156,9 +157,13 @@ final class PlacementDriver {
     if (++roundCount % ROUNDS_PER_SPACE_CHECK != 0 && current.equals(plannedState)) {
       return completedFuture(Empty.INSTANCE);
     }
+    int completeNodeCount = node.config().get(Settings.COMPLETE_NODE_COUNT);
     return leadership
         .editMetadata(
             editor -> {
+              CompleteNodePlanner.planChanges(
+                      editor.getBase(), input.liveNodes(), input.failedNodes(), completeNodeCount)
+                  .forEach(editor::setPartial);
               SortedMap<Long, List<Integer>> moves = MovePlanner.planMoves(editor.getBase(), input);
               moves.forEach(editor::setReplicas);
               if (!moves.isEmpty()) {

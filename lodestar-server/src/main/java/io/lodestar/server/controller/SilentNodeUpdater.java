@@ -43,7 +43,10 @@ final class SilentNodeUpdater {
   }
 
   private void updateNode(ClusterMetadata metadata, Address address) {
-    NodeRpcs.describeNode(node.rpcClient(), address, metadata.version())
+    NodeRpcs.describeNode(
+            node.rpcClient(),
+            address,
+            new ControllerRpcs.FetchMetadata(Long.MAX_VALUE, node.self().id()))
         .thenAccept(
             description -> {
               long knownVersion = description.metadataVersion();
@@ -55,7 +58,8 @@ final class SilentNodeUpdater {
                         address,
                         NodeRpcs.PUSH_METADATA,
                         new ControllerRpcs.MetadataUpdate(
-                            MetadataCodec.encode(metadata, knownVersion)),
+                            new DeltaCache()
+                                .getDelta(metadata, knownVersion, description.node().id())),
                         NodeRpcs.TIMEOUT_NANOS);
               }
             });

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -23,6 +24,7 @@ import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeTracker;
 import io.lodestar.server.controller.StatusBuilder;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +37,16 @@ final class AdminService {
   private final NodeContext node;
   private final MetadataCache cache;
   private final HeartbeatSender heartbeats;
+  private final CompleteNodeClient completeNodes;
   private CompletableFuture<Boolean> currentRefresh = completedFuture(false);
   private @Nullable CompletableFuture<Boolean> nextRefresh;
 
-  AdminService(NodeContext node, MetadataCache cache, HeartbeatSender heartbeats) {
+  AdminService(
+      NodeContext node,
+      MetadataCache cache,
+      HeartbeatSender heartbeats,
+      CompleteNodeClient completeNodes) {
+    this.completeNodes = completeNodes;
     this.node = node;
     this.cache = cache;
     this.heartbeats = heartbeats;
@@ -69,7 +77,7 @@ final class AdminService {
             || cache.getMetadata().version() < request.knownVersion();
     CompletableFuture<Boolean> refresh =
         request.fresh() || outdated ? refreshMetadata() : completedFuture(false);
-    return refresh.thenApply(
+    return refresh.thenCompose(
         isCurrent -> {
           ClusterMetadata metadata = cache.getMetadata();
           boolean hasSeenTable =
@@ -80,9 +88,16 @@ final class AdminService {
                 "node %d knows no table '%s', and cannot reach the controller to confirm that"
                     .formatted(node.self().id(), request.table()));
           }
-          return TableRouting.create(
-                  metadata, metadata.getTable(request.table()), request.knownVersion())
-              .withUnconfirmed(request.fresh() && !isCurrent);
+          TableMetadata table = metadata.getTable(request.table());
+          return completeNodes
+              .fetchPlacement(metadata, table, request.getQuery(table.info()))
+              .thenApply(
+                  placement ->
+                      new TableRouting(
+                          table.info(),
+                          metadata.version(),
+                          placement,
+                          request.fresh() && !isCurrent));
         });
   }
 
@@ -118,7 +133,7 @@ final class AdminService {
   }
 
   private CompletableFuture<Boolean> fetchMetadata() {
-    var request = new ControllerRpcs.FetchMetadata(cache.getMetadata().version());
+    var request = cache.createRequest(node.self().id());
     CompletableFuture<Empty> fetch =
         node.controller()
             .callLeader(ControllerRpcs.FETCH_METADATA, request, REFRESH_TIMEOUT_NANOS)
@@ -150,11 +165,15 @@ final class AdminService {
                             NodeRpcs.TIMEOUT_NANOS))
             .toList();
     return Futures.collectSuccessful(calls)
-        .thenApply(
-            reports -> {
-              var tracker = new NodeTracker(node.controlLoop(), metadata);
-              reports.forEach(tracker::recordReport);
-              return StatusBuilder.buildStatus(metadata, tracker, NodeInfo.NO_NODE);
-            });
+        .thenCombine(
+            completeNodes.fetchMetadata(metadata.version()),
+            (reports, complete) -> buildStatus(complete, reports));
+  }
+
+  private ClusterStatus buildStatus(
+      ClusterMetadata metadata, List<ControllerRpcs.FullReport> reports) {
+    var tracker = new NodeTracker(node.controlLoop(), metadata);
+    reports.forEach(tracker::recordReport);
+    return StatusBuilder.buildStatus(metadata, tracker, NodeInfo.NO_NODE);
   }
 }

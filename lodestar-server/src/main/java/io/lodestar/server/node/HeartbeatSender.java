@@ -51,7 +51,7 @@ final class HeartbeatSender {
   private final MetadataCache cache;
   private final LocalMetadataSync localSync;
   private final NodeReporter reporter;
-  private final DeltaRelay relay;
+
   private final Runnable onReady;
   private Map<Long, LeaderReport> reportedLeaders = Map.of();
   private long acceptedReportId;
@@ -59,7 +59,7 @@ final class HeartbeatSender {
   private int previousLeaderlessCount;
   private int remainingFastHeartbeats = FAST_HEARTBEAT_COUNT;
   private boolean controllerReachable = true;
-  private boolean relayFailed;
+
   private boolean stopped;
 
   /** {@code onReady} runs after each accepted heartbeat in which every replica knew a leader. */
@@ -74,7 +74,7 @@ final class HeartbeatSender {
     this.localSync = localSync;
     this.reporter = reporter;
     this.onReady = onReady;
-    relay = new DeltaRelay(node);
+
     nextReplicaExchangeNanos = node.controlLoop().getNanoTime();
   }
 
@@ -98,7 +98,7 @@ final class HeartbeatSender {
     node.controller()
         .callLeader(
             ControllerRpcs.FETCH_METADATA,
-            new ControllerRpcs.FetchMetadata(cache.getMetadata().version()),
+            cache.createRequest(node.self().id()),
             RESPONSE_TIMEOUT_NANOS)
         .thenCompose(update -> cache.applyDelta(update.delta()))
         .whenComplete(
@@ -118,7 +118,8 @@ final class HeartbeatSender {
     }
     long nextNanos =
         node.controlLoop().getNanoTime()
-            + ControllerRpcs.getMinHeartbeatInterval(cache.getMetadata()).toNanos();
+            + ControllerRpcs.getMinHeartbeatInterval(cache.getMetadata(), node.self().id())
+                .toNanos();
     reporter
         .collectReport()
         .thenCompose(this::sendReport)
@@ -167,8 +168,7 @@ final class HeartbeatSender {
             reportId,
             changed,
             former,
-            waitMillis,
-            !relayFailed);
+            waitMillis);
     long waitNanos =
         acceptedReportId == 0
             ? cache.getMetadata().nodes().size() * COMPLETE_REPORT_TIMEOUT_PER_NODE_NANOS
@@ -189,20 +189,8 @@ final class HeartbeatSender {
               if (response.accepted() && leaderlessCount == 0) {
                 onReady.run();
               }
-              return receiveDelta(response);
+              return cache.applyDelta(response.delta());
             });
-  }
-
-  /** After a failed referral, the next heartbeat asks the controller for the delta itself. */
-  private CompletableFuture<Empty> receiveDelta(ControllerRpcs.HeartbeatResponse response) {
-    return relay
-        .receiveDelta(response)
-        .handle(
-            (update, failure) -> {
-              relayFailed = failure != null;
-              return failure == null ? update.delta() : null;
-            })
-        .thenCompose(cache::applyDelta);
   }
 
   private void setControllerReachable() {
@@ -242,7 +230,7 @@ final class HeartbeatSender {
   /** Random choices may miss a sole survivor until the other replicas have been declared lost. */
   private void exchangeWithControllerReplicas() {
     long nowNanos = node.controlLoop().getNanoTime();
-    if (nowNanos - nextReplicaExchangeNanos < 0) {
+    if (nowNanos - nextReplicaExchangeNanos < 0 || cache.getMetadata().partial()) {
       return;
     }
     nextReplicaExchangeNanos = nowNanos + REPLICA_EXCHANGE_INTERVAL_NANOS;
@@ -257,24 +245,34 @@ final class HeartbeatSender {
 
   private void exchangeMetadata(Address peer) {
     ClusterMetadata metadata = cache.getMetadata();
-    NodeRpcs.describeNode(node.rpcClient(), peer, metadata.version())
+    NodeRpcs.describeNodeWithDelta(
+            node.rpcClient(),
+            node.controlLoop().getRandom(),
+            peer,
+            cache.createRequest(node.self().id()))
         .thenAccept(
             description -> {
               if (metadata.clusterId().equals(description.clusterId())) {
-                cache
-                    .applyDelta(description.delta())
-                    .thenCompose(_ -> cache.addLostNodes(description.lostNodeIds()));
-                pushToPeer(peer, description.metadataVersion());
+                cache.applyDelta(description.delta()).thenRun(() -> adoptLostNodes(description));
+                pushToPeer(peer, description);
               }
             });
+  }
+
+  /** A loss starts a forced recovery, which must not begin from older metadata than the peer's. */
+  private void adoptLostNodes(NodeRpcs.Description peer) {
+    if (cache.getMetadata().version() >= peer.metadataVersion()) {
+      cache.addLostNodes(peer.lostNodeIds());
+    }
   }
 
   /**
    * A controller replica that was cut off may not know this node, and so never asks it. If that
    * replica became the sole survivor, it would undo the moves that this node took part in.
    */
-  private void pushToPeer(Address peer, long peerVersion) {
-    byte[] delta = peerVersion == 0 ? null : cache.getDelta(peerVersion);
+  private void pushToPeer(Address peer, NodeRpcs.Description description) {
+    long peerVersion = description.metadataVersion();
+    byte[] delta = peerVersion == 0 ? null : cache.getDelta(peerVersion, description.node().id());
     if (delta != null) {
       node.rpcClient()
           .call(

@@ -116,7 +116,12 @@ final class Joiner {
   }
 
   private List<CompletableFuture<Description>> describeNodes(List<Address> addresses) {
-    return addresses.stream().map(address -> NodeRpcs.describeNode(client, address, 0)).toList();
+    return addresses.stream()
+        .map(
+            address ->
+                NodeRpcs.describeNodeWithDelta(
+                    client, loop.getRandom(), address, ControllerRpcs.FetchMetadata.COMPLETE))
+        .toList();
   }
 
   private CompletableFuture<ClusterMetadata> queryFormerPeers() {

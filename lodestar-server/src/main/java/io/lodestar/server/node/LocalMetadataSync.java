@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.controller.Controller;
-import io.lodestar.server.controller.MetadataCodec;
+import io.lodestar.server.controller.DeltaCache;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,10 +13,12 @@ import java.util.concurrent.CompletableFuture;
  * then has no replica, and a forced recovery would wait for its response indefinitely.
  */
 final class LocalMetadataSync {
+  private final int selfId;
   private final Controller controller;
   private final MetadataCache cache;
 
-  LocalMetadataSync(Controller controller, MetadataCache cache) {
+  LocalMetadataSync(int selfId, Controller controller, MetadataCache cache) {
+    this.selfId = selfId;
     this.controller = controller;
     this.cache = cache;
   }
@@ -30,8 +32,7 @@ final class LocalMetadataSync {
     return cache.applyDelta(
         controller
             .findAppliedMetadata()
-            .filter(applied -> applied.version() > cachedVersion)
-            .map(applied -> MetadataCodec.encode(applied, cachedVersion))
+            .map(applied -> new DeltaCache().getDelta(applied, cachedVersion, selfId))
             .orElse(null));
   }
 }

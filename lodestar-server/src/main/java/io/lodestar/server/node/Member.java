@@ -51,10 +51,12 @@ final class Member {
     var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
     diskConfirmer.registerRpcs();
     var reporter = new NodeReporter(node, cache, diskConfirmer, agents);
-    var localSync = new LocalMetadataSync(controller, cache);
+    var localSync = new LocalMetadataSync(node.self().id(), controller, cache);
+    var completeNodes = new CompleteNodeClient(node);
+    completeNodes.registerRpcs();
     heartbeats = new HeartbeatSender(node, cache, localSync, reporter, onReady);
-    new AdminService(node, cache, heartbeats).registerRpcs(reporter);
-    new NodeRemover(node, cache, localSync).registerRpcs();
+    new AdminService(node, cache, heartbeats, completeNodes).registerRpcs(reporter);
+    new NodeRemover(node, cache, localSync, completeNodes).registerRpcs();
   }
 
   /** Opens the storage and creates the services. No replica opens before {@link #start}. */

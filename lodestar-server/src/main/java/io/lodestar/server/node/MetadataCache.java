@@ -4,9 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeState;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.DeltaCache;
 import io.lodestar.server.controller.MetadataCodec;
 import java.io.IOException;
@@ -57,8 +60,23 @@ final class MetadataCache {
     return metadata;
   }
 
-  byte @Nullable [] getDelta(long knownVersion) {
-    return deltas.getDelta(metadata, knownVersion);
+  /** See {@link DeltaCache#getDelta}. */
+  byte @Nullable [] getDelta(long knownVersion, int nodeId) {
+    return deltas.getDelta(metadata, knownVersion, nodeId);
+  }
+
+  /**
+   * Returns the nodes to ask instead, if this view is newer than {@code knownVersion} but partial.
+   */
+  List<Address> listDeltaSources(long knownVersion) {
+    return metadata.partial() && knownVersion < metadata.version()
+        ? metadata.listCompleteNodes().stream().map(NodeInfo::address).toList()
+        : List.of();
+  }
+
+  /** Returns the request for the changes that {@code selfId} lacks in this view. */
+  ControllerRpcs.FetchMetadata createRequest(int selfId) {
+    return new ControllerRpcs.FetchMetadata(metadata.version(), selfId);
   }
 
   /** Returns the nodes that the metadata marks as lost, and those of {@link #addLostNodes}. */

@@ -23,6 +23,7 @@ import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
+import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.LeaderClient;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.history.HistoryService;
@@ -95,8 +96,7 @@ public final class Node {
     acceptor = new NodeAcceptor(loop, rpcServer);
     self = Joiner.describeCandidate(config);
     rpcServer.setStarting(true);
-    rpcServer.registerImmediate(
-        NodeRpcs.DESCRIBE, (request, _) -> describeSelf(request.knownVersion()));
+    rpcServer.registerImmediate(NodeRpcs.DESCRIBE, (request, _) -> describeSelf(request));
   }
 
   /** Starts the node, and returns at once. The listener learns of its progress. */
@@ -333,14 +333,15 @@ public final class Node {
     }
   }
 
-  private NodeRpcs.Description describeSelf(long knownVersion) {
+  private NodeRpcs.Description describeSelf(ControllerRpcs.FetchMetadata request) {
     return new NodeRpcs.Description(
         self,
         config.get(Settings.SEEDS),
         clusterId,
-        cache == null ? null : cache.getDelta(knownVersion),
+        cache == null ? null : cache.getDelta(request.knownVersion(), request.nodeId()),
         cache == null ? List.of() : cache.listUnrecordedLostNodes(),
-        cache == null ? 0 : cache.getMetadata().version());
+        cache == null ? 0 : cache.getMetadata().version(),
+        cache == null ? List.of() : cache.listDeltaSources(request.knownVersion()));
   }
 
   private CompletableFuture<?> stopOnce() {

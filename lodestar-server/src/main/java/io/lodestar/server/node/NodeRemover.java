@@ -12,6 +12,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
+import io.lodestar.server.controller.DeltaCache;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeRpcs.Description;
 import java.util.List;
@@ -32,8 +33,14 @@ final class NodeRemover {
   private final NodeContext node;
   private final MetadataCache cache;
   private final LocalMetadataSync localSync;
+  private final CompleteNodeClient completeNodes;
 
-  NodeRemover(NodeContext node, MetadataCache cache, LocalMetadataSync localSync) {
+  NodeRemover(
+      NodeContext node,
+      MetadataCache cache,
+      LocalMetadataSync localSync,
+      CompleteNodeClient completeNodes) {
+    this.completeNodes = completeNodes;
     this.node = node;
     this.cache = cache;
     this.localSync = localSync;
@@ -48,7 +55,7 @@ final class NodeRemover {
                 NodeRpcs.describeNode(
                     node.rpcClient(),
                     cache.getMetadata().getMember(peer.id()).info().address(),
-                    cache.getMetadata().version()));
+                    cache.createRequest(node.self().id())));
     node.rpcServer()
         .register(NodeRpcs.PUSH_METADATA, (update, _) -> cache.applyDelta(update.delta()));
     node.rpcServer()
@@ -77,7 +84,8 @@ final class NodeRemover {
               }
               NodeInfo lostNode = cache.getMetadata().getMember(request.nodeId()).info();
               return checkUnreachable(lostNode, running)
-                  .thenCompose(_ -> announceLoss(lostNode.id(), running));
+                  .thenCompose(_ -> fetchNewestMetadata(running))
+                  .thenCompose(newest -> announceLoss(lostNode.id(), running, newest));
             })
         // The controller stays without a leader if further nodes have yet to be declared lost.
         .thenCompose(
@@ -137,8 +145,11 @@ final class NodeRemover {
         metadata.getMembers().stream()
             .map(
                 member ->
-                    NodeRpcs.describeNode(
-                        node.rpcClient(), member.info().address(), metadata.version()))
+                    NodeRpcs.describeNodeWithDelta(
+                        node.rpcClient(),
+                        node.controlLoop().getRandom(),
+                        member.info().address(),
+                        cache.createRequest(node.self().id())))
             .toList();
     return collectDescriptions(calls);
   }
@@ -154,10 +165,42 @@ final class NodeRemover {
                     .toList());
   }
 
+  /**
+   * A forced recovery from older metadata would undo the moves and tables that running nodes took
+   * part in.
+   */
+  private CompletableFuture<ClusterMetadata> fetchNewestMetadata(List<Description> running) {
+    long newestVersion = running.stream().mapToLong(Description::metadataVersion).max().orElse(0);
+    return completeNodes
+        .fetchMetadata(newestVersion)
+        .thenApply(
+            metadata -> {
+              if (!metadata.partial() && metadata.version() >= newestVersion) {
+                return metadata;
+              }
+              long completeVersion = metadata.partial() ? 0 : metadata.version();
+              throw new RpcException(
+                  RpcError.FAILED_PRECONDITION,
+                  ("no reachable node has all of metadata version %d; start one of the nodes %s. Only if they are all outdated"
+                          + " or permanently lost, stop the nodes %s until this command has succeeded, which discards the changes after version %d")
+                      .formatted(
+                          newestVersion,
+                          cache.getMetadata().listCompleteNodes().stream()
+                              .map(NodeInfo::id)
+                              .toList(),
+                          running.stream()
+                              .filter(member -> member.metadataVersion() > completeVersion)
+                              .map(member -> member.node().id())
+                              .toList(),
+                          completeVersion));
+            });
+  }
+
   /** The metadata goes first, since a surviving controller replica may lack the newest. */
-  private CompletableFuture<List<Empty>> announceLoss(int nodeId, List<Description> running) {
+  private CompletableFuture<List<Empty>> announceLoss(
+      int nodeId, List<Description> running, ClusterMetadata newest) {
     LOG.warn("Declaring node {} lost", nodeId);
-    var request = new NodeRpcs.MarkLost(nodeId, cache.getDelta(0));
+    var deltas = new DeltaCache();
     return Futures.collectAll(
         running.stream()
             .map(
@@ -166,7 +209,12 @@ final class NodeRemover {
                         .call(
                             description.node().address(),
                             NodeRpcs.MARK_LOST,
-                            request,
+                            new NodeRpcs.MarkLost(
+                                nodeId,
+                                deltas.getDelta(
+                                    newest,
+                                    description.metadataVersion(),
+                                    description.node().id())),
                             CONTROLLER_TIMEOUT_NANOS))
             .toList());
   }

@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
@@ -9,6 +10,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
+import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import java.util.Collections;
 import java.util.List;
@@ -67,7 +69,8 @@ final class SeedVerifier {
   }
 
   private CompletableFuture<Boolean> checkRefusal(Address seed) {
-    return NodeRpcs.describeNode(rpcClient, seed, Long.MAX_VALUE)
+    return NodeRpcs.describeNode(
+            rpcClient, seed, new ControllerRpcs.FetchMetadata(Long.MAX_VALUE, NodeInfo.NO_NODE))
         .handle(
             (description, failure) ->
                 failure != null

@@ -355,9 +355,8 @@ public final class Shard {
     Arrays.stream(index.getGroupIds()).forEach(storedIds::add);
     for (long groupId : storedIds) {
       // A table that the metadata does not know yet is kept: the metadata may be the older one.
-      boolean isKnown =
-          metadata.findPlacement(groupId) != null
-              || metadata.isTableRemoved(GroupIds.getTableId(groupId));
+      int tableId = GroupIds.getTableId(groupId);
+      boolean isKnown = metadata.tables().containsKey(tableId) || metadata.isTableRemoved(tableId);
       if (groupId != GroupIds.CONTROLLER && isKnown && !isHosted(metadata, groupId)) {
         removeStorage(metadata, groupId);
       }

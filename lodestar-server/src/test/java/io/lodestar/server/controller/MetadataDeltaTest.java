@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.MetadataDelta;
-import io.lodestar.core.admin.TableRouting;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -27,22 +26,31 @@ class MetadataDeltaTest {
   }
 
   @Test
-  void routingDeltaGivesCurrentReplicasAndTheirNodes() {
-    List<ClusterMetadata> withTable =
-        versions.stream().filter(version -> version.findTable("orders") != null).toList();
-    TableRouting routing = createRouting(withTable.getFirst(), 0);
-    for (int index = 0; index < withTable.size(); index += 1 + random.nextInt(5)) {
-      routing = routing.applyDelta(createRouting(withTable.get(index), routing.version()));
-      // The answer of a node with older metadata changes nothing.
-      routing =
-          routing.applyDelta(
-              createRouting(withTable.get(random.nextInt(index + 1)), routing.version()));
+  void nodeKeepsItsOwnPlacementThroughPromotionsAndDemotions() {
+    for (int nodeId = 1; nodeId <= 8; nodeId++) {
+      var deltas = new DeltaCache();
+      ClusterMetadata view = versions.getFirst();
+      long knownVersion = view.version();
+      for (int index = 1; index < versions.size(); index += 1 + random.nextInt(5)) {
+        ClusterMetadata expected = versions.get(index);
+        byte[] delta = deltas.getDelta(expected, knownVersion, nodeId);
+        // The next delta may have been requested before this one was applied.
+        knownVersion = random.nextBoolean() ? view.version() : expected.version();
+        view = delta == null ? view : view.applyDelta(MetadataCodec.decode(delta));
 
-      TableRouting expected = createRouting(withTable.get(index), 0);
-      assertThat(routing.table()).isEqualTo(expected.table());
-      assertThat(routing.replicas()).isEqualTo(expected.replicas());
-      assertThat(routing.nodes()).containsAllEntriesOf(expected.nodes());
+        verifyView(view, expected, nodeId);
+        assertThat(ClusterMetadata.fromDelta(MetadataCodec.decode(MetadataCodec.encode(view, 0))))
+            .isEqualTo(view);
+      }
     }
+  }
+
+  @Test
+  void partialViewIsNoSourceOfDeltas() {
+    ClusterMetadata view =
+        ClusterMetadata.fromDelta(versions.getLast().createPartialDelta(0, _ -> List.of(0)));
+
+    assertThat(new DeltaCache().getDelta(view, 0, 1)).isNull();
   }
 
   @Test
@@ -64,7 +72,17 @@ class MetadataDeltaTest {
         .hasMessageContaining("cannot be applied to cluster");
   }
 
-  private static TableRouting createRouting(ClusterMetadata metadata, long knownVersion) {
-    return TableRouting.create(metadata, metadata.getTable("orders"), knownVersion);
+  private static void verifyView(ClusterMetadata view, ClusterMetadata expected, int nodeId) {
+    if (!expected.isNodePartial(nodeId)) {
+      assertThat(view).isEqualTo(expected);
+    }
+    assertThat(view.nodes()).isEqualTo(expected.nodes());
+    assertThat(view.listLiveTables()).isEqualTo(expected.listLiveTables());
+    expected.forEachBucket(
+        (groupId, placement) -> {
+          if (placement.isHostedBy(nodeId) || view.findPlacement(groupId) != null) {
+            assertThat(view.findPlacement(groupId)).isEqualTo(placement);
+          }
+        });
   }
 }

@@ -59,6 +59,12 @@ public final class MetadataHistory {
           editor.updateTable(
               table.withSchema(
                   table.schema().withColumn(Column.parse("c" + base.version() + " INT"))));
+      case 5, 6, 7, 8 -> {
+        int nodeId = 1 + random.nextInt(Math.min(8, base.nodes().size()));
+        editor.setPartial(
+            nodeId, !base.controller().isHostedBy(nodeId) && !base.isNodePartial(nodeId));
+        editor.markStable(groupId);
+      }
       default -> {
         editor.markStable(groupId);
         if (random.nextBoolean()) {

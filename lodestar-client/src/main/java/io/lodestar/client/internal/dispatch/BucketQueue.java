@@ -26,6 +26,8 @@ abstract class BucketQueue {
 
   private static final int FAILURES_PER_ROUTING_REFRESH = 8;
 
+  private static final String NO_RESPONSE = "no response";
+
   final Dispatcher dispatcher;
   final TableContext table;
   final int bucket;
@@ -38,6 +40,7 @@ abstract class BucketQueue {
   @Nullable ShardLink link;
 
   private boolean enqueuedOnLink;
+  private boolean awaitingRoute;
   private EventLoop.@Nullable Timer retryTimer;
   private int failureCount;
 
@@ -47,7 +50,7 @@ abstract class BucketQueue {
    */
   private long followedHints;
 
-  private String lastError = "no response";
+  private String lastError = NO_RESPONSE;
 
   BucketQueue(Dispatcher dispatcher, TableContext table, int bucket) {
     this.dispatcher = dispatcher;
@@ -91,6 +94,10 @@ abstract class BucketQueue {
       failAll(failure);
       return;
     }
+    if (link == null && !table.hasRoute(bucket)) {
+      awaitRoute();
+      return;
+    }
     if (link == null
         || !link.isAvailable()
         || (link.getNodeId() != table.getLeaderId(bucket) && !hasInFlightRequests())) {
@@ -125,7 +132,7 @@ abstract class BucketQueue {
   final void recordSuccess() {
     failureCount = 0;
     followedHints = 0;
-    lastError = "no response";
+    lastError = NO_RESPONSE;
   }
 
   final void handleLinkFailure(ShardLink failed, String reason) {
@@ -215,6 +222,21 @@ abstract class BucketQueue {
       table.requestRoutingRefresh();
     }
     pause(delayNanos, () -> {});
+  }
+
+  private void awaitRoute() {
+    if (!awaitingRoute) {
+      awaitingRoute = true;
+      lastError = "no reachable node knows its replicas";
+      table
+          .requestRoute(bucket)
+          .thenRun(
+              () -> {
+                awaitingRoute = false;
+                lastError = NO_RESPONSE;
+                requestSend();
+              });
+    }
   }
 
   /** Returns the presumed leader's link, skipping the replicas that are down, or backs off. */

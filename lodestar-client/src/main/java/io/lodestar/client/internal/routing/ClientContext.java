@@ -220,13 +220,13 @@ public final class ClientContext {
   }
 
   CompletableFuture<TableRouting> fetchRouting(String name) {
-    return call(AdminRpcs.GET_ROUTING, new AdminRpcs.GetRouting(name, 0, true));
+    return call(AdminRpcs.GET_ROUTING, AdminRpcs.GetRouting.forOpening(name));
   }
 
   TableContext adoptRouting(TableRouting routing) {
     TableContext table =
         tables.computeIfAbsent(routing.table().uuid(), unused -> new TableContext(this, routing));
-    table.updateRouting(routing);
+    table.updateRouting(AdminRpcs.GetRouting.forOpening(routing.table().name()), routing);
     table.getDefinition().setUnconfirmed(routing.unconfirmed());
     // A view that the routing invalidates removes itself from the map.
     return table.getFailure() == null ? table : adoptRouting(routing);

@@ -2,14 +2,17 @@ package io.lodestar.client.internal.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
-import java.util.Arrays;
+import io.lodestar.core.rpc.Empty;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,21 +21,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's view of a table: its definition, its replicas, and each bucket's presumed leader,
  * which writes, lookups and streams correct together. Only {@link #getClient}, {@link #getFailure},
- * {@link #getInfo}, {@link #getDefinition} and {@link #refreshInfo} may be called off the event
- * loop.
+ * {@link #getInfo}, {@link #getDefinition}, {@link #fetchShards} and {@link #refreshInfo} may be
+ * called off the event loop.
  */
 public final class TableContext {
   private final ClientContext client;
   private final TableDefinition definition;
   private final TableRefresher refresher;
-  private final int[] leaderIds;
-  private TableRouting routing;
+  private final RouteTable routes;
+  private final RouteLoader loader;
+
+  /** The newest version that a routing had. {@link #routedInfo} is the definition in it. */
+  private long metadataVersion;
+
+  private TableInfo routedInfo;
 
   TableContext(ClientContext client, TableRouting routing) {
     this.client = client;
-    this.routing = routing;
-    leaderIds = new int[routing.table().bucketCount()];
-    Arrays.setAll(leaderIds, bucket -> requireNonNull(routing.replicas().get(bucket)).get(0));
+    metadataVersion = routing.version();
+    routedInfo = routing.table();
+    routes = new RouteTable(routing.table());
+    loader = new RouteLoader(client, this);
     definition =
         new TableDefinition(client.getLoop(), routing.table(), () -> client.removeTable(this));
     refresher = new TableRefresher(client, this, definition);
@@ -55,23 +64,47 @@ public final class TableContext {
     return definition.getFailure();
   }
 
+  /**
+   * Returns whether the replicas of {@code bucket} are known, which the methods about its nodes
+   * require.
+   */
+  public boolean hasRoute(int bucket) {
+    return routes.hasRoute(bucket);
+  }
+
+  /**
+   * Fetches the replicas of {@code bucket}. Completes when the caller should check {@link
+   * #hasRoute} again.
+   */
+  public CompletableFuture<Empty> requestRoute(int bucket) {
+    return loader.requestRoute(bucket);
+  }
+
+  /** Returns the shards that host {@code bucket}, the preferred leader first. */
+  public CompletableFuture<List<ShardAddress>> fetchShards(int bucket) {
+    long deadlineNanos =
+        client.getLoop().getNanoTime() + client.getConfig().requestTimeout().toNanos();
+    return CompletableFuture.supplyAsync(() -> pollShards(bucket, deadlineNanos), client.getLoop())
+        .thenCompose(Function.identity());
+  }
+
   /** Returns the node ids of a bucket's replicas, the preferred leader first. */
   public List<Integer> getReplicas(int bucket) {
-    return requireNonNull(routing.replicas().get(bucket));
+    return routes.getReplicas(bucket);
   }
 
   public int getLeaderId(int bucket) {
-    return leaderIds[bucket];
+    return routes.getLeaderId(bucket);
   }
 
   /** Returns the shard that probably leads {@code bucket}. */
   public ShardAddress getLeader(int bucket) {
-    return getShard(bucket, leaderIds[bucket]);
+    return getShard(bucket, routes.getLeaderId(bucket));
   }
 
   /** Returns the shard that hosts {@code bucket} on one of {@link #getReplicas}. */
   public ShardAddress getShard(int bucket, int nodeId) {
-    NodeInfo node = requireNonNull(routing.nodes().get(nodeId));
+    NodeInfo node = requireNonNull(routes.findNode(nodeId));
     return new ShardAddress(
         nodeId, node.address(), GroupIds.getShard(getInfo().getGroupId(bucket), node.shardCount()));
   }
@@ -82,16 +115,17 @@ public final class TableContext {
    * NodeInfo#NO_NODE}.
    */
   public void reportNotLeader(int bucket, int nodeId, int leaderHint) {
-    if (leaderIds[bucket] != nodeId) {
+    if (routes.getLeaderId(bucket) != nodeId) {
       return;
     }
     List<Integer> replicas = getReplicas(bucket);
     if (leaderHint != NodeInfo.NO_NODE && !replicas.contains(leaderHint)) {
       requestRoutingRefresh();
     }
-    boolean usableHint = leaderHint != nodeId && routing.nodes().containsKey(leaderHint);
-    leaderIds[bucket] =
-        usableHint ? leaderHint : replicas.get((replicas.indexOf(nodeId) + 1) % replicas.size());
+    boolean usableHint = leaderHint != nodeId && routes.findNode(leaderHint) != null;
+    routes.setLeaderId(
+        bucket,
+        usableHint ? leaderHint : replicas.get((replicas.indexOf(nodeId) + 1) % replicas.size()));
   }
 
   /** Fetches changed routing in the background, at a limited rate. */
@@ -117,11 +151,15 @@ public final class TableContext {
     return refresher;
   }
 
-  TableRouting getRouting() {
-    return routing;
+  RouteTable getRoutes() {
+    return routes;
   }
 
-  void updateRouting(TableRouting delta) {
+  long getMetadataVersion() {
+    return metadataVersion;
+  }
+
+  void updateRouting(AdminRpcs.GetRouting request, TableRouting delta) {
     checkArgument(
         delta.table().id() == getInfo().id(),
         "the routing of table id %s has the UUID of table id %s",
@@ -130,14 +168,43 @@ public final class TableContext {
     if (lacksColumnAfterRecovery(delta)) {
       definition.markSchemaLost();
     }
-    routing = routing.applyDelta(delta);
-    delta.nodes().values().forEach(node -> client.getNodes().addAddress(node.address()));
-    definition.updateInfo(routing.table());
+    if (delta.version() > metadataVersion) {
+      metadataVersion = delta.version();
+      routedInfo = delta.table();
+    }
+    routes.applyPlacement(request.getQuery(delta.table()), delta.placement());
+    delta
+        .placement()
+        .nodes()
+        .values()
+        .forEach(node -> client.getNodes().addAddress(node.address()));
+    definition.updateInfo(routedInfo);
   }
 
   boolean lacksColumnAfterRecovery(TableRouting delta) {
     return MetadataVersions.countRecoveries(delta.version())
-            > MetadataVersions.countRecoveries(routing.version())
+            > MetadataVersions.countRecoveries(metadataVersion)
         && !delta.table().schema().hasPrefix(getInfo().schema().getId());
+  }
+
+  private CompletableFuture<List<ShardAddress>> pollShards(int bucket, long deadlineNanos) {
+    if (hasRoute(bucket)) {
+      return completedFuture(
+          getReplicas(bucket).stream().map(nodeId -> getShard(bucket, nodeId)).toList());
+    }
+    LodestarException failure = getFailure();
+    if (failure != null) {
+      throw failure;
+    }
+    if (client.getLoop().getNanoTime() - deadlineNanos >= 0) {
+      throw new LodestarException(
+          ErrorCode.UNAVAILABLE,
+          "no reachable node knows the replicas of bucket "
+              + bucket
+              + " of table '"
+              + getInfo().name()
+              + "'");
+    }
+    return requestRoute(bucket).thenCompose(unused -> pollShards(bucket, deadlineNanos));
   }
 }

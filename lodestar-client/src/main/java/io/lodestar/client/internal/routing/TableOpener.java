@@ -52,12 +52,12 @@ final class TableOpener {
   }
 
   private CompletableFuture<Boolean> probeBuckets(TableContext table) {
-    int bucketCount = table.getInfo().bucketCount();
-    int firstBucket = loop.getRandom().nextInt(bucketCount);
+    List<Integer> buckets = table.getRoutes().getKnownBuckets();
+    int firstIndex = loop.getRandom().nextInt(Math.max(1, buckets.size()));
     var isServing = new CompletableFuture<Boolean>();
     List<CompletableFuture<?>> probes = new ArrayList<>();
-    for (int index = 0; index < Math.min(bucketCount, PROBED_BUCKET_COUNT); index++) {
-      int bucket = (firstBucket + index) % bucketCount;
+    for (int index = 0; index < Math.min(buckets.size(), PROBED_BUCKET_COUNT); index++) {
+      int bucket = buckets.get((firstIndex + index) % buckets.size());
       var request =
           new AdminRpcs.ProbeBucket(table.getInfo().uuid(), table.getInfo().getGroupId(bucket));
       for (int nodeId : table.getReplicas(bucket)) {

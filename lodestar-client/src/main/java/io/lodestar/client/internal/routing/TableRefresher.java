@@ -9,6 +9,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -36,6 +37,10 @@ final class TableRefresher {
     return fetchRouting(true).thenCompose(unused -> fetchUnconfirmedColumns());
   }
 
+  CompletableFuture<TableInfo> fetchPlacement(AdminRpcs.PlacementQuery query) {
+    return fetchRouting(false, query);
+  }
+
   /** Refreshes in the background, at a limited rate. {@code fresh} involves the controller. */
   void requestRefresh(boolean fresh) {
     if (refreshing
@@ -44,13 +49,13 @@ final class TableRefresher {
       return;
     }
     refreshing = true;
-    long knownVersion = table.getRouting().version();
+    long knownVersion = table.getMetadataVersion();
     fetchRouting(fresh)
         .whenComplete(
             (unused, cause) -> {
               refreshing = false;
               lastRefreshNanos = client.getLoop().getNanoTime();
-              if (table.getRouting().version() == knownVersion) {
+              if (table.getMetadataVersion() == knownVersion) {
                 // The node that answered may be cut off from the controller.
                 client.getNodes().preferNextNode();
               }
@@ -63,7 +68,7 @@ final class TableRefresher {
       return completedFuture(definition.getInfo());
     }
     return CompletableFuture.allOf(
-            table.getRouting().nodes().values().stream()
+            table.getRoutes().getNodes().stream()
                 .limit(MAX_QUERIED_HOST_COUNT)
                 .map(this::fetchColumns)
                 .toArray(CompletableFuture<?>[]::new))
@@ -71,31 +76,39 @@ final class TableRefresher {
   }
 
   private CompletableFuture<Void> fetchColumns(NodeInfo host) {
+    var noBuckets = new AdminRpcs.PlacementQuery(definition.getInfo().id(), 0, List.of());
     return client
         .getRpc()
-        .call(host.address(), AdminRpcs.GET_ROUTING, newRequest(false), HOST_TIMEOUT_NANOS)
+        .call(
+            host.address(), AdminRpcs.GET_ROUTING, newRequest(false, noBuckets), HOST_TIMEOUT_NANOS)
         .thenAccept(
             delta -> {
-              if (isSameTable(delta) && delta.version() > table.getRouting().version()) {
+              if (isSameTable(delta) && delta.version() > table.getMetadataVersion()) {
                 definition.updateInfo(delta.table());
               }
             });
   }
 
   private CompletableFuture<TableInfo> fetchRouting(boolean fresh) {
+    return fetchRouting(fresh, table.getRoutes().createRefreshQuery());
+  }
+
+  private CompletableFuture<TableInfo> fetchRouting(boolean fresh, AdminRpcs.PlacementQuery query) {
+    AdminRpcs.GetRouting request = newRequest(fresh, query);
     int knownColumnCount = countColumns();
     return client
-        .call(AdminRpcs.GET_ROUTING, newRequest(fresh))
+        .call(AdminRpcs.GET_ROUTING, request)
         .handle(
             (delta, cause) ->
                 cause == null
-                    ? handleRouting(delta, fresh, knownColumnCount)
+                    ? handleRouting(request, delta, knownColumnCount)
                     : handleFetchFailure(cause, fresh))
         .thenCompose(Function.identity());
   }
 
   private CompletableFuture<TableInfo> handleRouting(
-      TableRouting delta, boolean fresh, int knownColumnCount) {
+      AdminRpcs.GetRouting request, TableRouting delta, int knownColumnCount) {
+    boolean fresh = request.fresh();
     if (isSameTable(delta)) {
       // A routing that may be older than a column does not prove that it was lost.
       boolean lacksColumn = table.lacksColumnAfterRecovery(delta);
@@ -103,12 +116,12 @@ final class TableRefresher {
         return fetchRouting(true);
       }
       if (!lacksColumn || !delta.unconfirmed()) {
-        table.updateRouting(delta);
+        table.updateRouting(request, delta);
       }
       if (fresh) {
         definition.setUnconfirmed(delta.unconfirmed());
       }
-    } else if (delta.version() > table.getRouting().version()) {
+    } else if (delta.version() > table.getMetadataVersion()) {
       definition.markDropped();
     }
     return getResult();
@@ -131,9 +144,9 @@ final class TableRefresher {
     return failure == null ? completedFuture(definition.getInfo()) : failedFuture(failure);
   }
 
-  private AdminRpcs.GetRouting newRequest(boolean fresh) {
+  private AdminRpcs.GetRouting newRequest(boolean fresh, AdminRpcs.PlacementQuery query) {
     return new AdminRpcs.GetRouting(
-        definition.getInfo().name(), table.getRouting().version(), fresh);
+        definition.getInfo().name(), table.getMetadataVersion(), fresh, query);
   }
 
   private boolean isSameTable(TableRouting delta) {

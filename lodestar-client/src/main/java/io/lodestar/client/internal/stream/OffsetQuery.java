@@ -75,10 +75,24 @@ final class OffsetQuery {
     }
     if (!result.isDone() && deadlineNanos - loop.getNanoTime() > 0) {
       Map<ShardAddress, List<Integer>> bucketsByLeader = new LinkedHashMap<>();
+      List<Integer> unroutedBuckets = new ArrayList<>();
       for (int bucket : buckets) {
-        bucketsByLeader
-            .computeIfAbsent(table.getLeader(bucket), unused -> new ArrayList<>())
-            .add(bucket);
+        if (table.hasRoute(bucket)) {
+          bucketsByLeader
+              .computeIfAbsent(table.getLeader(bucket), unused -> new ArrayList<>())
+              .add(bucket);
+        } else {
+          unroutedBuckets.add(bucket);
+        }
+      }
+      if (!unroutedBuckets.isEmpty()) {
+        activeCallCount++;
+        CompletableFuture.allOf(
+                unroutedBuckets.stream()
+                    .map(table::requestRoute)
+                    .distinct()
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> replaceCall(unroutedBuckets, attemptCount));
       }
       bucketsByLeader.forEach((leader, group) -> callLeader(leader, group, attemptCount + 1));
     }

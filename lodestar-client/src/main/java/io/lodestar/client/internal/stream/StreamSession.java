@@ -333,6 +333,14 @@ final class StreamSession {
               table, state.bucket, TimeUnit.NANOSECONDS.toMillis(outageTimeoutNanos)));
       return;
     }
+    if (!table.hasRoute(state.bucket)) {
+      if (state.failureCount == 0) {
+        state.failureCount = 1;
+        state.firstFailureNanos = nowNanos;
+      }
+      table.requestRoute(state.bucket).thenRun(this::requestAssignment);
+      return;
+    }
     ShardAddress leader = table.getLeader(state.bucket);
     var key =
         new Flow.Key(leader.nodeId(), leader.address(), StreamFrames.getEndpoint(leader.shard()));

@@ -205,9 +205,12 @@ public final class SimulatedCluster {
       if (known == null || (metadata != null && known.version() != metadata.version())) {
         return Optional.of(node + (known == null ? " has not started" : " has other metadata"));
       }
-      metadata = known;
+      metadata = metadata == null || metadata.partial() ? known : metadata;
     }
-    for (var group : listPlacements(requireNonNull(metadata)).entrySet()) {
+    if (requireNonNull(metadata).partial()) {
+      return Optional.of("no node has complete metadata");
+    }
+    for (var group : listPlacements(metadata).entrySet()) {
       if (!isGroupHealthy(group.getKey(), group.getValue())) {
         return Optional.of("group " + GroupIds.format(group.getKey()) + " has " + group.getValue());
       }
@@ -226,6 +229,7 @@ public final class SimulatedCluster {
     return findProblem().isEmpty()
         && nodes.stream()
             .flatMap(node -> node.findMetadata().stream())
+            .filter(metadata -> !metadata.partial())
             .flatMap(metadata -> listPlacements(metadata).values().stream())
             .allMatch(placement -> placement.replicas().size() >= replicaCount);
   }
@@ -281,7 +285,8 @@ public final class SimulatedCluster {
     return node;
   }
 
-  private void setSeeds(List<Address> seeds) {
+  /** Sets the seeds for the starts from now on. */
+  public void setSeeds(List<Address> seeds) {
     settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
   }
 

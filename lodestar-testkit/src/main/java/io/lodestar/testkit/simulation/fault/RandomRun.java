@@ -93,6 +93,9 @@ public final class RandomRun {
     if (seed % 4 != 0) {
       settings.put("index.peer-copy-rows", "0");
     }
+    if (seed >= 100 && seed / 100 % 3 != 0) {
+      settings.put("controller.complete-nodes", losesMajority || movesDuringLoss ? "4" : "3");
+    }
     if (cutsLinks) {
       // At three rows per file, the heaviest load can exceed the throughput of tiering.
       settings.replace("tiering.size", "4KiB", "32KiB");
