@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.metadata.NodeInfo;
@@ -40,6 +41,11 @@ final class TaskDispatcher {
   private static final long LINK_FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * From this many storage nodes on, the controller's are spared, which costs little of the total.
+   */
+  private static final int MIN_NODES_TO_SPARE_CONTROLLER = 32;
 
   private record Job(
       MaintenanceTask task, CompletableFuture<MaintenanceTask.Result> result, int failureCount) {}
@@ -139,6 +145,10 @@ final class TaskDispatcher {
     hasDedicatedWorkers = !workers.isEmpty();
     if (!hasDedicatedWorkers) {
       workers = findLiveNodes(NodeState.ACTIVE);
+      if (workers.size() >= MIN_NODES_TO_SPARE_CONTROLLER) {
+        BucketPlacement controller = context.getController().getMetadata().controller();
+        workers = workers.stream().filter(node -> !controller.isHostedBy(node.id())).toList();
+      }
     }
     if (workers.isEmpty() && !linkFailureNanos.isEmpty()) {
       linkFailureNanos.clear();

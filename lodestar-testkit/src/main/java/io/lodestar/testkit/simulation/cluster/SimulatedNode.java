@@ -2,6 +2,7 @@ package io.lodestar.testkit.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
@@ -127,6 +128,13 @@ public final class SimulatedNode {
     Map<String, String> allSettings = new TreeMap<>(settings);
     allSettings.put("node.id", Integer.toString(id));
     allSettings.put("address", getAddress(id).toString());
+    // A list of racks is assigned to the nodes in turn.
+    allSettings.computeIfPresent(
+        "rack",
+        (_, names) -> {
+          List<String> racks = Splitter.on(',').splitToList(names);
+          return racks.get((id - 1) % racks.size());
+        });
     node =
         new Node(
             new ServerConfig(allSettings, MACHINE),

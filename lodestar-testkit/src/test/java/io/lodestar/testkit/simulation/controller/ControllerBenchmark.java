@@ -2,10 +2,7 @@ package io.lodestar.testkit.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.BucketHealth;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.server.controller.Controller;
@@ -19,7 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -32,6 +30,7 @@ class ControllerBenchmark {
   private static final int NODE_COUNT = Integer.getInteger("scaling.nodes", 100);
   private static final int BUCKET_COUNT = 64 * NODE_COUNT;
   private static final int INTERVAL_COUNT = Integer.getInteger("scaling.intervals", 3);
+  private static final int RACK_COUNT = 10;
   private static final Duration TIERING_INTERVAL = Duration.ofSeconds(30);
 
   private final Simulation simulation = new Simulation(Long.getLong("scaling.seed", 1));
@@ -40,9 +39,16 @@ class ControllerBenchmark {
           simulation,
           NODE_COUNT,
           Map.of(
-              "tiering.interval", TIERING_INTERVAL.toSeconds() + "s",
-              "index.memory", "256KiB",
-              "wal.segment-size", "256KiB"));
+              "tiering.interval",
+              TIERING_INTERVAL.toSeconds() + "s",
+              "rack",
+              IntStream.range(0, RACK_COUNT)
+                  .mapToObj(index -> "rack" + index)
+                  .collect(Collectors.joining(",")),
+              "index.memory",
+              "256KiB",
+              "wal.segment-size",
+              "256KiB"));
   private final SimulatedAdmin admin = new SimulatedAdmin(cluster);
 
   /** Sums the CPU time of a process, which can also be made to take that long in simulated time. */
@@ -51,7 +57,9 @@ class ControllerBenchmark {
     private long totalNanos;
     private long maxEventNanos;
     private long unchargedNanos;
-    private boolean isCharging;
+
+    /** The simulated time that each nanosecond of CPU time takes. */
+    private int slowdown;
 
     CpuMeter(SimulatedProcess process) {
       this.process = process;
@@ -64,7 +72,7 @@ class ControllerBenchmark {
       long eventNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
       totalNanos += eventNanos;
       maxEventNanos = Math.max(maxEventNanos, eventNanos);
-      unchargedNanos += isCharging ? eventNanos : 0;
+      unchargedNanos += slowdown * eventNanos;
       if (unchargedNanos > 1_000_000) {
         process.pause();
         simulation.schedule(Duration.ofNanos(unchargedNanos), process::resume);
@@ -107,38 +115,52 @@ class ControllerBenchmark {
           ordinaryCpu.totalNanos / 1e9 / getSecondsSince(startNanos));
     }
     assertThat(cluster.findLeader(GroupIds.CONTROLLER)).contains(leader);
-    assertThat(leader.listBuckets().stream().filter(bucket -> bucket.getTieredOffset() > 0))
+    assertThat(
+            leader.listBuckets().stream()
+                .filter(bucket -> bucket.getChangelog().getTieredOffset() > 0))
         .isNotEmpty();
 
     writeAllBuckets(table);
-    for (int run = 0; run < 3; run++) {
-      measureFailover();
+    for (int slowdown : new int[] {1, 1, 3}) {
+      measureFailover(slowdown, /* losesRack= */ false);
     }
+    measureFailover(1, /* losesRack= */ true);
   }
 
   /** The controller's nodes have one core each, whose tasks run one after another. */
-  private void measureFailover() {
+  private void measureFailover(int slowdown, boolean losesRack) {
     List<CpuMeter> meters =
         cluster.listVoters(GroupIds.CONTROLLER).stream()
             .map(node -> new CpuMeter(node.getProcess()))
             .toList();
-    meters.forEach(meter -> meter.isCharging = true);
-    SimulatedNode failed = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    meters.forEach(meter -> meter.slowdown = slowdown);
+    int leaderId = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow().getId();
+    List<SimulatedNode> failedNodes =
+        cluster.getNodes().stream()
+            .filter(
+                node ->
+                    losesRack
+                        ? (node.getId() - leaderId) % RACK_COUNT == 0
+                        : node.getId() == leaderId)
+            .toList();
     long startNanos = simulation.getNanoTime();
-    failed.cutPower(/* keepsWitness= */ true);
+    failedNodes.forEach(node -> node.cutPower(/* keepsWitness= */ true));
     cluster.pollUntil("an election", () -> cluster.findLeader(GroupIds.CONTROLLER).isPresent());
     double electionSeconds = getSecondsSince(startNanos);
-    cluster.pollUntil("all nodes have reported", () -> countLiveNodes() == NODE_COUNT - 1);
+    cluster.pollUntil(
+        "all nodes have reported", () -> countLiveNodes() == NODE_COUNT - failedNodes.size());
     System.out.printf(
-        "Failover: elected after %.1f s, all nodes reported after %.1f s; CPU %d ms%n",
+        "Loss of %d nodes, CPU slowed %d times: elected after %.1f s, all reported after %.1f s; CPU %d ms%n",
+        failedNodes.size(),
+        slowdown,
         electionSeconds,
         getSecondsSince(startNanos),
         meters.stream().mapToLong(meter -> meter.totalNanos).max().orElseThrow() / 1_000_000);
 
-    meters.forEach(meter -> meter.isCharging = false);
-    failed.start();
+    meters.forEach(meter -> meter.slowdown = 0);
+    failedNodes.forEach(SimulatedNode::start);
     admin.waitForStatus(
-        "the node has returned",
+        "the nodes have returned",
         status -> status.countBuckets(BucketHealth.HEALTHY) == BUCKET_COUNT);
     simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(3000, 5000)));
   }
@@ -154,11 +176,7 @@ class ControllerBenchmark {
 
   /** Three random keys per bucket reach 95% of the buckets. */
   private void writeAllBuckets(Table table) {
-    long firstId = simulation.getNanoTime();
-    LongStream.range(firstId, firstId + 3L * BUCKET_COUNT)
-        .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id))))
-        .toList()
-        .forEach(write -> assertThat(admin.await(write)).isInstanceOf(WriteResult.Applied.class));
+    admin.insertRows(table, 3 * BUCKET_COUNT);
   }
 
   private double getSecondsSince(long startNanos) {

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Lodestar;
-import io.lodestar.client.Row;
 import io.lodestar.client.Table;
-import io.lodestar.client.Write;
-import io.lodestar.client.WriteResult;
 import io.lodestar.client.internal.routing.ShardAddress;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.stream.ChangeStream;
@@ -33,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,15 +63,14 @@ class PartialPlacementTest {
     startCluster(12, 4);
     Table table = admin.createTable("stock", 300);
     cluster.awaitHealthy();
-    writeRows(table, 1000);
+    admin.insertRows(table, 1000);
     SimulatedNode otherNode = findOtherCompleteNode();
     List<SimulatedNode> controllerNodes = cluster.listVoters(GroupIds.CONTROLLER);
     controllerNodes.subList(0, 2).forEach(SimulatedNode::kill);
     simulation.runFor(Duration.ofSeconds(5));
 
     ClusterStatus status =
-        admin.await(
-            getContext(startClient(12)).call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+        admin.await(getContext(startClient(12)).call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
     assertThat(status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()).isEqualTo(900);
     controllerNodes.forEach(SimulatedNode::kill);
     assertThat(countRoutes(12)).isEqualTo(300);
@@ -104,7 +99,7 @@ class PartialPlacementTest {
   @Test
   void newClientsStreamLargeTableThroughPartialNode() {
     startCluster(6, 3);
-    writeRows(admin.createTable("stock", 300), 1000);
+    admin.insertRows(admin.createTable("stock", 300), 1000);
 
     for (StreamEnd end : List.of(new StreamEnd.Never(), new StreamEnd.Current())) {
       Table table = admin.await(startClient(6).openTableAsync("stock"));
@@ -145,7 +140,7 @@ class PartialPlacementTest {
   void nodeWithNewDiskJoinsThroughPartialSeed() {
     startCluster(6, 3);
     Table table = admin.createTable("stock", 12);
-    writeRows(table, 100);
+    admin.insertRows(table, 100);
     cluster.awaitHealthy();
     assertThat(getMetadata(6).partial()).isTrue();
     cluster.setSeeds(
@@ -192,7 +187,7 @@ class PartialPlacementTest {
     SimulatedNode holder = findOtherCompleteNode();
     survivor.kill();
     Table table = admin.createTable("stock", 16);
-    writeRows(table, 100);
+    admin.insertRows(table, 100);
     simulation.runFor(Duration.ofSeconds(2));
     holder.kill();
     voters.subList(1, 3).forEach(SimulatedNode::destroy);
@@ -245,7 +240,7 @@ class PartialPlacementTest {
     MetadataTraffic.observeFrames(
         simulation, "\"replicas\":", (_, byteCount) -> totalBytes.addAndGet(byteCount));
 
-    writeRows(admin.await(startClient(6).openTableAsync("stock")), 10);
+    admin.insertRows(admin.await(startClient(6).openTableAsync("stock")), 10);
 
     LOG.warn("{} buckets: {} B of routing", bucketCount, totalBytes);
     return totalBytes.get();
@@ -276,13 +271,6 @@ class PartialPlacementTest {
 
   private Lodestar startClient(int firstNodeId) {
     return cluster.startClient(SimulatedCluster.TIMEOUT, cluster.getNode(firstNodeId)).client();
-  }
-
-  private void writeRows(Table table, int rowCount) {
-    LongStream.range(0, rowCount)
-        .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id))))
-        .toList()
-        .forEach(write -> assertThat(admin.await(write)).isInstanceOf(WriteResult.Applied.class));
   }
 
   private int countRoutes(int nodeId) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Lodestar;
+import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterStatus;
 import io.lodestar.core.metadata.TableInfo;
@@ -18,11 +21,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** Makes blocking administration calls on a simulated cluster. */
 final class SimulatedAdmin {
   private final SimulatedCluster cluster;
   private final Lodestar client;
+  private long nextRowId;
 
   SimulatedAdmin(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -54,6 +59,16 @@ final class SimulatedAdmin {
   @CanIgnoreReturnValue
   Table createTable(String name, int bucketCount) {
     return await(client.createTableAsync(createSpec(name, bucketCount)));
+  }
+
+  /** Writes {@code rowCount} keys that no earlier call has written. */
+  void insertRows(Table table, int rowCount) {
+    long firstId = nextRowId;
+    nextRowId += rowCount;
+    LongStream.range(firstId, nextRowId)
+        .mapToObj(id -> table.writeAsync(Write.upsert(Row.of("id", id))))
+        .toList()
+        .forEach(write -> assertThat(await(write)).isInstanceOf(WriteResult.Applied.class));
   }
 
   List<String> listTableNames() {
