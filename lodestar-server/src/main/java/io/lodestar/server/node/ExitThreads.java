@@ -15,12 +15,22 @@ final class ExitThreads {
   private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final long MAX_DESCRIPTOR = 0xffff_ffffL;
   private static final int PPOLL = SystemCalls.selectConstant(271, 73);
+  private static final int GETPID = SystemCalls.selectConstant(39, 172);
+
+  /**
+   * The JVM specializes a method handle after 127 calls. That loads classes, which crashes the
+   * process if it happens on a thread without descriptors.
+   */
+  private static final int WARM_UP_CALL_COUNT = 256;
 
   private ExitThreads() {}
 
   /** Starts one thread on each of {@code cores}. */
   static void startThreads(List<Integer> cores) {
     if (SystemCalls.IS_SUPPORTED) {
+      for (int i = 0; i < WARM_UP_CALL_COUNT; i++) {
+        SystemCalls.invokeCall(GETPID, 0, 0, 0, 0, 0);
+      }
       for (int core : cores) {
         Thread.ofPlatform().name("exit-" + core).daemon().start(() -> awaitExit(core));
       }
