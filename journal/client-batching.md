@@ -60,3 +60,19 @@ working through pipelined cases:
 - Nothing is sent before a new connection has answered a ping. Otherwise every write to a dead node would be unknown.
 - A permanent refusal may fail only the oldest writes. One in the middle would be resent to fill the gap in the sequence, and could
   apply after it was reported as rejected.
+
+## A thousand connections
+
+On 750 machines, one client thread fell behind. Two costs grew with the cluster: every tick visited every connection, and every attempt to reconnect to a dead node visited every active queue. Both are gone.
+With 40 connections open, a lookup every 100 ms allocated 10,462 B before and 768 B after, the same as with one connection (`ClientCostTest`).
+
+The guess was that this would matter under load too. It does not. `ConnectionCountBenchmark`, 1,000 connections to a stub, three alternating runs on a shared machine, CPU time of the loop per lookup:
+
+| | Before | After |
+|---|---|---|
+| 10 lookups/s | 593, 655, 799 µs | 382, 382, 427 µs |
+| 50,000 lookups/s | 15.3, 19.0, 17.0 µs | 18.6, 19.7, 20.0 µs |
+| The same with a tenth of the nodes dead | 18.6, 20.1, 18.7 µs | 19.8, 19.5, 17.4 µs |
+
+The later version was slower in all three pairs of the second row; the cause was not found. With 10 nodes that rate takes 4 to 6 µs. The likely difference is the system calls of a frame per lookup: 50 lookups a second to each node
+share no frame unless they wait 20 ms or more. A saturated loop does that by itself, and sustained 200,000 lookups/s at 5.0 µs with a p99 of 95 ms. Several loops per client were not built.

@@ -45,10 +45,18 @@ deletes WAL only on the evidence of a marker, since a forced recovery can revoke
 Simulated, with 8 buckets per node and a commit every few seconds, a node read 306 B/s at 6 nodes and 3,705 B/s at 120. It now receives 161 and 162 B/s. The controller answers one call per node,
 table and interval. The wire fuzzer found that a response with too few offsets stopped the node; it now counts as a failed call.
 
-## What still grows with the square of the node count
+## At 1,000 nodes
 
-Nothing periodic. Every node holds the placement of all buckets, so that it can route any client and restore a lost controller. At 1,000 nodes and 64,000 buckets that is 550 kB on the wire, about
-twice per new table, and 640 B for a later change of 32 buckets. Nodes relay it to each other. It would need partitioning at ten times that size.
+`ControllerBenchmark` runs 1,000 production nodes with 64,000 buckets in the simulator. It sums the real CPU time of the leader's tasks, and in a failover pauses the controller's nodes for as long
+as each task took. It finishes only since [partial placement](partial-placement.md), so there is no earlier figure at this size; at 100 nodes the earlier code took 0.04 to 0.05 cores.
+
+The guess was that decoding heartbeats and offers would dominate, and need a binary format. They were a tenth of the samples. Half was the placement round, which visits every bucket every 2 s, and a fifth
+the commits. The total was 0.09 to 0.14 cores in two runs, so none of it was changed.
+
+All nodes had reported 2.0 to 3.7 s after the leader's power loss, in seven failovers. The election takes 1 s. Most of the rest is the timeout of a heartbeat that the dead leader held, 3.5 s at most, which also
+spreads the reports. A new leader could announce itself instead; that was not built, because it would bring all reports at once again. Cold code is not measured, since all simulated nodes share one JVM.
+
+A profile of the failovers showed a compaction task on a controller node. From 32 nodes on, they get none.
 
 ## Balancing under skew
 

@@ -18,7 +18,9 @@ clients may load the controller.
   WAL and replica host on the control loop.
 - **Plain JSON or a binary format for deltas.** Gzipped JSON is 550 kB for 64,000 buckets, under 9 B each, with no codec to maintain.
 
-## Large changes travel down a tree
+## Large changes travelled down a tree
+
+Commit `49be686d` replaced this with [partial placement](partial-placement.md).
 
 At first the controller sent every change to every node itself: 550 MB from one node for a table of 64,000 buckets on 1,000 nodes, about twice.
 
@@ -31,9 +33,6 @@ At first the controller sent every change to every node itself: 550 MB from one 
 Each join was also a change that woke every heartbeat. Joins now share a change, and a node's heartbeats are at least 1 ms per node apart.
 On 750 machines, 747 nodes joined in 40 metadata versions; the three changes were not measured separately. Tables of 45,000 and 5,000 buckets both had
 their leaders about 15 s after the first was committed, and the leader sent 1 to 2 MB/s meanwhile.
-
-What remains: every node stores all placement, 9 B per bucket on disk, and receives every change. A node's cost so grows with the cluster, up to the limit of
-500,000 buckets.
 
 ## What went wrong
 
