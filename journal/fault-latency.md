@@ -36,6 +36,26 @@ The first five are `7aa0f32`. None was measured alone, and the last [had gained 
 
 In the last kill the connections were reset after 160 ms instead of about 100, during merges and deletions that had made the shared device's flushes seven times slower.
 
+## Closing the sockets before the memory is freed
+
+On Linux the last thread to exit frees the memory, and only then releases its file table. Commit `8d69332` started a thread per core with an empty file table of its own and the longest time slice, so that one of those
+would exit last.
+
+| From SIGKILL to the end of stream, ten trials each, on a busy machine | Without | With |
+|---|---|---|
+| A C program with 100 sleeping threads and 200 MB | 21 to 44 ms | 1 to 3 ms in six trials, and no gain in four |
+| The same with `SCHED_IDLE`, which would free the memory slowly on a busy core | | 1 to 3 ms in nine |
+| A JVM with four busy threads and 1 GB | 119 to 195 ms | 113 to 158 ms |
+
+The threads had no effect in the JVM; probably a thread that has just run is not eligible, and so exits after them. They also crashed 17 of 60 starts of a test program on 32 cores, because the JVM loads classes when it specializes a
+method handle, and such a thread has no descriptors (`015cc68`). They were removed.
+
+## A returning follower is slow
+
+With 20 million keys and heaps of 16 GiB, one run had write p99 of 21 to 22 ms and lookup p99 of 2.8 to 5.3 ms for 25 s after the restart. Once a bucket's follower had caught up, lookups asked it first, although its loop was
+still busy with the others. Its round trip also entered the one estimate that sets the pauses of rounds and results. Since `f7c4070`, each link has its own estimate, the median sets the pauses, and a link at twice the median is asked last.
+The host stole 0.2 to 0.8% in those windows, and the generator was late by up to 2 ms, so that run does not prove the cause.
+
 ## The leadership ramp is needed
 
 Run 2 had none. Each restarted node's two shared cores were then saturated for 20 s, mostly by the compiler and the warming of the row cache. Write p99 was 20 to 98 ms per 5 s, and lookup p99 up to 9 ms.

@@ -16,7 +16,6 @@ import io.lodestar.storage.wal.Witness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -45,9 +44,7 @@ final class NodeProcess implements NodeListener {
     this.config = config;
     this.phaseConsumer = phaseConsumer;
     CoreAssignment cores = CoreAssignment.choose(config);
-    List<Integer> allowedCores = CpuAffinity.readAllowedCores();
     cores.pinProcess();
-    ExitThreads.startThreads(allowedCores);
     TransportConfig transport = TransportSettings.load(config);
     environment = NettyEnvironment.forServer(transport);
     var prioritized = new PrioritizedEnvironment(environment, cores);

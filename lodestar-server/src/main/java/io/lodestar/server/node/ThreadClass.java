@@ -35,10 +35,7 @@ enum ThreadClass {
   BACKLOGGED(/* policy= */ 3, BACKGROUND.niceIncrement / 2, /* sliceNanos= */ 0),
 
   /** Background work for which requests will soon wait, with the whole weight. */
-  OVERDUE(/* policy= */ 3, /* niceIncrement= */ 0, /* sliceNanos= */ 0),
-
-  /** The longest slice, with which the thread runs after those that wake with it. */
-  LAST(/* policy= */ 3, /* niceIncrement= */ 0, /* sliceNanos= */ 100_000_000);
+  OVERDUE(/* policy= */ 3, /* niceIncrement= */ 0, /* sliceNanos= */ 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadClass.class);
 
