@@ -56,7 +56,7 @@ the commits. The total was 0.09 to 0.14 cores in two runs, so none of it was cha
 All nodes had reported 2.0 to 3.7 s after the leader's power loss, in seven failovers. The election takes 1 s. Most of the rest is the timeout of a heartbeat that the dead leader held, 3.5 s at most, which also
 spreads the reports. A new leader could announce itself instead; that was not built, because it would bring all reports at once again. Cold code is not measured, since all simulated nodes share one JVM.
 
-A profile of the failovers showed a compaction task on a controller node. From 32 nodes on, they get none.
+The controller's nodes also took their turn at compaction, which can fill a core. From 32 nodes on, they get no tasks; the gain was not measured.
 
 ## Balancing under skew
 

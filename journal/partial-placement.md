@@ -3,7 +3,7 @@
 ## Problem
 
 Every node received, decoded and stored the placement of all buckets. With 64 buckets per node, creating the table sent 7.8 MB at 100 simulated nodes and 77 MB at 250.
-At 1,000, the simulation was stopped after a minute in which it did nothing but decode and store that table. A client also fetched all of it to open the table.
+At 1,000, the simulation was stopped after more than a minute; three stack samples all showed a node decoding or storing metadata. A client also fetched all of it to open the table.
 
 Three things relied on every node having everything: routing without the controller, the status without it, and a forced recovery, which adopts the newest metadata of any reachable node.
 
@@ -37,5 +37,7 @@ One simulated run each, on a shared machine. The earlier runs have no racks.
 | 1,000 | Not finished | 28 MB; 34 MB with 10 racks |
 
 Most of what remains should be the 16 complete copies. 2,000 new simulator seeds passed, two thirds of them with three or four complete nodes, which leaves partial ones in clusters of four to seven.
+
+Seven real processes, four of them complete, passed the benchmark's final comparison with 400 buckets and a kill of node 1.
 
 What remains per node and grows with the cluster: the list of nodes, and an array with one reference per bucket. A joining node also receives the complete metadata.
