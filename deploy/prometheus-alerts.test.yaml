@@ -10,6 +10,7 @@ tests:
       - {series: lodestar_controller_leader, values: 1x20 0x20}
       - {series: lodestar_nodes_down, values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{kind="blob_store_down"}', values: 0x20 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
       - {series: lodestar_clock_offset_seconds, values: 0.01x20 -30x20}
@@ -36,6 +37,7 @@ tests:
           - {labels: '{alertname="LodestarBucketsUnderReplicated"}', value: 1}
           - {labels: '{alertname="LodestarControllerUnavailable"}', value: 1}
           - {labels: '{alertname="LodestarNodesDown"}', value: 1}
+          - {labels: '{alertname="LodestarBlobStoreDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}

@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes send no heartbeats."
 
+      - alert: LodestarBlobStoreDown
+        expr: max(lodestar_problem{kind="blob_store_down"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some nodes cannot read the blob store; 'lodestar node list' names them."
+
       - alert: LodestarHistoryLag
         expr: max by (table) (lodestar_problem{kind="history_lag"}) > 0
         for: 1m

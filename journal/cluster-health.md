@@ -24,6 +24,12 @@ Only the last was built, so there are no comparative numbers.
 - The page keeps its request timeout of 20 s, since a status without a controller takes seconds. A separate timer withdraws the health after 3 s.
 - The row count is the index's entry count, labelled as an upper bound. An exact one needs a counter in the stored bucket state, and a scan to initialize it.
 
+## A blob outage without writes
+
+The first version relied on history lag, so an idle cluster stayed "Healthy" while every cold read failed. The controller's leader already writes a test
+object once per tiering interval, but that misses one node with a wrong mount, and the interval can be an hour. Each node now reads the store's identity every
+10 s: one request, and no fsync on a disk that a directory store may share with the WAL.
+
 ## Limits
 
-A blob outage on a cluster without writes is not detected. A restart resets the heartbeat's lag until a scrape or the page has read the oldest change's timestamp.
+A blob store that refuses only writes shows once there are changes to tier. A restart resets the heartbeat's lag until a scrape or the page has read the oldest change's timestamp.

@@ -10,7 +10,8 @@
   <description>Iceberg metadata, read planning, compaction and file collection.</description>
 
   <properties>
-    <aws.version>2.59.7</aws.version>
+    <!-- At least that of S3Proxy, whose test scope would otherwise mix versions in the release. -->
+    <aws.version>2.61.4</aws.version>
   </properties>
 
   <dependencies>

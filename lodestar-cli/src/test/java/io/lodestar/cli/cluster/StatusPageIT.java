@@ -184,6 +184,24 @@ class StatusPageIT {
   }
 
   @Test
+  void reportsBlobOutageWithoutWrites() {
+    try (var cluster =
+        new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(1))) {
+      cluster.client.createTable(createSpec("stock", 1).withReplicaCount(1));
+      openPage(cluster, 1);
+
+      cluster.processes.stopBlobStore();
+      String problem = "The blob store is unreadable from all nodes";
+      waitUntil("the outage is shown", () -> readText("#problems").contains(problem));
+      assertThat(readText("#summary")).isEqualTo("Degraded: 1 of 1 nodes up");
+      assertThat(cluster.runCommand("node", "list").err()).contains("health: degraded", problem);
+
+      cluster.processes.startBlobStore();
+      waitUntilHealthy();
+    }
+  }
+
+  @Test
   void reportsUnknownHealthAndLeavesPlotGapWhileItsNodeHangs() {
     try (var cluster =
         new ClusterFixture(directory.resolve("cluster"), ProcessCluster.createTestSpec(1))) {

@@ -17,6 +17,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     LEADER_NOT_READY(ClusterHealth.UNAVAILABLE),
     WRITES_REFUSED(ClusterHealth.UNAVAILABLE),
     NO_CONTROLLER(ClusterHealth.DEGRADED),
+    BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
     HISTORY_LAG(ClusterHealth.DEGRADED),
     UNDER_REPLICATED(ClusterHealth.DEGRADED),
     NODES_DOWN(ClusterHealth.DEGRADED),

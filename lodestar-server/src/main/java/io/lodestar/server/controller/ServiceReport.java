@@ -13,14 +13,18 @@ import java.util.stream.Stream;
  * @param unreadyGroupIds led buckets that have served nothing for several seconds
  * @param overdueLagMillis by table id, the history lags that exceed the limit
  * @param recoveryBlocked whether a recovering replica has waited longer than an election takes
+ * @param blobStoreDown whether the node cannot read the blob store
  */
 public record ServiceReport(
     List<Long> readOnlyGroupIds,
     List<Long> unreadyGroupIds,
     Map<Integer, Long> overdueLagMillis,
-    boolean recoveryBlocked) {
+    boolean recoveryBlocked,
+    boolean blobStoreDown) {
   public static final ServiceReport HEALTHY =
-      new ServiceReport(List.of(), List.of(), Map.of(), false);
+      new ServiceReport(List.of(), List.of(), Map.of(), false, false);
+  public static final ServiceReport BLOB_OUTAGE =
+      new ServiceReport(List.of(), List.of(), Map.of(), false, true);
 
   public ServiceReport mergeWith(ServiceReport other) {
     Map<Integer, Long> lags = new TreeMap<>(overdueLagMillis);
@@ -29,6 +33,7 @@ public record ServiceReport(
         Stream.concat(readOnlyGroupIds.stream(), other.readOnlyGroupIds.stream()).toList(),
         Stream.concat(unreadyGroupIds.stream(), other.unreadyGroupIds.stream()).toList(),
         lags,
-        recoveryBlocked || other.recoveryBlocked);
+        recoveryBlocked || other.recoveryBlocked,
+        blobStoreDown || other.blobStoreDown);
   }
 }

@@ -90,6 +90,7 @@ public final class StatusBuilder {
               List.of()));
       advisor.addLeaderlessGroup(metadata.controller());
     }
+    addBlobStoreProblem(problems);
     addHistoryProblem(problems);
     addBucketProblem(
         problems,
@@ -132,6 +133,28 @@ public final class StatusBuilder {
         nodes.map(node -> "node " + node.node().id()).collect(Collectors.joining(", "));
     if (!nodeIds.isEmpty()) {
       problems.add(new HealthProblem(kind, description + ": " + nodeIds + ".", List.of()));
+    }
+  }
+
+  private void addBlobStoreProblem(List<HealthProblem> problems) {
+    List<NodeReport> reports = tracker.listLiveReports();
+    List<String> nodeNames =
+        reports.stream()
+            .filter(report -> report.service().blobStoreDown())
+            .map(report -> report.node().id())
+            .sorted()
+            .map(nodeId -> "node " + nodeId)
+            .toList();
+    if (!nodeNames.isEmpty()) {
+      problems.add(
+          new HealthProblem(
+              Kind.BLOB_STORE_DOWN,
+              "The blob store is unreadable from %s; the log has the cause. Scans and streams of every table's history fail there."
+                  .formatted(
+                      nodeNames.size() == reports.size()
+                          ? "all nodes"
+                          : String.join(", ", nodeNames)),
+              List.of()));
     }
   }
 

@@ -39,6 +39,7 @@ public final class HistoryService {
   private final BlobStore uncheckedBlobs;
   private final HistoryReader reader;
   private final StoreProbe storeProbe;
+  private final StoreMonitor storeMonitor;
   private final Executor readExecutor;
   private final Executor commitExecutor;
   private final Executor offerExecutor;
@@ -77,6 +78,7 @@ public final class HistoryService {
     offerExecutor = node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT);
     new PlanHandler(this).registerRpcs(node.rpcServer());
     storeProbe = new StoreProbe(node, blobs);
+    storeMonitor = new StoreMonitor(node, blobs);
     node.rpcServer()
         .register(
             ControllerHandover.PROBE_STORE,
@@ -115,6 +117,10 @@ public final class HistoryService {
 
   public StoreProbe getStoreProbe() {
     return storeProbe;
+  }
+
+  public StoreMonitor getStoreMonitor() {
+    return storeMonitor;
   }
 
   public HistoryOptions getOptions() {

@@ -6,6 +6,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.controller.ServiceReport;
+import io.lodestar.server.history.StoreMonitor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,16 +18,23 @@ final class NodeReporter {
   private final NodeContext node;
   private final MetadataCache cache;
   private final DiskConfirmer disk;
+  private final StoreMonitor store;
   private final List<ShardAgent> agents;
 
   private final CompletableFuture<?> firstMeasurement;
   private CompletableFuture<?> measurement;
   private long freeBytes;
 
-  NodeReporter(NodeContext node, MetadataCache cache, DiskConfirmer disk, List<ShardAgent> agents) {
+  NodeReporter(
+      NodeContext node,
+      MetadataCache cache,
+      DiskConfirmer disk,
+      StoreMonitor store,
+      List<ShardAgent> agents) {
     this.node = node;
     this.cache = cache;
     this.disk = disk;
+    this.store = store;
     this.agents = agents;
     firstMeasurement = measureFreeBytes();
     measurement = firstMeasurement;
@@ -72,7 +80,9 @@ final class NodeReporter {
             reports.stream().flatMap(report -> report.spareIndexGroupIds().stream()).toList(),
             reports.stream()
                 .map(ShardAgent.Report::service)
-                .reduce(ServiceReport.HEALTHY, ServiceReport::mergeWith)),
+                .reduce(
+                    store.pollOutage() ? ServiceReport.BLOB_OUTAGE : ServiceReport.HEALTHY,
+                    ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
   }
 

@@ -69,6 +69,7 @@ final class ServiceChecker {
             .map(Map.Entry::getKey)
             .toList(),
         lags,
-        nowNanos - lastUnblockedNanos > MAX_RECOVERY_WAIT_NANOS);
+        nowNanos - lastUnblockedNanos > MAX_RECOVERY_WAIT_NANOS,
+        /* blobStoreDown= */ false);
   }
 }

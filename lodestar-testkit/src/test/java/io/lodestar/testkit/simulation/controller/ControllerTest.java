@@ -17,6 +17,7 @@ import io.lodestar.core.admin.NodeStatus;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -131,6 +132,27 @@ class ControllerTest {
 
     admin.waitForStatus("node 7 is live", status -> status.nodes().getLast().live());
     assertThat(cluster.getNode(1).isRemoved()).isTrue();
+  }
+
+  @Test
+  void reportsNodeThatCannotReadBlobStoreWithoutWrites() {
+    startCluster(1, 3);
+    simulation.runFor(Duration.ofSeconds(25));
+    assertThat(admin.getStatus().problems()).as("a cluster without tables").isEmpty();
+    admin.createTable("stock", 3);
+    admin.waitForStatus("the table is ready", status -> status.health() == ClusterHealth.HEALTHY);
+
+    cluster.getNode(2).mountBlobs(new MemoryFileIO());
+    simulation.runFor(Duration.ofSeconds(25));
+
+    ClusterStatus outageStatus = admin.getStatus();
+    assertThat(outageStatus.health()).isEqualTo(ClusterHealth.DEGRADED);
+    assertThat(outageStatus.problems())
+        .singleElement()
+        .satisfies(problem -> assertThat(problem.message()).contains("unreadable from node 2;"));
+    cluster.getNode(2).mountBlobs(cluster.getBlobs());
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(admin.getStatus().problems()).isEmpty();
   }
 
   @Test
