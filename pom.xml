@@ -71,6 +71,14 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <!-- Without it, the versions of S3Proxy, a test dependency, would reach the release. -->
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>io.lodestar</groupId>
         <artifactId>lodestar-core</artifactId>
         <version>${project.version}</version>

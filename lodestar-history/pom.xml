@@ -9,11 +9,6 @@
   <artifactId>lodestar-history</artifactId>
   <description>Iceberg metadata, read planning, compaction and file collection.</description>
 
-  <properties>
-    <!-- At least that of S3Proxy, whose test scope would otherwise mix versions in the release. -->
-    <aws.version>2.61.4</aws.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.lodestar</groupId>
@@ -45,7 +40,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
-      <version>${aws.version}</version>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
@@ -56,7 +50,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>kms</artifactId>
-      <version>${aws.version}</version>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
@@ -67,7 +60,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <version>${aws.version}</version>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
@@ -78,7 +70,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
-      <version>${aws.version}</version>
     </dependency>
     <dependency>
       <groupId>org.gaul</groupId>
