@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class DamagedHistoryTest {
@@ -66,6 +67,18 @@ class DamagedHistoryTest {
     RangeIndex copy = table.reader.openIndex(table.restoreCopy(Long.MAX_VALUE));
     verifyBaseFiles(copy);
     table.verifyHistory(copy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, it is empty", "5, it is truncated", "20, it is truncated"})
+  void truncatedDocumentIsNamedWithTheCause(int length, String expectedCause) {
+    String name = "metadata/document";
+    String location = table.store.getLocation(name);
+    table.store.writeDocument(name, table.getHead());
+    io.getObjects().compute(location, (_, bytes) -> Arrays.copyOf(bytes, length));
+
+    assertThatThrownBy(() -> table.store.readDocument(name, Map.class))
+        .hasMessage(location + " is damaged: " + expectedCause);
   }
 
   @ParameterizedTest

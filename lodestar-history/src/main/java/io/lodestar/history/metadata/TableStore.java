@@ -369,6 +369,9 @@ public final class TableStore {
   public <T> T readDocument(String name, Class<T> type) {
     var bytes = new ByteArrayInputStream(blobs.read(getBlobName(name)));
     int version = bytes.read();
+    if (version < 0) {
+      throw new MalformedDataException(getLocation(name) + " is damaged: it is empty");
+    }
     if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           getLocation(name) + " has format version " + version + "; expected 1.." + FORMAT_VERSION);

@@ -18,6 +18,7 @@ final class EntryReader {
   private static final int MAX_MERGED_READ_BYTES = 256 << 10;
 
   private final SegmentLog log;
+  private final SegmentFiles files;
   private final EventLoop loop;
   private final Executor executor;
   private final Executor catchUpExecutor;
@@ -25,11 +26,13 @@ final class EntryReader {
 
   EntryReader(
       SegmentLog log,
+      SegmentFiles files,
       EventLoop loop,
       Executor executor,
       Executor catchUpExecutor,
       BiConsumer<String, Throwable> failureHandler) {
     this.log = log;
+    this.files = files;
     this.loop = loop;
     this.executor = executor;
     this.catchUpExecutor = catchUpExecutor;
@@ -154,8 +157,12 @@ final class EntryReader {
           || RecordFormat.getGroupId(buffer, start) != groupId
           || RecordFormat.getIndex(buffer, start) != fromIndex + i) {
         throw new IOException(
-            "entry %d of group %d is damaged, at offset %d of segment %d"
-                .formatted(fromIndex + i, groupId, offset, segment.header.sequence()));
+            "entry %d of group %d is damaged, at offset %d of %s"
+                .formatted(
+                    fromIndex + i,
+                    groupId,
+                    offset,
+                    files.getSegmentPath(segment.header.sequence())));
       }
       return new WalEntry(
           fromIndex + i,

@@ -68,7 +68,7 @@ public final class SharedWal implements Wal {
     Executor catchUpExecutor =
         scheduler.newForegroundQueue(
             IoClass.WAL_READ, environment.newBlockingExecutor("wal-catch-up", READ_THREAD_COUNT));
-    reader = new EntryReader(log, loop, readExecutor, catchUpExecutor, this::halt);
+    reader = new EntryReader(log, files, loop, readExecutor, catchUpExecutor, this::halt);
     committer =
         new GroupCommitter(log, files, witness, loop, syncExecutor, this::halt, this::trimCache);
     collector =

@@ -66,7 +66,8 @@ class SharedWalTest {
     assertThatThrownBy(() -> fixture.readEntries(group))
         .isInstanceOf(SteppedEnvironment.HaltError.class)
         .rootCause()
-        .hasMessageContaining("entry 2 of group 1 is damaged");
+        .hasMessageContaining("entry 2 of group 1 is damaged")
+        .hasMessageEndingWith(fixture.listSegments().getFirst().toString());
     assertThat(fixture.witnessDisk.listAllFiles()).isEmpty();
   }
 
@@ -151,6 +152,8 @@ class SharedWalTest {
     group = fixture.wal.getGroup(1);
     fixture.appendEntries(group, 100, 1000);
     assertThat(fixture.wal.isFull()).isTrue();
+    assertThat(fixture.wal.describeSpaceLimit())
+        .matches(".* has 1\\d{5} bytes; .*wal.max-size is 100000");
     group.compact(50, new byte[0]);
     fixture.sync();
     fixture.environment.runOneSecond();
