@@ -1,7 +1,7 @@
 package io.lodestar.server.history;
 
+import com.google.common.base.Throwables;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.server.concurrent.Futures;
@@ -88,7 +88,7 @@ public final class StoreMonitor {
               if (failure == null) {
                 unconfirmedSinceNanos = null;
               }
-              lastError = failure == null ? null : RpcException.from(failure).getMessage();
+              lastError = failure == null ? null : Throwables.getRootCause(failure).toString();
               nextRequestNanos =
                   loop.getNanoTime() + (failure == null ? INTERVAL_NANOS : RETRY_DELAY_NANOS);
             });
