@@ -50,7 +50,9 @@ final class Member {
     shards = agents.stream().map(ShardAgent::getShard).toList();
     var diskConfirmer = new DiskConfirmer(node, controllerLog, shards);
     diskConfirmer.registerRpcs();
-    var reporter = new NodeReporter(node, cache, diskConfirmer, services.getHistory().getStoreMonitor(), agents);
+    var reporter =
+        new NodeReporter(
+            node, cache, diskConfirmer, services.getHistory().getStoreMonitor(), agents);
     var localSync = new LocalMetadataSync(node.self().id(), controller, cache);
     var completeNodes = new CompleteNodeClient(node);
     completeNodes.registerRpcs();
