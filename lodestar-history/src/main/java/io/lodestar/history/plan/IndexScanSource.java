@@ -32,16 +32,10 @@ final class IndexScanSource implements ScanSource {
     this.fallback = fallback;
   }
 
-  RowCursor openRows(Schema schema, Map<Integer, Long> endOffsets) {
-    endOffsets.forEach(index::checkReadable);
+  RowCursor openRows(Schema schema, List<VersionRange> ranges) {
+    ranges.forEach(range -> index.checkReadable(range.bucket(), range.endOffset()));
     return new AsOfReader(
-        index.createOpener(),
-        RowSelection.selectAll(schema),
-        endOffsets.entrySet().stream()
-            .map(entry -> VersionRange.ofAllRows(entry.getKey(), entry.getValue()))
-            .toList(),
-        this,
-        ScanMemory.DEFAULT);
+        index.createOpener(), RowSelection.selectAll(schema), ranges, this, ScanMemory.DEFAULT);
   }
 
   @Override

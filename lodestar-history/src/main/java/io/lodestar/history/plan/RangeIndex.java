@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.metadata.Base;
@@ -175,12 +176,39 @@ public final class RangeIndex {
 
   /** Opens the rows of {@code bucket} that are live after its changes below {@code endOffset}. */
   public RowCursor openRows(Schema schema, int bucket, long endOffset) {
-    return openRows(schema, Map.of(bucket, endOffset));
+    return openRows(schema, VersionRange.ofAllRows(bucket, endOffset));
+  }
+
+  public RowCursor openRows(Schema schema, VersionRange range) {
+    return new IndexScanSource(this, new BaseFallback()).openRows(schema, List.of(range));
+  }
+
+  /** Returns about how many rows of a base and changes a cursor over {@code range} examines. */
+  public long estimateRowCount(VersionRange range) {
+    Base base = findBase(range.bucket(), range.endOffset());
+    long baseEndOffset = base == null ? 0 : base.endOffset();
+    long rowCount = Math.max(0, range.endVersion() - Math.max(baseEndOffset, range.startVersion()));
+    for (Base.BaseFile file : base == null ? List.<Base.BaseFile>of() : base.files()) {
+      long overlap =
+          Math.min(file.endOffset(), range.endVersion())
+              - Math.max(file.startOffset(), range.startVersion());
+      if (overlap > 0) {
+        rowCount +=
+            Math.round(
+                (double) overlap / (file.endOffset() - file.startOffset()) * file.rowCount());
+      }
+    }
+    return rowCount;
   }
 
   /** Opens the rows of some buckets that are live after the changes below their end offsets. */
   public RowCursor openRows(Schema schema, Map<Integer, Long> endOffsets) {
-    return new IndexScanSource(this, new BaseFallback()).openRows(schema, endOffsets);
+    return new IndexScanSource(this, new BaseFallback())
+        .openRows(
+            schema,
+            endOffsets.entrySet().stream()
+                .map(entry -> VersionRange.ofAllRows(entry.getKey(), entry.getValue()))
+                .toList());
   }
 
   /** Opens the rows of {@code base} without its files. It must be above the earliest offset. */
@@ -188,7 +216,9 @@ public final class RangeIndex {
     var fallback = new BaseFallback();
     fallback.excludeBase(base.bucket(), base.endOffset());
     return new IndexScanSource(this, fallback)
-        .openRows(head.table().schema(), Map.of(base.bucket(), base.endOffset()));
+        .openRows(
+            head.table().schema(),
+            List.of(VersionRange.ofAllRows(base.bucket(), base.endOffset())));
   }
 
   /** Returns the slices of {@code range}, for {@link #createOpener}. */

@@ -84,9 +84,7 @@ public final class ContinuousAuditor {
             node.config()
                 .get(Settings.DATA_DIRECTORY)
                 .resolve("shard-" + shard.getShardIndex() + "/audit"));
-    throttle =
-        new Throttle(
-            shard.getLoop(), node.config().get(Settings.AUDIT_RATE) / node.self().shardCount());
+    throttle = new Throttle(node.config().get(Settings.AUDIT_RATE) / node.self().shardCount());
     intervalNanos = TimeUnit.NANOSECONDS.convert(node.config().get(Settings.AUDIT_INTERVAL));
     startDelayNanos = Math.min(START_DELAY_NANOS, intervalNanos);
     pollIntervalNanos = Math.min(POLL_INTERVAL_NANOS, intervalNanos);
@@ -158,7 +156,7 @@ public final class ContinuousAuditor {
    * offset is below the peers' agreements, and so would read the base again.
    */
   private CompletableFuture<Empty> waitForThrottle() {
-    return throttle.acquireBytes(0);
+    return throttle.acquireBytes(shard.getLoop(), 0);
   }
 
   private CompletableFuture<?> runNextStep() {
@@ -289,7 +287,7 @@ public final class ContinuousAuditor {
                 RpcError.UNAVAILABLE, "the replica is closed, or its disk is full");
           }
           hashedBytes += byteCount;
-          return throttle.acquireBytes(byteCount);
+          return throttle.acquireBytes(shard.getLoop(), byteCount);
         });
   }
 

@@ -31,7 +31,7 @@ public final class Bucket implements StateMachine {
     public Supplier<byte[]> captureState() {
       // The log can be cut only at a sample, and only up to a flush.
       hotLog.getIndex().add(state.getPosition());
-      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset())
+      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset(), rows.getLoadProgress())
           .capture(keyStore.getDurableNumber());
     }
 
@@ -113,8 +113,7 @@ public final class Bucket implements StateMachine {
         hotLog.getIndex().setStart(start);
       }
     }
-    rows =
-        new BucketRows(context, index, stored.indexedOffset(), changelog, this::onReadinessChanged);
+    rows = new BucketRows(context, index, stored, changelog, this::onReadinessChanged);
     lookups = new Lookups(context, replica, index, table, bucket, this::isServing);
     lagMeter = new HistoryLagMeter(context, changelog);
     adoptLoggedSchema();

@@ -7,6 +7,7 @@ import io.lodestar.core.change.ChangeReader;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
 import java.util.ArrayList;
@@ -50,19 +51,33 @@ final class BucketRows {
     }
 
     @Override
-    public BucketIndex beginCheckpoint() {
+    public void discardRows() {
       checkState(isActive(), "the recovery has ended");
+      boolean hasFiles = index.getDiskBytes() > 0;
       clearIndex();
       indexedOffset = INCOMPLETE;
-      return index;
+      if (hasFiles) {
+        index.requestFlush();
+      }
     }
 
     @Override
-    public void finishCheckpoint(long endOffset) {
-      checkState(isActive() && indexedOffset == INCOMPLETE, "no checkpoint is in progress");
-      indexedOffset = endOffset;
+    public @Nullable LoadProgress getLoadProgress() {
+      return loadProgress;
+    }
+
+    @Override
+    public void loadRows(RowBatch rows, @Nullable LoadProgress progress) {
+      checkState(isActive() && indexedOffset == INCOMPLETE, "no load is in progress");
+      index.putAll(rows);
       index.markStateChanged();
-      updateReadiness();
+      if (progress == null || progress.nextVersion() < progress.endOffset()) {
+        loadProgress = progress;
+      } else {
+        loadProgress = null;
+        indexedOffset = progress.endOffset();
+        updateReadiness();
+      }
     }
 
     @Override
@@ -118,6 +133,7 @@ final class BucketRows {
   private final List<KeyRange> damagedRanges = new ArrayList<>();
   private int repairCount;
   private long indexedOffset;
+  private @Nullable LoadProgress loadProgress;
   private boolean ready;
   private boolean closed;
   private @Nullable Recovery recovery;
@@ -126,17 +142,19 @@ final class BucketRows {
   BucketRows(
       BucketContext context,
       BucketIndex index,
-      long indexedOffset,
+      StoredState stored,
       Changelog changelog,
       Runnable readinessListener) {
     this.context = context;
     this.index = index;
     this.changelog = changelog;
     this.readinessListener = readinessListener;
-    if (indexedOffset == IndexTarget.INCOMPLETE) {
+    indexedOffset = stored.indexedOffset();
+    loadProgress = stored.loadProgress();
+    if (indexedOffset == IndexTarget.INCOMPLETE && loadProgress == null) {
       index.clear();
+      indexedOffset = 0;
     }
-    this.indexedOffset = Math.max(0, indexedOffset);
   }
 
   BucketIndex getIndex() {
@@ -145,6 +163,10 @@ final class BucketRows {
 
   long getIndexedOffset() {
     return indexedOffset;
+  }
+
+  @Nullable LoadProgress getLoadProgress() {
+    return loadProgress;
   }
 
   /** Returns whether the index reflects exactly the applied changes. */
@@ -237,6 +259,7 @@ final class BucketRows {
 
   private void clearIndex() {
     index.clear();
+    loadProgress = null;
     damagedRanges.clear();
     repairCount = 0;
   }

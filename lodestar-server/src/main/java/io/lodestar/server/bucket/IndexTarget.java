@@ -1,7 +1,7 @@
 package io.lodestar.server.bucket;
 
 import io.lodestar.core.change.ChangeBatch;
-import io.lodestar.storage.index.BucketIndex;
+import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.StagingArea;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #isActive} is false, the other methods must not be called.
  */
 public interface IndexTarget {
-  /** The indexed offset while the index holds part of a checkpoint. */
+  /** The indexed offset while the rows are being replaced. */
   long INCOMPLETE = -1;
 
   Changelog getChangelog();
@@ -30,14 +30,18 @@ public interface IndexTarget {
    */
   void applyChanges(ChangeBatch batch);
 
-  /**
-   * Empties the index and returns it, to be filled with the rows as of one offset. A restart before
-   * {@link #finishCheckpoint} empties it again.
-   */
-  BucketIndex beginCheckpoint();
+  /** Empties the index, frees its files, and makes the indexed offset {@link #INCOMPLETE}. */
+  void discardRows();
 
-  /** Declares that the index now holds exactly the rows as of the exclusive {@code endOffset}. */
-  void finishCheckpoint(long endOffset);
+  /** Returns the position of an unfinished load, which each flush stores with the rows, or null. */
+  @Nullable LoadProgress getLoadProgress();
+
+  /**
+   * Adds the rows that advance an {@link #INCOMPLETE} index to {@code progress}, which is null if
+   * the load cannot resume. The load is complete when its next version equals its end offset, which
+   * then becomes the indexed offset.
+   */
+  void loadRows(RowBatch rows, @Nullable LoadProgress progress);
 
   StagingArea getStagingArea();
 

@@ -292,11 +292,12 @@ public final class Settings {
           "Whether index files bypass the page cache. Turn it on if the index is many times larger than memory, and then raise the heap.");
 
   public static final Setting<Long> REBUILD_RATE =
-      define(
+      defineComputed(
           "index.rebuild-rate",
           ofSize("64KiB"),
-          "256MiB",
-          "The bytes per second with which a node inserts rows and changes into indexes that it rebuilds. If set, it also limits copies from and to peers, which otherwise take what the disk and the network leave.");
+          "unlimited",
+          config -> Long.MAX_VALUE,
+          "A limit on the bytes per second with which a node copies rows from peers and history, and separately to peers. Without it, copies take what the disk and the network leave.");
 
   public static final Setting<Integer> PEER_COPY_ROWS =
       define(

@@ -52,7 +52,9 @@ final class Services {
     controller.addModule(new ReaderRegistry());
     tiering = new TieringService(node, history);
     tiering.start();
-    transfers = new TransferService(node.diskScheduler(), bandwidthScheduler);
+    transfers =
+        new TransferService(
+            node.diskScheduler(), bandwidthScheduler, node.config().get(Settings.REBUILD_RATE));
     rebuildExecutor =
         node.diskScheduler()
             .newBackgroundExecutor(

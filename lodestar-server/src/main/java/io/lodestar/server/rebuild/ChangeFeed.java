@@ -49,10 +49,6 @@ public final class ChangeFeed implements AutoCloseable {
     return batches.thenApply(this::advance);
   }
 
-  public static long getLength(List<ChangeBatch> batches) {
-    return batches.stream().mapToLong(ChangeBatch::byteCount).sum();
-  }
-
   /** Must not be called during a read. */
   @Override
   public void close() {

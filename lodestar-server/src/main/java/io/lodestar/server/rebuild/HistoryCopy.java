@@ -1,37 +1,49 @@
 package io.lodestar.server.rebuild;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.history.metadata.Base;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.RowCursor;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
+import io.lodestar.server.bucket.LoadProgress;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.RowLayout;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Fills an index with the rows that cold history has as of one offset. */
+/**
+ * Fills an index with the rows that cold history has as of one offset. They arrive in the order of
+ * their versions, so an interrupted load resumes at a version.
+ */
 final class HistoryCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryCopy.class);
   private static final int BATCH_LENGTH = 256 << 10;
 
   /**
-   * The cheaper way to reach {@code endOffset} from cold history.
+   * The cheapest way to reach the hot log from cold history.
    *
-   * @param copiesRows whether to start over from a base, instead of replaying the missing changes
+   * @param rows the rows to load before the replay, or null for a replay alone
    * @param rowCount the rows and changes that have to be read
    */
-  record Plan(
-      RangeIndex history, TableInfo table, long endOffset, boolean copiesRows, long rowCount) {}
+  record Plan(RangeIndex history, TableInfo table, @Nullable VersionRange rows, long rowCount) {
+    /** Returns whether the plan discards what the index holds. */
+    boolean replacesRows() {
+      return rows != null && rows.startVersion() == 0;
+    }
+  }
+
+  private record Batch(RowBatch rows, LoadProgress progress) {}
 
   private final RebuildContext context;
   private final IndexTarget target;
-  private boolean hasMoreRows = true;
 
   HistoryCopy(RebuildContext context, IndexTarget target) {
     this.context = context;
@@ -44,7 +56,8 @@ final class HistoryCopy {
     TableInfo table = changelog.getTable();
     long logEndOffset = changelog.getEndOffset();
     int bucket = changelog.getBucket();
-    long indexedOffset = target.getIndexedOffset();
+    LoadProgress progress = target.getLoadProgress();
+    long replayOffset = progress == null ? target.getIndexedOffset() : progress.endOffset();
     long hotStartOffset = changelog.getHotStartOffset();
     ColdHistory history = context.history();
     return history.callBlocking(
@@ -55,56 +68,70 @@ final class HistoryCopy {
                   hotStartOffset,
                   Math.min(logEndOffset, index.getHead().tiered().offsets()[bucket]));
           index.checkReadable(bucket, endOffset);
-          Base base = index.findBase(bucket, endOffset);
-          long copyCount =
-              base == null ? endOffset : base.countRows() + endOffset - base.endOffset();
-          long replayCount = endOffset - indexedOffset;
-          // For an empty index a copy wins a tie, because it skips the superseded rows.
-          boolean copiesRows =
-              indexedOffset <= 0
-                  || indexedOffset < index.getHead().earliestOffsets()[bucket]
-                  || copyCount < replayCount;
-          return new Plan(
-              index, table, endOffset, copiesRows, copiesRows ? copyCount : replayCount);
+          VersionRange allRows = VersionRange.ofAllRows(bucket, endOffset);
+          var replacement = new Plan(index, table, allRows, index.estimateRowCount(allRows));
+          // For an empty index a load wins a tie, because it skips the superseded rows.
+          if (replayOffset <= 0
+              || replayOffset < index.getHead().earliestOffsets()[bucket]
+              || (progress != null && replayOffset > endOffset)) {
+            return replacement;
+          }
+          VersionRange missingRows =
+              progress == null
+                  ? null
+                  : new VersionRange(bucket, progress.nextVersion(), replayOffset, replayOffset);
+          long rowCount =
+              endOffset
+                  - replayOffset
+                  + (missingRows == null ? 0 : index.estimateRowCount(missingRows));
+          return replacement.rowCount() < rowCount
+              ? replacement
+              : new Plan(index, table, missingRows, rowCount);
         });
   }
 
-  CompletableFuture<Empty> copyRows(Plan plan) {
+  /** Loads the plan's rows, if it has any. */
+  CompletableFuture<Empty> loadRows(Plan plan) {
+    VersionRange range = plan.rows();
+    if (range == null) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
     ColdHistory history = context.history();
-    int bucket = target.getChangelog().getBucket();
     return history
-        .callBlocking(
-            () -> plan.history().openRows(plan.table().schema(), bucket, plan.endOffset()))
+        .callBlocking(() -> plan.history().openRows(plan.table().schema(), range))
         .thenCompose(
-            rows -> copyRows(plan, rows).whenComplete((_, _) -> history.closeReader(rows)));
+            cursor ->
+                loadBatches(plan, range.endOffset(), cursor)
+                    .whenComplete((_, _) -> history.closeReader(cursor)));
   }
 
-  private CompletableFuture<Empty> copyRows(Plan plan, RowCursor rows) {
+  private CompletableFuture<Empty> loadBatches(Plan plan, long endOffset, RowCursor cursor) {
     if (!target.isActive()) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    BucketIndex index = target.beginCheckpoint();
+    if (plan.replacesRows()) {
+      target.discardRows();
+    } else {
+      LOG.info(
+          "The load of bucket {} resumes at {}", target.getChangelog(), target.getLoadProgress());
+    }
     return Futures.repeatWhile(
         context.loop(),
-        () -> target.isActive() && hasMoreRows,
+        () -> target.isActive() && target.getIndexedOffset() == IndexTarget.INCOMPLETE,
         () ->
             context
                 .history()
-                .callBlocking(() -> readBatch(plan.table().schema(), rows))
-                .thenCompose(
-                    batch -> {
-                      hasMoreRows = batch.getLength() >= BATCH_LENGTH;
-                      if (target.isActive()) {
-                        index.putAll(batch);
-                        if (!hasMoreRows) {
-                          target.finishCheckpoint(plan.endOffset());
-                        }
-                      }
-                      return context.awaitCapacity(batch.getLength());
-                    }));
+                .callBlocking(() -> readBatch(plan.table().schema(), endOffset, cursor))
+                .thenCompose(this::insertBatch));
   }
 
-  private static RowBatch readBatch(Schema schema, RowCursor rows) throws IOException {
+  private CompletableFuture<Empty> insertBatch(Batch batch) {
+    return context
+        .submitLoad(target, () -> target.loadRows(batch.rows(), batch.progress()))
+        .thenCompose(_ -> context.throttleReceipt(batch.rows().getLength()));
+  }
+
+  private static Batch readBatch(Schema schema, long endOffset, RowCursor rows) throws IOException {
     ByteWriter output = new ByteWriter(BATCH_LENGTH + BATCH_LENGTH / 16);
     while (output.getLength() < BATCH_LENGTH && rows.next()) {
       byte[] array = rows.getArray();
@@ -122,6 +149,9 @@ final class HistoryCopy {
       output.writeBytes(array, rows.getKeyOffset(), rows.getKeyLength());
       output.writeBytes(array, rows.getValueOffset(), rows.getValueLength());
     }
-    return new RowBatch(output.getArray(), 0, output.getLength());
+    long nextVersion = output.getLength() < BATCH_LENGTH ? endOffset : rows.getVersion() + 1;
+    return new Batch(
+        new RowBatch(output.getArray(), 0, output.getLength()),
+        new LoadProgress(endOffset, nextVersion));
   }
 }

@@ -11,9 +11,7 @@ import io.lodestar.core.runtime.FutureFailures;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
-import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
-import io.lodestar.storage.index.engine.StagingArea;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -29,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCopy.class);
-  static final long LOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** A restart repeats a part per peer, and each part is a file and a step of every lookup. */
   private static final int MAX_PART_COUNT = 32;
@@ -42,7 +40,7 @@ final class PeerCopy {
   private final LogIdentity log;
   private final KeyRange range;
   private final boolean isUrgent;
-  private final StagingArea area;
+  private final RangeSink sink;
   private final List<KeyRange> activeParts = new ArrayList<>();
   private final CompletableFuture<Empty> allStaged = new CompletableFuture<>();
   private Throwable failure =
@@ -50,17 +48,19 @@ final class PeerCopy {
   private int activePeerCount;
 
   /** {@code range} is {@link KeyRange#ALL} or the target's damaged range. */
-  PeerCopy(RebuildContext context, IndexTarget target, KeyRange range, boolean isUrgent) {
+  PeerCopy(
+      RebuildContext context,
+      IndexTarget target,
+      KeyRange range,
+      RangeSink sink,
+      boolean isUrgent) {
     this.context = context;
     this.target = target;
     this.range = range;
     this.isUrgent = isUrgent;
     changelog = target.getChangelog();
     log = LogIdentity.of(changelog);
-    if (isRepair() || !isFromLog(target.getStagingArea())) {
-      target.discardStagingArea();
-    }
-    area = target.getStagingArea();
+    this.sink = sink;
   }
 
   /** Returns the fraction of the bucket that is staged. */
@@ -72,7 +72,7 @@ final class PeerCopy {
 
   /** Stages the range, from the peers whose indexes have at most {@code maxRowCount} rows. */
   CompletableFuture<Empty> stageParts(long maxRowCount) {
-    if (!area.listRanges().isEmpty()) {
+    if (!sink.listRanges().isEmpty()) {
       LOG.info(
           "The copy of bucket {} resumes at {}%",
           changelog, Math.round(100 * getStagedFraction(target)));
@@ -93,7 +93,7 @@ final class PeerCopy {
                 // These two have a remedy, whatever is wrong with the other peers.
                 if (peerFailure != null
                     && !(failure instanceof TransferFrames.PeerBusyException)
-                    && !(failure instanceof RangeDownload.StagingException)) {
+                    && !(failure instanceof RunFileSink.StagingException)) {
                   failure = FutureFailures.unwrapFailure(peerFailure);
                 }
                 activePeerCount--;
@@ -109,7 +109,7 @@ final class PeerCopy {
    */
   CompletableFuture<Empty> installParts() {
     LongSummaryStatistics offsets =
-        area.listRanges().stream()
+        sink.listRanges().stream()
             .map(RangeTag::decode)
             .mapToLong(RangeTag::endOffset)
             .summaryStatistics();
@@ -120,20 +120,14 @@ final class PeerCopy {
         .thenCompose(
             _ -> {
               checkState(
-                  isNeeded() && isFromLog(area),
+                  isNeeded() && RangeTag.areFromLog(sink.listRanges(), log),
                   "the rebuild or epoch %s ended during the copy",
                   log.epoch());
               checkState(
                   changelog.getEndOffset() >= offsets.getMax(),
                   "the log has not reached the peer's offset %s",
                   offsets.getMax());
-              var installed = new CompletableFuture<Empty>();
-              if (isRepair()) {
-                target.repairRange(range, () -> installed.complete(Empty.INSTANCE));
-              } else {
-                target.installSnapshot(offsets.getMin(), () -> installed.complete(Empty.INSTANCE));
-              }
-              return installed;
+              return sink.installRanges(offsets.getMin());
             });
   }
 
@@ -145,15 +139,10 @@ final class PeerCopy {
     return target.isActive() && log.equals(LogIdentity.of(changelog));
   }
 
-  private boolean isFromLog(StagingArea candidate) {
-    return candidate.listRanges().stream()
-        .allMatch(staged -> RangeTag.decode(staged).log().equals(log));
-  }
-
   /** Returns the ranges that are neither staged nor being copied. */
   private List<KeyRange> listMissingRanges() {
     List<KeyRange> covered = new ArrayList<>(activeParts);
-    area.listRanges().forEach(staged -> covered.add(staged.range()));
+    sink.listRanges().forEach(staged -> covered.add(staged.range()));
     return range.subtractAll(covered);
   }
 
@@ -192,34 +181,13 @@ final class PeerCopy {
     KeyRange part = missingRanges.getFirst().getFirstPart(partCount);
     long minEndOffset = isRepair() ? target.getIndexedOffset() : changelog.getHotStartOffset();
     var request = new TransferFrames.Request(log, minEndOffset, isUrgent, part);
-    StagingArea.RangeWriter writer =
-        area.openWriter(
+    RangeSink.Writer writer =
+        sink.openWriter(
             (long) Math.ceil(part.getFraction() * (double) size.rowCount()),
             (long) (part.getFraction() * (double) size.byteCount()));
     activeParts.add(part);
-    return context
-        .transfers()
-        .runWriter(
-            queue ->
-                new RangeDownload(context, request, writer, queue)
-                    .downloadRows(client, this::isNeeded))
-        .whenComplete(
-            (_, _) -> {
-              activeParts.remove(part);
-              deleteOldIndex();
-            });
-  }
-
-  /**
-   * Frees the old index's space, but only once a peer has delivered, so that a refusal leaves it
-   * intact.
-   */
-  private void deleteOldIndex() {
-    if (!isRepair()
-        && isNeeded()
-        && target.getIndexedOffset() != IndexTarget.INCOMPLETE
-        && !area.listRanges().isEmpty()) {
-      BucketIndex unused = target.beginCheckpoint();
-    }
+    return new RangeDownload(context, request, writer)
+        .downloadRows(client, this::isNeeded)
+        .whenComplete((_, _) -> activeParts.remove(part));
   }
 }

@@ -1,6 +1,7 @@
 package io.lodestar.server.rebuild;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.rpc.Empty;
@@ -11,7 +12,6 @@ import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.IndexTarget;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.config.Settings;
-import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -118,10 +118,12 @@ final class Rebuild {
     if (failureCount >= MAX_SOURCE_FAILURE_COUNT) {
       LOG.error("No peer can repair the index of bucket {}, so it will be rebuilt", changelog);
       target.discardStagingArea();
-      BucketIndex unused = target.beginCheckpoint();
+      target.discardRows();
       return completedFuture(Empty.INSTANCE);
     }
-    var copy = new PeerCopy(context, target, range, /* isUrgent= */ true);
+    var copy =
+        new PeerCopy(
+            context, target, range, new RunFileSink(context, target, range), /* isUrgent= */ true);
     return copy.stageParts(Long.MAX_VALUE)
         .thenCompose(_ -> copy.installParts())
         .thenApply(
@@ -169,10 +171,9 @@ final class Rebuild {
   private CompletableFuture<Empty> loadRows() {
     // An old index or a partial copy is given up only after its source has failed repeatedly.
     boolean prefersPeers = hasStagedRanges();
+    boolean hasRows = target.getIndexedOffset() > 0 || target.getLoadProgress() != null;
     int maxFailureCount =
-        prefersPeers
-            ? MAX_RESUME_FAILURE_COUNT
-            : target.getIndexedOffset() > 0 ? MAX_SOURCE_FAILURE_COUNT : 1;
+        prefersPeers ? MAX_RESUME_FAILURE_COUNT : hasRows ? MAX_SOURCE_FAILURE_COUNT : 1;
     boolean switchesSource = (failureCount + 1) % (maxFailureCount + 1) == 0;
     if (switchesSource != prefersPeers) {
       return copyFromPeers(Long.MAX_VALUE, /* mayOverflow= */ false);
@@ -183,19 +184,17 @@ final class Rebuild {
     int minPeerRowCount = context.node().config().get(Settings.PEER_COPY_ROWS);
     return loadFromHistoryIfBelow(minPeerRowCount)
         .thenCompose(
-            plan -> {
-              if (plan.rowCount() < minPeerRowCount) {
-                return completedFuture(Empty.INSTANCE);
-              }
-              return copyFromPeers(
-                      plan.copiesRows() ? Long.MAX_VALUE : plan.rowCount() * HISTORY_COST_FACTOR,
-                      /* mayOverflow= */ true)
-                  .exceptionallyCompose(
-                      failure ->
-                          hasStagedRanges()
-                              ? CompletableFuture.failedFuture(failure)
-                              : loadFromHistory());
-            });
+            plan ->
+                plan.rowCount() < minPeerRowCount
+                    ? completedFuture(Empty.INSTANCE)
+                    : copyFromPeersOrHistory(plan));
+  }
+
+  private CompletableFuture<Empty> copyFromPeersOrHistory(HistoryCopy.Plan plan) {
+    long maxRowCount = plan.replacesRows() ? Long.MAX_VALUE : plan.rowCount() * HISTORY_COST_FACTOR;
+    return copyFromPeers(maxRowCount, /* mayOverflow= */ true)
+        .exceptionallyCompose(
+            failure -> hasStagedRanges() ? failedFuture(failure) : loadFromHistory());
   }
 
   private boolean hasStagedRanges() {
@@ -207,46 +206,43 @@ final class Rebuild {
    * instead.
    */
   private CompletableFuture<Empty> copyFromPeers(long maxRowCount, boolean mayOverflow) {
-    boolean[] isPending = {true};
-    return Futures.repeatWhile(
-        context.loop(),
-        () -> isPending[0],
-        () -> {
-          isPending[0] = false;
-          return submitStep(
-                  context.transfers().getCopies(),
-                  () -> peerIndexCount,
-                  () -> stageRows(maxRowCount))
-              .thenCompose(PeerCopy::installParts)
-              .exceptionallyCompose(
-                  failure -> {
-                    if (FutureFailures.unwrapFailure(failure)
-                            instanceof RangeDownload.StagingException
-                        && !hasStagedRanges()) {
-                      return submitStep(
-                          context.transfers().getCopies(),
-                          () -> peerIndexCount,
-                          () -> BufferedCopy.copyRows(context, target, failure));
-                    }
-                    if (!(FutureFailures.unwrapFailure(failure)
-                        instanceof TransferFrames.PeerBusyException)) {
-                      return CompletableFuture.failedFuture(failure);
-                    }
-                    if (mayOverflow
-                        && !hasStagedRanges()
-                        && context.transfers().tryStartOverflowLoad()) {
-                      return loadFromHistory()
-                          .whenComplete((_, _) -> context.transfers().endOverflowLoad());
-                    }
-                    isPending[0] = true;
-                    return Futures.sleep(context.loop(), BUSY_RETRY_DELAY_NANOS);
-                  });
-        });
+    return copyIntoSink(() -> new RunFileSink(context, target, null), maxRowCount)
+        .exceptionallyCompose(
+            failure ->
+                hasCause(failure, RunFileSink.StagingException.class) && !hasStagedRanges()
+                    ? copyIntoSink(() -> new WriteBufferSink(context, target), maxRowCount)
+                    : failedFuture(failure))
+        .exceptionallyCompose(
+            failure ->
+                hasCause(failure, TransferFrames.PeerBusyException.class)
+                    ? handleBusyPeers(maxRowCount, mayOverflow)
+                    : failedFuture(failure));
   }
 
-  private CompletableFuture<PeerCopy> stageRows(long maxRowCount) {
+  private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+    return type.isInstance(FutureFailures.unwrapFailure(failure));
+  }
+
+  private CompletableFuture<Empty> copyIntoSink(Supplier<RangeSink> createSink, long maxRowCount) {
+    return submitStep(
+            context.transfers().getCopies(),
+            () -> peerIndexCount,
+            () -> stageRows(createSink.get(), maxRowCount))
+        .thenCompose(PeerCopy::installParts);
+  }
+
+  private CompletableFuture<Empty> handleBusyPeers(long maxRowCount, boolean mayOverflow) {
+    if (mayOverflow && !hasStagedRanges() && context.transfers().tryStartOverflowLoad()) {
+      return loadFromHistory().whenComplete((_, _) -> context.transfers().endOverflowLoad());
+    }
+    return Futures.sleep(context.loop(), BUSY_RETRY_DELAY_NANOS)
+        .thenCompose(_ -> copyFromPeers(maxRowCount, mayOverflow));
+  }
+
+  private CompletableFuture<PeerCopy> stageRows(RangeSink sink, long maxRowCount) {
     source = "peers";
-    var copy = new PeerCopy(context, target, KeyRange.ALL, /* isUrgent= */ peerIndexCount <= 1);
+    var copy =
+        new PeerCopy(context, target, KeyRange.ALL, sink, /* isUrgent= */ peerIndexCount <= 1);
     double initialFraction = PeerCopy.getStagedFraction(target);
     return copy.stageParts(maxRowCount)
         .whenComplete(
@@ -275,8 +271,8 @@ final class Rebuild {
           return Futures.withTimeout(context.loop(), PLAN_TIMEOUT_NANOS, copy.createPlan())
               .thenCompose(
                   plan ->
-                      plan.copiesRows() && plan.rowCount() < rowCountLimit
-                          ? copy.copyRows(plan).thenApply(_ -> plan)
+                      plan.rowCount() < rowCountLimit
+                          ? copy.loadRows(plan).thenApply(_ -> plan)
                           : completedFuture(plan));
         });
   }
@@ -290,8 +286,7 @@ final class Rebuild {
         () ->
             target.isActive()
                 ? step.get()
-                : CompletableFuture.failedFuture(
-                    new RpcException(RpcError.UNAVAILABLE, "the rebuild has ended")));
+                : failedFuture(new RpcException(RpcError.UNAVAILABLE, "the rebuild has ended")));
   }
 
   private CompletableFuture<Empty> submitReplay() {
@@ -312,16 +307,9 @@ final class Rebuild {
             () ->
                 feed.readBatches()
                     .thenCompose(
-                        batches -> {
-                          batches.forEach(this::applyChanges);
-                          // The tail is applied only if it completes the replay, so the feed's
-                          // offset never falls behind the index's.
-                          if (!tail.isEmpty()
-                              && tail.getFirst().baseOffset() <= feed.getNextOffset()) {
-                            List.copyOf(tail).forEach(this::applyChanges);
-                          }
-                          return context.awaitCapacity(ChangeFeed.getLength(batches));
-                        }))
+                        batches ->
+                            context.submitInsert(
+                                target, () -> applyBatches(batches, feed.getNextOffset()))))
         .whenComplete(
             (_, _) -> {
               feed.close();
@@ -329,6 +317,15 @@ final class Rebuild {
               tail.clear();
               tailLength = 0;
             });
+  }
+
+  private void applyBatches(List<ChangeBatch> batches, long nextOffset) {
+    batches.forEach(this::applyChanges);
+    // The tail is applied only if it completes the replay, so the feed's offset never falls behind
+    // the index's.
+    if (!tail.isEmpty() && tail.getFirst().baseOffset() <= nextOffset) {
+      List.copyOf(tail).forEach(this::applyChanges);
+    }
   }
 
   /** Applies the part of {@code batch} that continues the index, if any. */

@@ -7,6 +7,8 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcClient;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.server.bucket.IndexTarget;
+import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.List;
@@ -16,8 +18,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * What the rebuilds of one shard share.
  *
- * @param insertThrottle limits the rows and changes that pass through the write buffer
- * @param copyThrottle limits the ranges from peers
+ * @param inserts gives each batch a loop task of its own, so that a lookup waits for at most one
  * @param historyLoads bounds the work that reads cold history
  * @param hotReplays bounds short replays and repairs, which must not wait behind loads that take
  *     minutes
@@ -29,11 +30,13 @@ record RebuildContext(
     ColdHistory history,
     RpcClient rpcClient,
     TransferService transfers,
-    Throttle insertThrottle,
-    Throttle copyThrottle,
+    SlotQueue inserts,
     SlotQueue historyLoads,
     SlotQueue hotReplays) {
   private static final long DESCRIBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A load advances by a batch in this time even if the index stays backlogged. */
+  private static final long MAX_BACKLOG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   CompletableFuture<TransferFrames.IndexSize> describeIndex(NodeInfo peer, LogIdentity log) {
     return rpcClient.call(
@@ -44,16 +47,40 @@ record RebuildContext(
         DESCRIBE_TIMEOUT_NANOS);
   }
 
-  /** Completes when the rate and the index allow the next step after {@code byteCount} bytes. */
-  CompletableFuture<Empty> awaitCapacity(long byteCount) {
-    return insertThrottle
-        .acquireBytes(byteCount)
+  /** Completes when {@code index.rebuild-rate} allows more rows after {@code byteCount} bytes. */
+  CompletableFuture<Empty> throttleReceipt(long byteCount) {
+    return transfers.getReceiveThrottle().acquireBytes(loop, byteCount);
+  }
+
+  /**
+   * Runs {@code insert} in its turn if the target is active, and completes once the index is not
+   * full.
+   */
+  CompletableFuture<Empty> submitInsert(IndexTarget target, Runnable insert) {
+    return inserts
+        .submitTask(
+            loop,
+            () -> 0,
+            () -> {
+              if (target.isActive()) {
+                insert.run();
+              }
+              return CompletableFuture.completedFuture(Empty.INSTANCE);
+            })
         .thenCompose(
             _ -> {
               var notFull = new CompletableFuture<Empty>();
               index.whenNotFull(() -> notFull.complete(Empty.INSTANCE));
               return notFull;
             });
+  }
+
+  /** Like {@link #submitInsert}, for the rows of a load, which yield to the shard's writes. */
+  CompletableFuture<Empty> submitLoad(IndexTarget target, Runnable insert) {
+    return submitInsert(target, insert)
+        .thenCompose(
+            _ -> Futures.pollUntil(loop, MAX_BACKLOG_WAIT_NANOS, () -> !index.isBacklogged()))
+        .thenApply(_ -> Empty.INSTANCE);
   }
 
   /** Returns the other replicas. The preferred leader comes last, because it is the busiest. */

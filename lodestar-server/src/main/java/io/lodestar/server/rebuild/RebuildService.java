@@ -9,7 +9,6 @@ import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.bucket.ChangelogListener;
 import io.lodestar.server.bucket.IndexRecovery;
 import io.lodestar.server.bucket.IndexTarget;
-import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.shard.Shard;
 import io.lodestar.storage.index.ShardIndex;
@@ -28,16 +27,12 @@ public final class RebuildService implements IndexRecovery {
   private static final int MAX_RETRY_DOUBLING_COUNT = 5;
 
   private final RebuildContext context;
-  private final long copyBytesPerSecond;
   private final Long2ObjectOpenHashMap<Rebuild> rebuilds = new Long2ObjectOpenHashMap<>();
 
   /** Runs on the loop of {@code history}, which is the shard's. */
   public RebuildService(
       NodeContext node, ShardIndex index, ColdHistory history, TransferService transfers) {
     EventLoop loop = history.loop();
-    long bytesPerSecond = node.config().get(Settings.REBUILD_RATE) / node.self().shardCount();
-    copyBytesPerSecond =
-        node.config().isExplicit(Settings.REBUILD_RATE) ? bytesPerSecond : Long.MAX_VALUE;
     context =
         new RebuildContext(
             node,
@@ -46,16 +41,13 @@ public final class RebuildService implements IndexRecovery {
             history,
             new RpcClient(node.environment().getNetwork(), loop),
             transfers,
-            new Throttle(loop, bytesPerSecond),
-            new Throttle(loop, copyBytesPerSecond),
+            new SlotQueue(1),
             new SlotQueue(MAX_HISTORY_LOAD_COUNT),
             new SlotQueue(MAX_HOT_REPLAY_COUNT));
   }
 
   public void attachShard(Shard shard) {
-    var server =
-        new TransferServer(
-            shard, new Throttle(context.loop(), copyBytesPerSecond), context.transfers());
+    var server = new TransferServer(shard, context.transfers());
     shard
         .getRpcServer()
         .register(TransferFrames.DESCRIBE_INDEX, (log, _) -> server.describeIndex(log));

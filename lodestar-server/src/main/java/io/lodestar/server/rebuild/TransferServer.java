@@ -36,14 +36,12 @@ final class TransferServer implements FrameHandler {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Shard shard;
-  private final Throttle throttle;
   private final TransferService service;
   private final Map<Connection, Transfer> transfers = new LinkedHashMap<>();
 
-  TransferServer(Shard shard, Throttle throttle, TransferService service) {
+  TransferServer(Shard shard, TransferService service) {
     this.service = service;
     this.shard = shard;
-    this.throttle = throttle;
   }
 
   @Override
@@ -198,8 +196,9 @@ final class TransferServer implements FrameHandler {
         nextSortKey = row.getSortKey() + 1;
       }
       ByteWriter frame = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows).encode();
-      throttle
-          .acquireBytes(frame.getLength())
+      service
+          .getSendThrottle()
+          .acquireBytes(shard.getLoop(), frame.getLength())
           .thenRun(
               () -> {
                 isReading = false;

@@ -6,9 +6,7 @@ import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /**
  * Bounds the copies of indexes that a node's shards receive and send. Thread-safe. See
@@ -25,13 +23,19 @@ public final class TransferService {
   private static final int WRITE_QUEUE_COUNT = 2;
 
   private final BandwidthScheduler bandwidthScheduler;
+  private final Throttle receiveThrottle;
+  private final Throttle sendThrottle;
   private final SlotQueue copies = new SlotQueue(MAX_COPY_COUNT);
   private final List<Executor> writeQueues = new ArrayList<>();
   private final int[] writerCounts = new int[WRITE_QUEUE_COUNT];
   private int receiverCount;
   private boolean hasOverflowLoad;
 
-  public TransferService(DiskScheduler diskScheduler, BandwidthScheduler bandwidthScheduler) {
+  /** {@code maxBytesPerSecond} limits each direction. */
+  public TransferService(
+      DiskScheduler diskScheduler, BandwidthScheduler bandwidthScheduler, long maxBytesPerSecond) {
+    receiveThrottle = new Throttle(maxBytesPerSecond);
+    sendThrottle = new Throttle(maxBytesPerSecond);
     this.bandwidthScheduler = bandwidthScheduler;
     for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
       writeQueues.add(
@@ -44,16 +48,27 @@ public final class TransferService {
     return bandwidthScheduler;
   }
 
+  Throttle getReceiveThrottle() {
+    return receiveThrottle;
+  }
+
+  Throttle getSendThrottle() {
+    return sendThrottle;
+  }
+
   SlotQueue getCopies() {
     return copies;
   }
 
-  /** Runs {@code writer} with the disk queue that has the fewest writers. */
-  <T> CompletableFuture<T> runWriter(Function<Executor, CompletableFuture<T>> writer) {
-    int queueIndex = addWriter();
-    return writer
-        .apply(writeQueues.get(queueIndex))
-        .whenComplete((_, _) -> removeWriter(queueIndex));
+  /** Returns the disk queue that has the fewest writers. {@link #releaseWriteQueue} must follow. */
+  synchronized Executor acquireWriteQueue() {
+    int queueIndex = Ints.indexOf(writerCounts, Ints.min(writerCounts));
+    writerCounts[queueIndex]++;
+    return writeQueues.get(queueIndex);
+  }
+
+  synchronized void releaseWriteQueue(Executor queue) {
+    writerCounts[writeQueues.indexOf(queue)]--;
   }
 
   synchronized boolean tryAddReceiver(boolean isUrgent) {
@@ -78,15 +93,5 @@ public final class TransferService {
 
   synchronized void endOverflowLoad() {
     hasOverflowLoad = false;
-  }
-
-  private synchronized int addWriter() {
-    int queueIndex = Ints.indexOf(writerCounts, Ints.min(writerCounts));
-    writerCounts[queueIndex]++;
-    return queueIndex;
-  }
-
-  private synchronized void removeWriter(int queueIndex) {
-    writerCounts[queueIndex]--;
   }
 }

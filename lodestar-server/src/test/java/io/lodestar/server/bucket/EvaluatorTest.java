@@ -285,7 +285,7 @@ class EvaluatorTest {
       applyEntry();
     }
     byte[] stored =
-        new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0).capture(0).get();
+        new StoredState(state, new HotLogIndex(LogPosition.EMPTY_LOG), 0, null).capture(0).get();
     return StoredState.decode(stored, _ -> List.of()).logState().getSessions().find(1);
   }
 }

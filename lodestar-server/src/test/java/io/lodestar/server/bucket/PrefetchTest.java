@@ -78,7 +78,9 @@ class PrefetchTest {
     BucketIndex index =
         Reflection.newProxy(
             BucketIndex.class, (_, method, arguments) -> callIndex(method, arguments));
-    var rows = new BucketRows(context, index, 0, createStub(Changelog.class), () -> {});
+    var rows =
+        new BucketRows(
+            context, index, StoredState.ofEmptyBucket(), createStub(Changelog.class), () -> {});
     rows.updateReadiness();
     return new BucketLeader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
   }

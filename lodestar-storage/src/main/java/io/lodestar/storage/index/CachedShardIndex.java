@@ -163,6 +163,16 @@ final class CachedShardIndex implements ShardIndex {
   }
 
   @Override
+  public boolean isBacklogged() {
+    double maxFill = TARGET_FILL * flushProgress + IoClass.TRANSFER_BACKLOG * MAX_EXCESS_FILL;
+    return (runningFlush != null
+            && !isFlushFailing
+            && cache.getActiveDirtyBytes()
+                >= (long) (maxFill * (double) memory.getWriteBufferBytes()))
+        || Double.isFinite(engine.getAdmissionRatio());
+  }
+
+  @Override
   public boolean isFlushFailing() {
     return isFlushFailing;
   }

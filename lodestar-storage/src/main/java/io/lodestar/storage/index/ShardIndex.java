@@ -24,6 +24,12 @@ public interface ShardIndex {
    */
   boolean isFull();
 
+  /**
+   * Returns whether bulk puts should pause, because they would soon make {@link #isFull} true, or
+   * give the flush more of the disk than a transfer gets.
+   */
+  boolean isBacklogged();
+
   /** Returns whether the last attempt to flush failed, such as on a full disk. It is retried. */
   boolean isFlushFailing();
 

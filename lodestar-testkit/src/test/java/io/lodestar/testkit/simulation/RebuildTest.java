@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -109,15 +110,59 @@ final class RebuildTest {
   @ValueSource(longs = {1, 2, 3})
   void resumesCopyAfterPowerLossesOfReceiver(long seed) {
     startPeerCopy(seed);
-    // The copy takes 12 s at the configured rate.
-    int restartCount = 0;
-    for (; !hasCopiedIndex(); restartCount++) {
-      assertThat(restartCount).as("restarts before the index is ready").isLessThan(8);
-      follower.cutPower(false);
-      follower.start();
-      simulation.runFor(Duration.ofSeconds(8));
+    cutPowerUntilIndexIsCopied();
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void resumesLoadFromHistoryAfterPowerLosses(long seed) {
+    startCluster(seed);
+    follower.replaceDisk(new MemoryDisk());
+    follower.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    follower.kill();
+    // Some of these rows are loaded already, and others are still to come.
+    writeLargeRows(item -> item % 50 == 0 ? Operation.Kind.DELETE : Operation.Kind.UPSERT);
+    follower.start();
+
+    cutPowerUntilIndexIsCopied();
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void deletesOldIndexIfCopyNeedsItsSpace(long seed) {
+    shopCount = LARGE_ROW_COUNT;
+    startCluster(seed, PEER_COPY_SETTINGS);
+    writeLargeRows();
+    long endOffset = getBucket(follower).getEndOffset();
+    follower.stopGracefully();
+    cluster.pollUntil("the follower has stopped", () -> !follower.isRunning());
+    waitUntilHotLogStartsAfter(endOffset + 20);
+    load.stop();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    follower.getDisk().setCapacityBytes(follower.getDisk().getUsedBytes() + (1 << 20));
+
+    follower.start();
+
+    cluster.pollUntil(
+        "the copy ends", () -> hasCopiedIndex() && getBucket(follower).getEndOffset() > endOffset);
+    follower.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    verifyRebuild();
+  }
+
+  @Test
+  void replayOutpacesWritesAboveTheRebuildRate() {
+    startCluster(1);
+    follower.replaceDisk(new MemoryDisk());
+    follower.start();
+    for (int round = 0; !hasCopiedIndex(); round++) {
+      assertThat(round).as("seconds before the index is ready").isLessThan(30);
+      // 6 MB of changes, with their before-images.
+      writeLargeRows();
+      simulation.runFor(Duration.ofSeconds(1));
     }
-    assertThat(restartCount).isGreaterThan(1);
     verifyRebuild();
   }
 
@@ -146,7 +191,7 @@ final class RebuildTest {
     startPeerCopy(seed);
     simulation.runFor(Duration.ofSeconds(7));
     follower.kill();
-    Path firstRange = listLargeRunFiles(follower).getFirst();
+    List<Path> earlierFiles = listLargeRunFiles(follower);
 
     // The sources merge the rows and their tombstones away, and cut the deletes from their logs.
     cluster.getBlobs().setFaultInjector((_, _) -> false);
@@ -159,8 +204,10 @@ final class RebuildTest {
     waitUntilHotLogStartsAfter(deleteEndOffset);
 
     follower.start();
-    simulation.runFor(Duration.ofSeconds(3));
-    assertThat(listLargeRunFiles(follower)).contains(firstRange);
+    // Afterwards, the replay's flushes and merges replace the ranges.
+    cluster.pollUntil(
+        "the copy continues", () -> !earlierFiles.containsAll(listLargeRunFiles(follower)));
+    assertThat(listLargeRunFiles(follower)).contains(earlierFiles.getFirst());
     verifyRebuild();
   }
 
@@ -216,6 +263,18 @@ final class RebuildTest {
     follower.start();
     cluster.pollUntil("the copy starts", () -> !listLargeRunFiles(follower).isEmpty());
     cluster.getBlobs().setFaultInjector((_, _) -> true);
+  }
+
+  /** A copy takes 12 s at the configured rate, so it can only finish by resuming. */
+  private void cutPowerUntilIndexIsCopied() {
+    int restartCount = 0;
+    for (; !hasCopiedIndex(); restartCount++) {
+      assertThat(restartCount).as("restarts before the index is ready").isLessThan(8);
+      follower.cutPower(false);
+      follower.start();
+      simulation.runFor(Duration.ofSeconds(8));
+    }
+    assertThat(restartCount).isGreaterThan(1);
   }
 
   private boolean hasCopiedIndex() {

@@ -35,7 +35,6 @@ final class UnindexedVoters {
           "controller.replicas",
           "5");
 
-  /** A replay at {@code index.rebuild-rate} must be faster than this load. */
   static final RandomLoad.Shape SHAPE = new RandomLoad.Shape(3, 8, 100, Duration.ofMillis(100));
 
   private static final int NOTE_LENGTH = 8000;
