@@ -30,8 +30,6 @@ final class TransferServer implements FrameHandler {
   /** Covers the delay with which a follower applies what its leader has applied. */
   private static final long OFFSET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int BATCH_LENGTH = 256 << 10;
-
   /** A snapshot pins files, so it must not outlive a peer that has gone silent. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -174,7 +172,7 @@ final class TransferServer implements FrameHandler {
       if (cursor != null && !isReading && creditCount > 0) {
         creditCount--;
         isReading = true;
-        cursor.readBatch(BATCH_LENGTH, this);
+        cursor.readBatch(service.getFrameLength(), this);
         restartIdleTimer();
       }
     }

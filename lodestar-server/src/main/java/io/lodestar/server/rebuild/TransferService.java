@@ -22,7 +22,17 @@ public final class TransferService {
   /** Each takes its share of the device's time. */
   private static final int WRITE_QUEUE_COUNT = 2;
 
+  /**
+   * Beside all foreground classes, this gives each write queue half of the time. Reads for peers
+   * need less, because every shard has a queue for them.
+   */
+  private static final double WRITE_BACKLOG = 0.7;
+
+  /** Two disk requests, which halves the thread handovers per byte. */
+  private static final int MAX_FRAME_LENGTH = 2 * DiskScheduler.REQUEST_LENGTH;
+
   private final BandwidthScheduler bandwidthScheduler;
+  private final int frameLength;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
   private final SlotQueue copies = new SlotQueue(MAX_COPY_COUNT);
@@ -34,18 +44,23 @@ public final class TransferService {
   /** {@code maxBytesPerSecond} limits each direction. */
   public TransferService(
       DiskScheduler diskScheduler, BandwidthScheduler bandwidthScheduler, long maxBytesPerSecond) {
+    frameLength = (int) Math.min(MAX_FRAME_LENGTH, maxBytesPerSecond);
     receiveThrottle = new Throttle(maxBytesPerSecond);
     sendThrottle = new Throttle(maxBytesPerSecond);
     this.bandwidthScheduler = bandwidthScheduler;
     for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
       writeQueues.add(
-          diskScheduler.newBackgroundQueue(
-              "index-receive", IoClass.TRANSFER, () -> IoClass.TRANSFER_BACKLOG));
+          diskScheduler.newBackgroundQueue("index-receive", IoClass.TRANSFER, () -> WRITE_BACKLOG));
     }
   }
 
   BandwidthScheduler getBandwidthScheduler() {
     return bandwidthScheduler;
+  }
+
+  /** Returns the length of the rows in a frame: at most a second of the rate limit. */
+  int getFrameLength() {
+    return frameLength;
   }
 
   Throttle getReceiveThrottle() {
