@@ -21,6 +21,9 @@ final class Copysets {
   /** With three replicas this gives six peers, over which a failed node's leaders spread. */
   private static final int MIN_SETS_PER_NODE = 3;
 
+  /** Bounds the search where no exchange helps, as with a rack of one node. */
+  private static final int MAX_EXCHANGE_CANDIDATE_COUNT = 64;
+
   private final ClusterMetadata metadata;
   private final List<NodeInfo> nodes;
   private final int setSize;
@@ -43,10 +46,18 @@ final class Copysets {
             addSet(replicas);
           }
         });
+    List<List<Integer>> newSets = new ArrayList<>();
     for (int minSetCount = 1; minSetCount <= MIN_SETS_PER_NODE; minSetCount++) {
       for (NodeInfo node : nodes) {
         if (getSets(node.id()).size() < minSetCount) {
-          addSet(createSet(node));
+          List<Integer> members = createSet(node);
+          for (int index = 0; index < setSize; index++) {
+            members = exchangeOverlappingMember(members, members.get(index), newSets);
+          }
+          if (!knownSets.contains(Set.copyOf(members))) {
+            newSets.add(members);
+            addSet(members);
+          }
         }
       }
     }
@@ -78,6 +89,42 @@ final class Copysets {
               .id());
     }
     return members;
+  }
+
+  /**
+   * The last sets to be formed have no choice of members. A node that met one peer in two sets
+   * would have fewer sources for its repair, so it is exchanged with a member of one of {@code
+   * newSets}.
+   */
+  private List<Integer> exchangeOverlappingMember(
+      List<Integer> members, int nodeId, List<List<Integer>> newSets) {
+    if (canReplace(members, nodeId, nodeId)) {
+      return members;
+    }
+    for (int index = 0; index < Math.min(newSets.size(), MAX_EXCHANGE_CANDIDATE_COUNT); index++) {
+      List<Integer> set = newSets.get(index);
+      for (int candidateId : set) {
+        if (canReplace(members, nodeId, candidateId) && canReplace(set, candidateId, nodeId)) {
+          knownSets.remove(Set.copyOf(set));
+          set.forEach(memberId -> getSets(memberId).remove(set));
+          newSets.set(index, MovePlan.replaceNode(set, candidateId, nodeId));
+          addSet(newSets.get(index));
+          return MovePlan.replaceNode(members, nodeId, candidateId);
+        }
+      }
+    }
+    return members;
+  }
+
+  /**
+   * Returns whether {@code newId} keeps the racks' spread, and shares no set with the other
+   * members.
+   */
+  private boolean canReplace(List<Integer> members, int oldId, int newId) {
+    List<Integer> others = members.stream().filter(nodeId -> nodeId != oldId).toList();
+    return !others.contains(newId)
+        && Racks.keepsSpread(metadata, members, oldId, newId)
+        && countSharedMembers(newId, others) == 0;
   }
 
   private int countSharedMembers(int nodeId, List<Integer> members) {

@@ -31,6 +31,12 @@ final class CopyModel {
   /** What a node sends, and separately receives, per second. */
   private static final long NODE_RATE = 500_000_000;
 
+  /** The bytes per second of one load from history, below those in docs/performance.md. */
+  private static final long HISTORY_RATE = 50_000_000;
+
+  /** A load's rows are flushed and merged, so they take this multiple of the node's rate. */
+  private static final int HISTORY_WRITE_AMPLIFICATION = 3;
+
   private static final int MAX_COPY_COUNT = 4;
   private static final int MAX_RECEIVER_COUNT = 8;
   private static final int MAX_MOVES_PER_NODE = 8;
@@ -47,9 +53,6 @@ final class CopyModel {
       this.targetId = targetId;
     }
   }
-
-  /** One of eight shards' part of {@code index.rebuild-rate}, by default. */
-  long historyRate = 32 << 20;
 
   final PlacementFixture cluster;
   private final Map<Long, Long> sizes = new TreeMap<>();
@@ -171,9 +174,12 @@ final class CopyModel {
     for (Copy copy : copies) {
       long sendRate = copy.sourceIds.stream().mapToLong(id -> NODE_RATE / senders.count(id)).sum();
       long receiveRate =
-          (NODE_RATE - historyRate * historyReaders.count(copy.targetId))
+          (NODE_RATE
+                  - HISTORY_WRITE_AMPLIFICATION
+                      * HISTORY_RATE
+                      * historyReaders.count(copy.targetId))
               / Math.max(1, receivers.count(copy.targetId));
-      long rate = copy.readsHistory ? historyRate : Math.min(sendRate, receiveRate);
+      long rate = copy.readsHistory ? HISTORY_RATE : Math.min(sendRate, receiveRate);
       copy.copiedBytes =
           Math.min(sizes.get(copy.groupId), copy.copiedBytes + rate * STEP.toSeconds());
     }

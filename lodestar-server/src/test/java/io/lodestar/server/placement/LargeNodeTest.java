@@ -16,20 +16,18 @@ class LargeNodeTest {
   /** A merge of the largest replica may use half of the free space. */
   private static final long MERGE_BYTES = 110_000_000_000L;
 
-  /** Node 60 is in the last copysets, which overlap. */
+  /** Nodes 59 and 60 are in the last copysets to be formed. */
   @ParameterizedTest
-  @CsvSource({"3,10,32,65", "10,60,32,90", "10,60,256,40"})
-  void repairsAllBucketsOfFailedNodeAtOnce(
-      int rackCount, int failedId, long historyMebibytesPerSecond, int maxMinutes) {
+  @CsvSource({"3,10", "3,60", "10,10", "10,59", "10,60"})
+  void repairsAllBucketsOfFailedNodeWithinAnHour(int rackCount, int failedId) {
     var model = new CopyModel(60, rackCount, _ -> CAPACITY_BYTES);
-    model.historyRate = historyMebibytesPerSecond << 20;
     model.cluster.failNode(failedId);
 
     model.planMoves();
 
     assertThat(model.cluster.listReplicaSets())
         .allMatch(set -> set.size() == 3 && !set.contains(failedId));
-    assertThat(model.runUntilDrained(failedId)).isLessThanOrEqualTo(Duration.ofMinutes(maxMinutes));
+    assertThat(model.runUntilDrained(failedId)).isLessThanOrEqualTo(Duration.ofHours(1));
     assertThat(model.getMinFreeBytes()).isGreaterThan(TERABYTE);
   }
 
@@ -39,7 +37,7 @@ class LargeNodeTest {
     model.cluster.addNodes(1);
     model.cluster.failNode(10);
 
-    assertThat(model.runUntilDrained(10)).isLessThanOrEqualTo(Duration.ofMinutes(70));
+    assertThat(model.runUntilDrained(10)).isLessThanOrEqualTo(Duration.ofHours(1));
   }
 
   @Test

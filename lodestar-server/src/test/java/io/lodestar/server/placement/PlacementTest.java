@@ -51,9 +51,7 @@ class PlacementTest {
           .forEach(
               follower -> sharedCounts.merge(List.of(set.getFirst(), follower), 1, Integer::sum));
     }
-    // The last copysets to be formed have no choice, so a few pairs of nodes share two of them.
-    assertThat(sharedCounts.values()).hasSizeGreaterThan(340).allMatch(count -> count <= 48);
-    assertThat(sharedCounts.values()).filteredOn(count -> count > 30).hasSizeLessThan(12);
+    assertThat(sharedCounts.values()).hasSize(360).allMatch(count -> count <= 30);
   }
 
   @Test
