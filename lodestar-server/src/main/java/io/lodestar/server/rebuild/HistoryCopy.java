@@ -15,6 +15,7 @@ import io.lodestar.storage.index.RowBatch;
 import io.lodestar.storage.index.engine.RowLayout;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +45,11 @@ final class HistoryCopy {
 
   private final RebuildContext context;
   private final IndexTarget target;
+  private final BooleanSupplier isPreempted;
 
-  HistoryCopy(RebuildContext context, IndexTarget target) {
+  /** A load ends early, and leaves the index incomplete, once {@code isPreempted} holds. */
+  HistoryCopy(RebuildContext context, IndexTarget target, BooleanSupplier isPreempted) {
+    this.isPreempted = isPreempted;
     this.context = context;
     this.target = target;
   }
@@ -117,7 +121,7 @@ final class HistoryCopy {
     }
     return Futures.repeatWhile(
         context.loop(),
-        () -> target.isActive() && target.getIndexedOffset() == IndexTarget.INCOMPLETE,
+        () -> target.isActive() && target.getIndexedOffset() == IndexTarget.INCOMPLETE && !isPreempted.getAsBoolean(),
         () ->
             context
                 .history()

@@ -155,7 +155,7 @@ final class PeerCopy {
     }
   }
 
-  private CompletableFuture<Empty> copyFromPeer(NodeInfo peer, TransferFrames.IndexSize size) {
+  private CompletableFuture<Empty> copyFromPeer(NodeInfo peer, TransferFrames.IndexDescription size) {
     var client =
         new TransferClient(
             context.node().environment().getNetwork(), context.loop(), peer, log.groupId());
@@ -167,7 +167,7 @@ final class PeerCopy {
   }
 
   private CompletableFuture<Empty> copyNextPart(
-      TransferClient client, TransferFrames.IndexSize size) {
+      TransferClient client, TransferFrames.IndexDescription size) {
     List<KeyRange> missingRanges = listMissingRanges();
     if (missingRanges.isEmpty()) {
       // A writer of an earlier recovery has just committed the last one.

@@ -55,6 +55,8 @@ final class Rebuild {
   /** The peers' ready indexes at the last count, which is this rebuild's rank in the queues. */
   private volatile int peerIndexCount;
 
+  private boolean hasIdlePeer;
+  private boolean isOverflowLoad;
   private boolean isLoading;
   private boolean isCountingIndexes;
   private int failureCount;
@@ -162,7 +164,10 @@ final class Rebuild {
               context.listPeers(log.groupId()).stream()
                   .map(peer -> context.describeIndex(peer, log))
                   .toList())
-          .thenAccept(sizes -> peerIndexCount = sizes.size());
+          .thenAccept(indexes -> {
+                peerIndexCount = indexes.size();
+                hasIdlePeer = indexes.stream().anyMatch(TransferFrames.IndexDescription::isPeerIdle);
+              });
       context.loop().schedule(PEER_INDEX_POLL_INTERVAL_NANOS, this::countPeerIndexes);
     }
   }
@@ -233,10 +238,27 @@ final class Rebuild {
 
   private CompletableFuture<Empty> handleBusyPeers(long maxRowCount, boolean mayOverflow) {
     if (mayOverflow && !hasStagedRanges() && context.transfers().tryStartOverflowLoad()) {
-      return loadFromHistory().whenComplete((_, _) -> context.transfers().endOverflowLoad());
+      return loadFromHistoryWhilePeersAreBusy();
     }
     return Futures.sleep(context.loop(), BUSY_RETRY_DELAY_NANOS)
         .thenCompose(_ -> copyFromPeers(maxRowCount, mayOverflow));
+  }
+
+  /** An idle peer is several times faster, so a late load would otherwise end a repair last. */
+  private CompletableFuture<Empty> loadFromHistoryWhilePeersAreBusy() {
+    hasIdlePeer = false;
+    isOverflowLoad = true;
+    return loadFromHistory()
+        .whenComplete(
+            (_, _) -> {
+              isOverflowLoad = false;
+              context.transfers().endOverflowLoad();
+            })
+        .thenCompose(
+            _ ->
+                target.isActive() && target.getIndexedOffset() == IndexTarget.INCOMPLETE
+                    ? copyFromPeers(Long.MAX_VALUE, /* mayOverflow= */ true)
+                    : completedFuture(Empty.INSTANCE));
   }
 
   private CompletableFuture<PeerCopy> stageRows(RangeSink sink, long maxRowCount) {
@@ -267,7 +289,7 @@ final class Rebuild {
         () -> peerIndexCount,
         () -> {
           source = "cold history";
-          var copy = new HistoryCopy(context, target);
+          var copy = new HistoryCopy(context, target, () -> isOverflowLoad && hasIdlePeer);
           return Futures.withTimeout(context.loop(), PLAN_TIMEOUT_NANOS, copy.createPlan())
               .thenCompose(
                   plan ->

@@ -38,7 +38,7 @@ record RebuildContext(
   /** A load advances by a batch in this time even if the index stays backlogged. */
   private static final long MAX_BACKLOG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  CompletableFuture<TransferFrames.IndexSize> describeIndex(NodeInfo peer, LogIdentity log) {
+  CompletableFuture<TransferFrames.IndexDescription> describeIndex(NodeInfo peer, LogIdentity log) {
     return rpcClient.call(
         peer.address(),
         GroupIds.getShard(log.groupId(), peer.shardCount()),

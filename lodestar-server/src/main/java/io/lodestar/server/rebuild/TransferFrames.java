@@ -21,11 +21,15 @@ final class TransferFrames {
   private static final int FORMAT_VERSION = 2;
 
   /** Fails unless the peer has a ready index of that log. */
-  static final RpcMethod<LogIdentity, IndexSize> DESCRIBE_INDEX =
-      RpcMethod.of("index.describe", LogIdentity.class, IndexSize.class, Permission.NODE);
+  static final RpcMethod<LogIdentity, IndexDescription> DESCRIBE_INDEX =
+      RpcMethod.of("index.describe", LogIdentity.class, IndexDescription.class, Permission.NODE);
 
-  /** Estimates that include replaced rows. */
-  record IndexSize(long rowCount, long byteCount) {}
+  /**
+   * The counts are estimates that include replaced rows.
+   *
+   * @param isPeerIdle whether the peer's node uses less than half of its capacity for transfers
+   */
+  record IndexDescription(long rowCount, long byteCount, boolean isPeerIdle) {}
 
   /** The peer has an index, but is at its limit of transfers. */
   static final class PeerBusyException extends RuntimeException {

@@ -79,14 +79,14 @@ final class TransferServer implements FrameHandler {
     }
   }
 
-  CompletableFuture<TransferFrames.IndexSize> describeIndex(LogIdentity log) {
+  CompletableFuture<TransferFrames.IndexDescription> describeIndex(LogIdentity log) {
     BucketIndex index = findReadyIndex(log);
     return index == null
         ? CompletableFuture.failedFuture(
             new RpcException(
                 RpcError.UNAVAILABLE, "the peer has no ready index in epoch " + log.epoch()))
         : completedFuture(
-            new TransferFrames.IndexSize(index.estimateRowCount(), index.getDiskBytes()));
+            new TransferFrames.IndexDescription(index.estimateRowCount(), index.getDiskBytes(), service.isSenderIdle()));
   }
 
   private @Nullable BucketIndex findReadyIndex(LogIdentity log) {

@@ -92,6 +92,11 @@ public final class TransferService {
     return hasCapacity;
   }
 
+  /** A slot that is free only between two copies does not make this true. */
+  synchronized boolean isSenderIdle() {
+    return receiverCount < MAX_RECEIVER_COUNT / 2;
+  }
+
   synchronized void removeReceiver() {
     receiverCount--;
   }

@@ -21,7 +21,7 @@ import java.util.function.IntToLongFunction;
 /**
  * Runs the real planners, with default settings, against modeled disks and index copies. As in the
  * transfer service, a copy reads from all of its bucket's peers that are not busy, and a node loads
- * one further index from history while they are.
+ * one further index from history, which it abandons once a peer is idle.
  */
 final class CopyModel {
   static final long TERABYTE = 1_000_000_000_000L;
@@ -31,7 +31,7 @@ final class CopyModel {
   /** What a node sends, and separately receives, per second. */
   private static final long NODE_RATE = 500_000_000;
 
-  /** The bytes per second of one load from history, below those in docs/performance.md. */
+  /** The bytes per second of one load from history. A node without lookups reached 87 MB/s. */
   private static final long HISTORY_RATE = 50_000_000;
 
   /** A load's rows are flushed and merged, so they take this multiple of the node's rate. */
@@ -172,6 +172,12 @@ final class CopyModel {
       }
     }
     for (Copy copy : copies) {
+      if (copy.readsHistory
+          && indexedNodes.get(copy.groupId).stream()
+              .anyMatch(id -> !cluster.hasFailed(id) && senders.count(id) < MAX_RECEIVER_COUNT / 2)) {
+        copy.readsHistory = false;
+        copy.copiedBytes = 0;
+      }
       long sendRate = copy.sourceIds.stream().mapToLong(id -> NODE_RATE / senders.count(id)).sum();
       long receiveRate =
           (NODE_RATE
