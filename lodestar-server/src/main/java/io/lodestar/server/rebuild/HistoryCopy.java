@@ -121,7 +121,10 @@ final class HistoryCopy {
     }
     return Futures.repeatWhile(
         context.loop(),
-        () -> target.isActive() && target.getIndexedOffset() == IndexTarget.INCOMPLETE && !isPreempted.getAsBoolean(),
+        () ->
+            target.isActive()
+                && target.getIndexedOffset() == IndexTarget.INCOMPLETE
+                && !isPreempted.getAsBoolean(),
         () ->
             context
                 .history()

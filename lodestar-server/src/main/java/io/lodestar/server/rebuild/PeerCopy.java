@@ -155,7 +155,8 @@ final class PeerCopy {
     }
   }
 
-  private CompletableFuture<Empty> copyFromPeer(NodeInfo peer, TransferFrames.IndexDescription size) {
+  private CompletableFuture<Empty> copyFromPeer(
+      NodeInfo peer, TransferFrames.IndexDescription size) {
     var client =
         new TransferClient(
             context.node().environment().getNetwork(), context.loop(), peer, log.groupId());

@@ -164,9 +164,11 @@ final class Rebuild {
               context.listPeers(log.groupId()).stream()
                   .map(peer -> context.describeIndex(peer, log))
                   .toList())
-          .thenAccept(indexes -> {
+          .thenAccept(
+              indexes -> {
                 peerIndexCount = indexes.size();
-                hasIdlePeer = indexes.stream().anyMatch(TransferFrames.IndexDescription::isPeerIdle);
+                hasIdlePeer =
+                    indexes.stream().anyMatch(TransferFrames.IndexDescription::isPeerIdle);
               });
       context.loop().schedule(PEER_INDEX_POLL_INTERVAL_NANOS, this::countPeerIndexes);
     }

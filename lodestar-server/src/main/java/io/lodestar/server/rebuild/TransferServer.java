@@ -86,7 +86,8 @@ final class TransferServer implements FrameHandler {
             new RpcException(
                 RpcError.UNAVAILABLE, "the peer has no ready index in epoch " + log.epoch()))
         : completedFuture(
-            new TransferFrames.IndexDescription(index.estimateRowCount(), index.getDiskBytes(), service.isSenderIdle()));
+            new TransferFrames.IndexDescription(
+                index.estimateRowCount(), index.getDiskBytes(), service.isSenderIdle()));
   }
 
   private @Nullable BucketIndex findReadyIndex(LogIdentity log) {
@@ -153,7 +154,7 @@ final class TransferServer implements FrameHandler {
                 + " of epoch "
                 + request.log().epoch());
       } else if (equals(transfers.get(connection))) {
-        cursor = index.openSnapshot(request.range());
+        cursor = index.openPeerSnapshot(request.range());
         endOffset = getEndOffset(request.log());
         creditCount = TransferFrames.WINDOW_SIZE;
         readNextBatch();

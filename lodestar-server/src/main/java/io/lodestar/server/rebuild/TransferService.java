@@ -22,12 +22,6 @@ public final class TransferService {
   /** Each takes its share of the device's time. */
   private static final int WRITE_QUEUE_COUNT = 2;
 
-  /**
-   * Beside all foreground classes, this gives each write queue half of the time. Reads for peers
-   * need less, because every shard has a queue for them.
-   */
-  private static final double WRITE_BACKLOG = 0.7;
-
   /** Two disk requests, which halves the thread handovers per byte. */
   private static final int MAX_FRAME_LENGTH = 2 * DiskScheduler.REQUEST_LENGTH;
 
@@ -50,7 +44,8 @@ public final class TransferService {
     this.bandwidthScheduler = bandwidthScheduler;
     for (int i = 0; i < WRITE_QUEUE_COUNT; i++) {
       writeQueues.add(
-          diskScheduler.newBackgroundQueue("index-receive", IoClass.TRANSFER, () -> WRITE_BACKLOG));
+          diskScheduler.newBackgroundQueue(
+              "index-receive", IoClass.TRANSFER, () -> IoClass.PEER_COPY_BACKLOG));
     }
   }
 

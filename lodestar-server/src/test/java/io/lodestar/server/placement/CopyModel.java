@@ -174,7 +174,8 @@ final class CopyModel {
     for (Copy copy : copies) {
       if (copy.readsHistory
           && indexedNodes.get(copy.groupId).stream()
-              .anyMatch(id -> !cluster.hasFailed(id) && senders.count(id) < MAX_RECEIVER_COUNT / 2)) {
+              .anyMatch(
+                  id -> !cluster.hasFailed(id) && senders.count(id) < MAX_RECEIVER_COUNT / 2)) {
         copy.readsHistory = false;
         copy.copiedBytes = 0;
       }

@@ -25,6 +25,12 @@ public enum IoClass {
   /** A replica waits for each transfer, so none has the lowest CPU weight. */
   public static final double TRANSFER_BACKLOG = 0.5;
 
+  /**
+   * That of a copy between peers, on both sides. Beside all foreground classes, it gives a queue
+   * half of the time. See journal/index-transfer.md.
+   */
+  public static final double PEER_COPY_BACKLOG = 0.7;
+
   final int shares;
   final boolean isForeground;
 

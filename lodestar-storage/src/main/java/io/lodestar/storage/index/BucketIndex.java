@@ -140,6 +140,9 @@ public interface BucketIndex {
 
   IndexCursor openSnapshot(KeyRange range);
 
+  /** Like {@link #openSnapshot}, with more of the disk's time, because a replica waits for it. */
+  IndexCursor openPeerSnapshot(KeyRange range);
+
   /** Returns the bucket's staging area, which outlives {@link #clear} and restarts. */
   StagingArea getStagingArea();
 

@@ -105,7 +105,9 @@ final class CachedBucketIndex implements BucketIndex {
 
   /** Opens a snapshot of the engine's rows alone, some of which dirty rows supersede. */
   IndexCursor openStoredRows(long startSortKey) {
-    SnapshotCursor cursor = new SnapshotCursor(shard, this, startSortKey, Long.MAX_VALUE, NO_BYTES);
+    SnapshotCursor cursor =
+        new SnapshotCursor(
+            shard, this, startSortKey, Long.MAX_VALUE, NO_BYTES, SnapshotCursor.Purpose.SNAPSHOT);
     cursor.start(List.of());
     return cursor;
   }
@@ -259,12 +261,18 @@ final class CachedBucketIndex implements BucketIndex {
     return openCursor(
         Math.max(startSortKey, RowLayout.getMinSortKey(bucketKeyHash)),
         RowLayout.getMaxSortKey(bucketKeyHash),
-        Arrays.copyOfRange(prefix, prefixOffset, prefixOffset + prefixLength));
+        Arrays.copyOfRange(prefix, prefixOffset, prefixOffset + prefixLength),
+        SnapshotCursor.Purpose.SCAN);
   }
 
   @Override
   public IndexCursor openSnapshot(KeyRange range) {
-    return openCursor(range.min(), range.max(), NO_BYTES);
+    return openCursor(range.min(), range.max(), NO_BYTES, SnapshotCursor.Purpose.SNAPSHOT);
+  }
+
+  @Override
+  public IndexCursor openPeerSnapshot(KeyRange range) {
+    return openCursor(range.min(), range.max(), NO_BYTES, SnapshotCursor.Purpose.PEER_COPY);
   }
 
   @Override
@@ -453,14 +461,16 @@ final class CachedBucketIndex implements BucketIndex {
     }
   }
 
-  private IndexCursor openCursor(long minSortKey, long maxSortKey, byte[] prefix) {
+  private IndexCursor openCursor(
+      long minSortKey, long maxSortKey, byte[] prefix, SnapshotCursor.Purpose purpose) {
     batch.drain();
     List<DirtyRows.Snapshot> newestFirst = new ArrayList<>();
     newestFirst.add(owner.dirtyRows.freeze(cache.getLog()));
     if (flushingRows != null) {
       newestFirst.add(flushingRows);
     }
-    SnapshotCursor cursor = new SnapshotCursor(shard, this, minSortKey, maxSortKey, prefix);
+    SnapshotCursor cursor =
+        new SnapshotCursor(shard, this, minSortKey, maxSortKey, prefix, purpose);
     cursor.start(newestFirst);
     return cursor;
   }

@@ -52,6 +52,7 @@ final class CachedShardIndex implements ShardIndex {
   private final ReadQueue writeReads;
   private final Executor scanExecutor;
   private final Executor transferExecutor;
+  private final Executor peerCopyExecutor;
   private final Executor flushExecutor;
   private final RowCache cache;
   private final AccessBatch batch;
@@ -99,6 +100,9 @@ final class CachedShardIndex implements ShardIndex {
     transferExecutor =
         scheduler.newBackgroundQueue(
             "index-transfer", IoClass.TRANSFER, () -> IoClass.TRANSFER_BACKLOG);
+    peerCopyExecutor =
+        scheduler.newBackgroundQueue(
+            "index-send", IoClass.TRANSFER, () -> IoClass.PEER_COPY_BACKLOG);
     flushExecutor = scheduler.newBackgroundQueue("index-flush", IoClass.FLUSH, () -> flushBacklog);
     this.memory = memory;
     scanGate = memory.openReadGate();
@@ -254,8 +258,14 @@ final class CachedShardIndex implements ShardIndex {
     }
   }
 
-  void executeScan(boolean isTransfer, Runnable task) {
-    (isTransfer ? transferExecutor : scanExecutor).execute(skipIfClosed(task));
+  void executeScan(SnapshotCursor.Purpose purpose, Runnable task) {
+    Executor executor =
+        switch (purpose) {
+          case SCAN -> scanExecutor;
+          case SNAPSHOT -> transferExecutor;
+          case PEER_COPY -> peerCopyExecutor;
+        };
+    executor.execute(skipIfClosed(task));
   }
 
   /** Returns an empty partition, and deletes {@code oldPartition} with the next flush. */

@@ -24,6 +24,13 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  */
 final class SnapshotCursor implements IndexCursor {
+  /** Selects the executor. */
+  enum Purpose {
+    SCAN,
+    SNAPSHOT,
+    PEER_COPY
+  }
+
   private static final int COPY_SEGMENT_LENGTH = 1 << 20;
 
   /** A batch with the slack of its buffer, and the blocks of a few runs. */
@@ -36,6 +43,7 @@ final class SnapshotCursor implements IndexCursor {
   private final long minSortKey;
   private final long maxSortKey;
   private final byte[] prefix;
+  private final Purpose purpose;
 
   /** Used by one task at a time. */
   private RowIterator rows;
@@ -54,7 +62,9 @@ final class SnapshotCursor implements IndexCursor {
       CachedBucketIndex bucket,
       long minSortKey,
       long maxSortKey,
-      byte[] prefix) {
+      byte[] prefix,
+      Purpose purpose) {
+    this.purpose = purpose;
     this.shard = shard;
     this.bucket = bucket;
     this.minSortKey = minSortKey;
@@ -132,7 +142,7 @@ final class SnapshotCursor implements IndexCursor {
   private void runTask(Supplier<Runnable> task) {
     isTaskRunning = true;
     shard.executeScan(
-        /* isTransfer= */ prefix.length == 0,
+        purpose,
         () -> {
           Runnable continuation = task.get();
           shard.executeOnLoop(

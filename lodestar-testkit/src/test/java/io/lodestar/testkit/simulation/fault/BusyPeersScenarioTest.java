@@ -1,6 +1,7 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.RandomLoad;
