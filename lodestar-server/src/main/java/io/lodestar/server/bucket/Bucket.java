@@ -31,7 +31,8 @@ public final class Bucket implements StateMachine {
     public Supplier<byte[]> captureState() {
       // The log can be cut only at a sample, and only up to a flush.
       hotLog.getIndex().add(state.getPosition());
-      return new StoredState(state, hotLog.getIndex(), rows.getIndexedOffset(), rows.getLoadProgress())
+      return new StoredState(
+              state, hotLog.getIndex(), rows.getIndexedOffset(), rows.getLoadProgress())
           .capture(keyStore.getDurableNumber());
     }
 

@@ -169,7 +169,11 @@ final class RebuildTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void keepsStagedRangesWhileSourcesRestart(long seed) {
-    startPeerCopy(seed);
+    shopCount = LARGE_ROW_COUNT;
+    startCluster(seed, PEER_COPY_SETTINGS);
+    // If tiering passed the first range's offset, the replay would need the blob store.
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    restartFollowerOnEmptyDisk();
     simulation.runFor(Duration.ofSeconds(6));
     List<SimulatedNode> sources =
         cluster.getNodes().stream().filter(node -> !node.equals(follower)).toList();
@@ -259,10 +263,14 @@ final class RebuildTest {
   private void startPeerCopy(long seed) {
     shopCount = LARGE_ROW_COUNT;
     startCluster(seed, PEER_COPY_SETTINGS);
+    restartFollowerOnEmptyDisk();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+  }
+
+  private void restartFollowerOnEmptyDisk() {
     follower.replaceDisk(new MemoryDisk());
     follower.start();
     cluster.pollUntil("the copy starts", () -> !listLargeRunFiles(follower).isEmpty());
-    cluster.getBlobs().setFaultInjector((_, _) -> true);
   }
 
   /** A copy takes 12 s at the configured rate, so it can only finish by resuming. */
