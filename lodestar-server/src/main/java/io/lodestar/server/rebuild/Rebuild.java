@@ -239,7 +239,9 @@ final class Rebuild {
   }
 
   private CompletableFuture<Empty> handleBusyPeers(long maxRowCount, boolean mayOverflow) {
-    if (mayOverflow && !hasStagedRanges() && context.transfers().tryStartOverflowLoad()) {
+    if (mayOverflow
+        && !hasStagedRanges()
+        && context.transfers().tryStartOverflowLoad(context.loop())) {
       return loadFromHistoryWhilePeersAreBusy();
     }
     return Futures.sleep(context.loop(), BUSY_RETRY_DELAY_NANOS)
@@ -254,7 +256,7 @@ final class Rebuild {
         .whenComplete(
             (_, _) -> {
               isOverflowLoad = false;
-              context.transfers().endOverflowLoad();
+              context.transfers().endOverflowLoad(context.loop());
             })
         .thenCompose(
             _ ->

@@ -1,11 +1,14 @@
 package io.lodestar.server.rebuild;
 
 import com.google.common.primitives.Ints;
+import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -18,6 +21,9 @@ public final class TransferService {
 
   /** Urgent requests may take as many again. */
   private static final int MAX_RECEIVER_COUNT = 8;
+
+  /** A load's rows are flushed and merged, so more would only take the disk from the copies. */
+  private static final int MAX_OVERFLOW_LOAD_COUNT = 2;
 
   /** Each takes its share of the device's time. */
   private static final int WRITE_QUEUE_COUNT = 2;
@@ -33,7 +39,7 @@ public final class TransferService {
   private final List<Executor> writeQueues = new ArrayList<>();
   private final int[] writerCounts = new int[WRITE_QUEUE_COUNT];
   private int receiverCount;
-  private boolean hasOverflowLoad;
+  private final Set<EventLoop> overflowLoops = new HashSet<>();
 
   /** {@code maxBytesPerSecond} limits each direction. */
   public TransferService(
@@ -96,17 +102,12 @@ public final class TransferService {
     receiverCount--;
   }
 
-  /**
-   * Lets one bucket at a time, whose peers are busy, load from cold history, which costs this node
-   * more.
-   */
-  synchronized boolean tryStartOverflowLoad() {
-    boolean wasIdle = !hasOverflowLoad;
-    hasOverflowLoad = true;
-    return wasIdle;
+  /** Lets one bucket per shard, whose peers are busy, load from cold history. */
+  synchronized boolean tryStartOverflowLoad(EventLoop shardLoop) {
+    return overflowLoops.size() < MAX_OVERFLOW_LOAD_COUNT && overflowLoops.add(shardLoop);
   }
 
-  synchronized void endOverflowLoad() {
-    hasOverflowLoad = false;
+  synchronized void endOverflowLoad(EventLoop shardLoop) {
+    overflowLoops.remove(shardLoop);
   }
 }

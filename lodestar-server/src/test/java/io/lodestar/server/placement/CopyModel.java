@@ -21,7 +21,7 @@ import java.util.function.IntToLongFunction;
 /**
  * Runs the real planners, with default settings, against modeled disks and index copies. As in the
  * transfer service, a copy reads from all of its bucket's peers that are not busy, and a node loads
- * one further index from history, which it abandons once a peer is idle.
+ * two further indexes from history, which it abandons once a peer is idle.
  */
 final class CopyModel {
   static final long TERABYTE = 1_000_000_000_000L;
@@ -39,6 +39,7 @@ final class CopyModel {
 
   private static final int MAX_COPY_COUNT = 4;
   private static final int MAX_RECEIVER_COUNT = 8;
+  private static final int MAX_OVERFLOW_LOAD_COUNT = 2;
   private static final int MAX_MOVES_PER_NODE = 8;
 
   private static final class Copy {
@@ -165,7 +166,9 @@ final class CopyModel {
             indexedNodes.get(copy.groupId).stream()
                 .filter(id -> !cluster.hasFailed(id) && senders.count(id) < MAX_RECEIVER_COUNT)
                 .toList();
-        copy.readsHistory = copy.sourceIds.isEmpty() && !historyReaders.contains(copy.targetId);
+        copy.readsHistory =
+            copy.sourceIds.isEmpty()
+                && historyReaders.count(copy.targetId) < MAX_OVERFLOW_LOAD_COUNT;
         senders.addAll(copy.sourceIds);
         receivers.add(copy.targetId, copy.sourceIds.isEmpty() ? 0 : 1);
         historyReaders.add(copy.targetId, copy.readsHistory ? 1 : 0);
