@@ -25,17 +25,46 @@ which is slightly more than the block's rows, because the packed block index has
 ## Sources
 
 History is not sorted by sort key, so one range of it costs a read of the whole bucket, and its rows still pass through the write buffer. Peers and history therefore work
-together across buckets, not within one: while peers are at their limit, each node loads one bucket from history. With few peers per node, which makes the loss of three nodes less likely to
-hit one bucket, those peers bound the repair; history adds a source whose rate grows with the number of receiving nodes. That gain is not measured.
+together across buckets, not within one: while peers are at their limit, each node loads two buckets from history. With few peers per node, which makes the loss of three nodes less likely to
+hit one bucket, those peers bound the repair; history adds a source whose rate grows with the number of receiving nodes. [Repair time](membership.md#repair-time) models that gain.
 
-## Measurements
+History's rows arrive in the order of their versions, so two numbers describe an unfinished load, and each flush stores them. Sorting them externally into range runs would avoid the
+write buffer and its merges; it was not built.
 
-`workloads/index-copy.yaml` with 500,000 keys, at `bd9ab1e1`, copied 521 MB from two peers under 10,000 writes/s with no violation. The machine was busy and the node's JVM cold, so its 4.2 s are no result.
+## Who owns the rate
 
-The first version of `IndexCopyIT` updated rows of 4 kB without a pause. Its WAL stayed near 50 MB, so the test never saw the log cut.
+`index.rebuild-rate` gave a load 32 MiB/s on eight shards. Simply removing it would let the load fill the write buffer, at which the shard's other buckets stop applying. A load now
+pauses where the flush's backlog would exceed that of a transfer, and batches take turns on the loop. It reached 99 MB/s with rows of 1 kB and 87 MB/s with rows of 240 B, within the limits (one run each).
+
+`Throttle` remains, off by default: release 0.2.0 documents the setting, the fault tests need slow copies, and the audit uses it too. It no longer applies to replays. The first
+`IndexCopyIT` needed a pause and short hot rows only because its log outran a throttled replay. Its other failure was the test's: it waited for a small WAL while the load kept that near 50 MB.
+
+## A full disk
+
+Deleting the copy into the write buffer was tried first, and failed `FullDiskScenarioTest`: with a full disk and the blob store down, a small index has no other source. It is now a second
+`RangeSink` of the one copy, and has no size limit.
+
+## The rate of a copy
+
+Each frame passes through a read queue, two event loops and a write queue. The disk scheduler counts a request's CPU time and its wait for a core as the device's time, and then idles for a multiple of that.
+One trial each on 2.1 GB, from the first request to the last range, on a quiet VM whose disk copied 1,320 MB/s:
+
+| Frame | Backlog of sender; receiver | MB/s |
+|---|---|---|
+| 256 KiB | 0.5; 0.5 (before) | 418 |
+| 256 KiB | 0.5; 0.75 | 367 |
+| 256 KiB | 0.7; 0.7 | 426 |
+| 128 KiB | 0.8; 0.8 | 436 |
+| 512 KiB | 0.5; 0.7 | 529 |
+| 512 KiB | 0.7; 0.7 (chosen) | 504 |
+
+The receiver's cold JVM dominates such short copies, so the shares show only later. With 0.5; 0.7, three copies of 5.8 GB took 18 to 19 s each, at a steady 330 to 470 MB/s of reads that the senders' share bounded;
+the disk then copied 640 MB/s. With 0.7 on both sides, the end of a copy read 550 to 650 MB/s, but 4.2 GB still took 13.5 and 15.4 s. The host's speed varied by half between these runs, so they prove no gain.
 
 ## Not done
 
-- A load from history does not resume, and history does not repair a single range.
+- The required 500 MB/s on 10 GB. The next step is to charge a queue only for its I/O.
+- History does not repair a single range.
 - Damage in a filter, a block index or a state section still costs the replica. Those are about 1% of the bytes (computed).
 - A running copy is not preempted for a bucket with fewer indexes.
+- If the log is cut beyond the oldest range while the blob store is down, the replay fails and the whole copy is repeated.

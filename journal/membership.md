@@ -29,9 +29,18 @@ Modeled by `CopyModel`: 60 nodes of 10 TB at 500 MB/s, over four failed nodes ea
 | 6 | 32 MiB/s | 33 to 65 min | 12; 15 to 21 |
 | 3 | 256 MiB/s | 30 to 36 min | 6; 12 to 19 |
 
-The defaults miss the target of an hour: six peers need 56 minutes to send 10 TB, and the slowest node is the one whose copysets overlap. More copysets cost
-packets all the time. The better change is to let the one load from history use the node's whole `index.rebuild-rate`, not one shard's eighth. It is not made, because neither
-one shard's insertion rate nor its lookups at that rate are measured.
+Those defaults missed the target of an hour: six peers need 56 minutes to send 10 TB. More copysets cost packets all the time, so the rest was gained otherwise. A load from history
+is now modeled at 50 MB/s, half of what a node without lookups [reaches](index-transfer.md#who-owns-the-rate). Each row adds to the one above.
+
+| Change | Failed nodes tried | Three indexes after |
+|---|---|---|
+| No share of `index.rebuild-rate` per shard | 10 | 51 to 85 min |
+| Overlapping copysets exchange members, so every node has six peers | 20 | 51 to 58 min |
+| The model charges a load three times its rate, for flushes and merges | All 60, with 3 and 10 racks | 53 to 67 min |
+| A load is abandoned once a peer is idle | The same | 53 to 61 min |
+| Two loads per node | The same | 53 to 59 min |
+
+The margin is a minute, and rests on 500 MB/s per node, which one copy has not sustained yet.
 
 ## Space
 

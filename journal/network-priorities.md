@@ -27,7 +27,7 @@ The threshold of 50 ms is above the 40 ms that a delayed acknowledgment adds to 
 Two rules keep readers from starving for another sender's congestion. Live streams yield only if commits are late too, and congestion that
 outlasts a second at the lowest rate becomes the baseline.
 
-The rebuild's `Throttle` stays. It bounds disk reads and index writes, also of rebuilds from history that use no peer. Its transfers are the lowest class.
+The rebuild's `Throttle` stays as [an optional limit](index-transfer.md#who-owns-the-rate). Its transfers are the lowest class.
 
 ## Simulated
 

@@ -34,5 +34,5 @@ From the planners alone (`PlacementTest`), with moves that complete at once. "Pe
 
 Choosing each bucket's least loaded copyset gave even replica counts, which was all that the tests checked. On 40 processes, killing a node raised a
 neighbor from 65 to 100 leaders: a leader had settled on one of its three sets. A penalty for reusing a set spreads them: at 60 nodes, 344 of 352 pairs of
-leader and follower share 18 to 26 of the leader's 67 buckets. The other 8 share about 45, because the last sets to be formed overlap. Varying the order
+leader and follower share 18 to 26 of the leader's 67 buckets. The other 8 share about 45, because the last sets to be formed overlapped; they now exchange members with earlier ones. Varying the order
 of the followers gained nothing, since elections rank successors by the group id.
