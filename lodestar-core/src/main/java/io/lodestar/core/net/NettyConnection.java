@@ -227,6 +227,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       input.release();
       return;
     }
+    if (memory != null) {
+      loop.recordClientRead();
+    }
     receivedByteCount += input.readableBytes();
     inputChunks.add(input);
     deliverFrames();
