@@ -227,9 +227,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       input.release();
       return;
     }
-    if (memory != null) {
-      loop.recordClientRead();
-    }
     receivedByteCount += input.readableBytes();
     inputChunks.add(input);
     deliverFrames();

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -28,18 +27,6 @@ import java.util.random.RandomGenerator;
  */
 final class NettyEventLoop implements EventLoop {
   private static final ThreadLocal<Boolean> IS_LOOP_THREAD = ThreadLocal.withInitial(() -> false);
-
-  /** An experiment: the minimum time between two polls while clients send many small packets. */
-  private static final long POLL_INTERVAL_NANOS =
-      1000 * Long.parseLong(System.getenv().getOrDefault("LODESTAR_POLL_MICROS", "0"));
-
-  private static final long RATE_PERIOD_NANOS = 2_000_000;
-  private static final int MIN_PERIOD_READ_COUNT = 10;
-
-  private long periodStartNanos;
-  private int periodReadCount;
-  private boolean pollPaced;
-  private long lastPauseEndNanos;
 
   private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
   private final Queue<Runnable> finalTasks = new ArrayDeque<>();
@@ -104,10 +91,6 @@ final class NettyEventLoop implements EventLoop {
 
   SingleThreadIoEventLoop getIoLoop() {
     return ioLoop;
-  }
-
-  void recordClientRead() {
-    periodReadCount++;
   }
 
   FrameBufferPool getFrameBuffers() {
@@ -190,23 +173,6 @@ final class NettyEventLoop implements EventLoop {
       }
       runFlushes(urgentFlushes);
       runFlushes(responseFlushes);
-      if (POLL_INTERVAL_NANOS > 0 && !hasTasks()) {
-        pauseBeforePoll();
-      }
-    }
-
-    /** Packets that arrive during the pause wake no thread, and share the next iteration. */
-    private void pauseBeforePoll() {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - periodStartNanos > RATE_PERIOD_NANOS) {
-        pollPaced = periodReadCount >= MIN_PERIOD_READ_COUNT;
-        periodReadCount = 0;
-        periodStartNanos = nowNanos;
-      }
-      if (pollPaced) {
-        LockSupport.parkNanos(lastPauseEndNanos + POLL_INTERVAL_NANOS - nowNanos);
-        lastPauseEndNanos = System.nanoTime();
-      }
     }
   }
 }

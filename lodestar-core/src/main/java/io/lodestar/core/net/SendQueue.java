@@ -5,18 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.Socket;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The frames of one connection that its socket has not accepted yet, and the limits on them. */
 final class SendQueue {
-  /** An experiment. */
-  private static final boolean WRITES_DIRECTLY = System.getenv("LODESTAR_DIRECT_WRITES") != null;
-
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int LOW_WATER_MARK_BYTES = 1 << 20;
   private static final int HIGH_WATER_MARK_BYTES = 2 << 20;
@@ -61,10 +54,6 @@ final class SendQueue {
     if (unflushedChunks.isEmpty()) {
       return;
     }
-    if (WRITES_DIRECTLY && memory != null && tryWriteDirectly(channel)) {
-      onWritten.run();
-      return;
-    }
     int leadingBytes = 0;
     while (unflushedChunks.size() > 1) {
       ByteBuf chunk = unflushedChunks.remove();
@@ -80,31 +69,6 @@ final class SendQueue {
               count(-flushedBytes);
               onWritten.run();
             });
-  }
-
-  /** Bypasses the pipeline for a single chunk. Returns whether the socket accepted all of it. */
-  private boolean tryWriteDirectly(Channel channel) {
-    ByteBuf chunk = unflushedChunks.element();
-    if (byteCount != chunk.readableBytes()
-        || !(channel instanceof EpollSocketChannel socket)
-        || !socket.isActive()
-        || !(socket.pipeline().first() instanceof NettyConnection)) {
-      return false;
-    }
-    try {
-      ByteBuffer bytes = chunk.internalNioBuffer(chunk.readerIndex(), chunk.readableBytes());
-      int writtenBytes = ((Socket) socket.fd()).send(bytes, bytes.position(), bytes.limit());
-      chunk.skipBytes(writtenBytes);
-      count(-writtenBytes);
-    } catch (IOException e) {
-      // The pipeline gets the same error, and closes the channel.
-      return false;
-    }
-    if (chunk.isReadable()) {
-      return false;
-    }
-    unflushedChunks.remove().release();
-    return true;
   }
 
   void discardUnflushed() {
