@@ -33,7 +33,7 @@ Only the last was built; the others fail a requirement on paper.
 - The first window was a fixed 3 MiB, on the guess that it alone set a light client's latency. The median was the same with 1.2 MB; the tail was shorter.
   A narrow window would limit a bulk load on a slow disk, so it now applies only beside a light client.
 
-## Measurements
+## The first measurements
 
 Commit 9388ef50 against release 0.2.0, alternating, on an otherwise idle 32-core AMD EPYC VM.
 
@@ -48,15 +48,63 @@ Commit 9388ef50 against release 0.2.0, alternating, on an otherwise idle 32-core
 | Target | | 85% | 0 | p99 of 60 | 9; 60 | 60; 9 |
 
 The collapse is gone. The one pair with checks misses the ratio by two points, and the control varies by much more than that. The light client misses its target in every run,
-its writes about tenfold beside 600 clients. The cause was not investigated.
+its writes about tenfold beside 600 clients.
 
-**One row per request.** `ClientBenchmark#measureClientCounts` on 8 cores in all, with one repetition of 3 s on each of three fresh clusters. Server CPU per request:
+## The light client
 
-| | 0.2.0, µs | 9388ef50, µs | Ratio of the medians |
+The guess was that too much credit was in flight. A trace of queueing, service and loop times found three other causes.
+
+1. **The fair queue was not fair.** A connection entered it with its first frame, but its turn advanced the virtual time by all its frames. That time ran ahead of the
+   waiting connections, so a new frame followed most of them. The queue now orders by start time. With only that change, one run had a write p50 of 18 ms, but a p99 of 324 ms.
+   In its trace light frames still queued for up to 337 ms, probably behind connections with equal start times, so they now bypass the queue.
+2. **An index flush began by encoding every session in one task,** and 600 clients on 200 buckets are 120,000 sessions. The longest tasks took 25 to 70 ms, and stack samples
+   showed that encoding. A bucket's state is now encoded in a later task, or before its next entry is applied.
+3. **A window of 1 MiB was 16 to 26 ms of work,** and its large WAL writes had slow fsyncs. Beside a light client, the window now converges on a target latency.
+
+All runs are `bin/time-overload` on otherwise idle 32-core AMD EPYC VMs, whose disks differ. The variants of one group alternated on one VM.
+
+| Group | Variant | Thousand writes/s | Light client: write p50, ms | Write p99, ms | Lookup p99, ms | Lookup p99.9, ms |
+|---|---|---|---|---|---|---|
+| 1 | Before (5b64761d) | 80, 89, 68 | 424, 436, 623 | 1,655, 1,442, 1,753 | 10.1, 9.5, 7.1 | 49, 79, 58 |
+| | Causes 1 and 2 fixed | 79, 91, 98 | 43, 34, 25 | 114, 152, 84 | 6.1, 8.5, 9.7 | 13, 20, 16 |
+| 2 | The same, with a fixed 1 MiB | 123, 120 | 25, 21 | 61, 164 | 9.0, 9.2 | 26, 17 |
+| | A target of 15 ms | 112, 113 | 17, 17 | 106, 37 | 8.3, 7.2 | 23, 16 |
+| | A target of 10 ms, chosen | 117, 103 | 12, 12 | 25, 23 | 6.6, 6.3 | 12, 12 |
+
+The target costs about a tenth of the throughput while a light client writes. On a disk whose fsync alone exceeds it, the window stays at its minimum of 256 KiB; that cost was not measured.
+
+## One row per request
+
+The target is 60% of the server CPU time of 0.2.0, **and it is missed.** In a profile of lookups from 200 clients, two thirds of a shard's time is in the kernel: sends take 43% of the shard,
+polling and sleeping 17%, and receives 8%. With upserts, system calls are half of a shard, and WAL syncs add a fifth to it.
+
+Two attacks are in the commit "Try paced polling and direct socket writes for many small requests", and were removed again:
+
+- **Paced polling.** A shard that reads over 5,000 client packets a second pauses for up to 250 µs before it polls, so that packets wake no thread.
+- **Direct writes.** A response goes to the socket without Netty's pipeline and promise.
+
+`ClientBenchmark#measureClientCounts` ran on 8 cores in all, three times in turn with three repetitions each. A benchmark of 1,000 keyed writes/s ran on other cores and the same disk. The floor is `EchoBenchmark`:
+six threads that answer frames of the same sizes with one read and one write, at about twice the lookups' rate. The figures are µs of server CPU time per request: the median, and the range.
+
+| | Upserts: 200 clients | 2,000 | Lookups: 200 clients | 2,000 |
+|---|---|---|---|---|
+| 0.2.0 | 80 (71–91) | 42 (36–49) | 31 (26–44) | 25 (22–30) |
+| Now | 84 (67–99) | 41 (36–45) | 31 (25–35) | 26 (23–31) |
+| Paced polling | 81 (70–94) | 40 (34–46) | 27 (24–37) | 26 (21–28) |
+| Direct writes | 75 (67–123) | 39 (36–47) | 31 (26–33) | 24 (21–29) |
+| Target | 48 | 25 | 19 | 15 |
+| Sockets alone | | | 12.6 (11.7–13.4) | 13.0 (12.0–13.2) |
+
+Neither attack gains beyond the ranges, and the pause delays every lookup and confirmation. The floor does not forbid the target, but it leaves a lookup from 2,000 clients
+2 µs for its frame, its confirmation and the index. Upserts have more room; longer rounds for them were not tried.
+
+## No load, and lookups alone
+
+Three alternating runs of `ClientBenchmark#measureLatencies` and of `workloads/lookups.yaml`, the latter for 15 s. In the second pair, the host withheld the CPUs for about 300 s in each run.
+
+| | Idle lookup p50, ms | Idle upsert p50, ms | Lookups alone, millions/s |
 |---|---|---|---|
-| 200 clients, upserts | 85, 116, 68 | 105, 77, 115 | 124% |
-| 2,000 clients, upserts | 47, 59, 59 | 54, 55, 65 | 94% |
-| 200 clients, lookups | 30, 33, 25 | 46, 30, 40 | 131% |
-| 2,000 clients, lookups | 26, 27, 30 | 32, 38, 33 | 120% |
+| 0.2.0 | 0.21, 0.25, 0.21 | 0.82, 0.91, 0.82 | 1.9, 2.3, 4.1 |
+| Now | 0.20, 0.48, 0.27 | 0.84, 2.52, 1.03 | 3.1, 3.9, 3.0 |
 
-The target of 60% is missed. The ranges overlap except in the last row, which is a regression.
+Lookups alone are not slower, within a wide range. The idle latencies are equal in the first pair and a quarter higher in the third, so these runs do not settle them.

@@ -57,3 +57,18 @@ As sessions, keys shared a bucket's limit of 100,000 with the writers. One clien
 | A separate, higher limit in the session table | Not built. Every index flush and log cut would rewrite 600,000 keys per bucket. |
 | Keys as rows of the index | Not built. An index is rebuilt from history, which has no keys. |
 | **An append-only table of blocks, each stored once in the WAL** | Chosen (`89ae9a2`). A use takes about 23 B, and expiry drops the oldest blocks. |
+
+## On real processes
+
+```sh
+bin/maven -Dquick -pl lodestar-cli -am test -Dtest=KeyedWriteBenchmark -Dsurefire.failIfNoSpecifiedTests=false -Dmaven.test.redirectTestOutputToFile=false
+```
+
+One run on three nodes with heaps of 4 GiB and default settings, on 12 cores of a 32-core AMD EPYC VM. Another benchmark used other cores and the same disk.
+
+| Phase, on one bucket | Result |
+|---|---|
+| 1,000 keyed writes/s for 12 minutes, which exceeds `session.timeout` | None of 720,000 failed. Per minute, p50 was 2.2 to 3.0 ms and p99 4.2 to 8.1 ms. The slowest took 118 ms. |
+| A key is repeated after 9 minutes | It got its original offset. |
+| New keys in a closed loop | Refused after about 630,000 more, at the limit of 25 MiB |
+| Then 200 new clients write without a key | All applied, with a p99 of 9.9 ms |
