@@ -174,18 +174,17 @@ final class RebuildTest {
     // If tiering passed the first range's offset, the replay would need the blob store.
     cluster.getBlobs().setFaultInjector((_, _) -> true);
     restartFollowerOnEmptyDisk();
-    simulation.runFor(Duration.ofSeconds(6));
-    List<SimulatedNode> sources =
-        cluster.getNodes().stream().filter(node -> !node.equals(follower)).toList();
-    sources.forEach(SimulatedNode::kill);
-    simulation.runFor(Duration.ofSeconds(8));
-    assertThat(hasCopiedIndex()).isFalse();
-    List<Path> stagedFiles = listLargeRunFiles(follower);
-    assertThat(stagedFiles).isNotEmpty();
-
-    sources.forEach(SimulatedNode::start);
-    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+    List<Path> stagedFiles = restartSourcesDuringCopy();
     assertThat(listLargeRunFiles(follower)).containsAll(stagedFiles);
+    verifyRebuild();
+  }
+
+  /** Tiering may pass the first range's offset before the outage, so the copy may start over. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void completesCopyIfBlobStoreFailsAndSourcesRestart(long seed) {
+    startPeerCopy(seed);
+    restartSourcesDuringCopy();
     verifyRebuild();
   }
 
@@ -271,6 +270,23 @@ final class RebuildTest {
     follower.replaceDisk(new MemoryDisk());
     follower.start();
     cluster.pollUntil("the copy starts", () -> !listLargeRunFiles(follower).isEmpty());
+  }
+
+  /** Waits for the end of the copy, and returns the files that were staged during the outage. */
+  @CanIgnoreReturnValue
+  private List<Path> restartSourcesDuringCopy() {
+    simulation.runFor(Duration.ofSeconds(6));
+    List<SimulatedNode> sources =
+        cluster.getNodes().stream().filter(node -> !node.equals(follower)).toList();
+    sources.forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(hasCopiedIndex()).isFalse();
+    List<Path> stagedFiles = listLargeRunFiles(follower);
+    assertThat(stagedFiles).isNotEmpty();
+
+    sources.forEach(SimulatedNode::start);
+    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+    return stagedFiles;
   }
 
   /** A copy takes 12 s at the configured rate, so it can only finish by resuming. */

@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -137,17 +139,30 @@ class AuditScenarioTest {
     scenario.runMillis(60_000);
 
     // At this rate, reading that bucket's history takes over 20 s, and any index under 2 s.
-    List<Long> ageMicros = new ArrayList<>();
-    for (int poll = 0; poll < 400; poll++) {
-      List<AuditStatus.Replica> before = listReplicas(scenario);
-      scenario.runMillis(250);
-      List<AuditStatus.Replica> after = listReplicas(scenario);
-      IntStream.range(0, after.size())
-          .filter(i -> after.get(i).agreementMicros() != before.get(i).agreementMicros())
-          .forEach(i -> ageMicros.add(after.get(i).ageMicros()));
+    for (int round = 0; round < 6; round++) {
+      assertThat(collectAgreementAges(scenario)).allMatch(micros -> micros < 5_000_000);
     }
+  }
 
-    assertThat(ageMicros).isNotEmpty().allMatch(micros -> micros < 5_000_000);
+  /** Waits until every replica has agreed again, and returns the ages of all new agreements. */
+  private static List<Long> collectAgreementAges(Scenario scenario) {
+    List<AuditStatus.Replica> previous = new ArrayList<>(listReplicas(scenario));
+    Set<Integer> agreedIndexes = new HashSet<>();
+    List<Long> ageMicros = new ArrayList<>();
+    scenario.cluster.pollUntil(
+        "every replica agrees again",
+        () -> {
+          List<AuditStatus.Replica> current = listReplicas(scenario);
+          for (int index = 0; index < current.size(); index++) {
+            AuditStatus.Replica replica = current.get(index);
+            if (previous.set(index, replica).agreementMicros() != replica.agreementMicros()) {
+              agreedIndexes.add(index);
+              ageMicros.add(replica.ageMicros());
+            }
+          }
+          return agreedIndexes.size() == previous.size();
+        });
+    return ageMicros;
   }
 
   @Test
