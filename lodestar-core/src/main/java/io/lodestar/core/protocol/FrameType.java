@@ -26,6 +26,9 @@ public final class FrameType {
   /** See {@link CreditRequest}. */
   public static final int CREDIT_REQUEST = 21;
 
+  /** See {@link ShardSwitch}. */
+  public static final int SHARD_SWITCH = 22;
+
   // 32 to 47: streams. See io.lodestar.core.stream.StreamFrames.
 
   public static final int STREAM_SUBSCRIBE = 32;

@@ -2,6 +2,10 @@ package io.lodestar.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.server.shard.SharedConnection;
+import io.lodestar.server.shard.Shard;
+import java.util.function.IntFunction;
+import java.util.List;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
@@ -43,32 +47,53 @@ final class NodeAcceptor implements Network.Acceptor {
   @Override
   public ConnectionListener accept(int endpoint, Connection connection) {
     if (endpoint == Network.CONTROL_ENDPOINT) {
-      return new ControlConnection();
+      return new FirstFrameRouter(frameType -> acceptControl(connection, frameType));
     }
     return endpoint < 0
         ? requireNonNull(member).getServices().getStreams().accept(endpoint, connection)
-        : requireNonNull(member).getShards().get(endpoint).accept(connection);
+        : new FirstFrameRouter(frameType -> acceptShard(endpoint, connection, frameType));
   }
 
-  /** Carries calls or, if its first frame says so, the replication of the controller. */
-  private final class ControlConnection implements ConnectionListener {
+  /** A control connection carries calls, or the replication of the controller. */
+  private @Nullable ConnectionListener acceptControl(Connection connection, int frameType) {
+    Member current = member;
+    if (frameType != FrameType.PEER_HELLO) {
+      return calls;
+    }
+    return current == null ? null : current.acceptControllerPeer(connection);
+  }
+
+  private ConnectionListener acceptShard(int shardIndex, Connection connection, int frameType) {
+    List<Shard> shards = requireNonNull(member).getShards();
+    if (frameType != FrameType.SHARD_SWITCH) {
+      return shards.get(shardIndex).accept(connection);
+    }
+    return new SharedConnection(
+        shards.stream().map(shard -> new SharedConnection.Target(shard.getLoop(), shard::accept)).toList(),
+        shardIndex,
+        connection);
+  }
+
+  /** Passes a connection to the listener for the type of its first frame, or closes it if there is none. */
+  private static final class FirstFrameRouter implements ConnectionListener {
+    private final IntFunction<@Nullable ConnectionListener> listenerByFrameType;
     private @Nullable ConnectionListener delegate;
+
+    FirstFrameRouter(IntFunction<@Nullable ConnectionListener> listenerByFrameType) {
+      this.listenerByFrameType = listenerByFrameType;
+    }
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
       if (delegate == null) {
-        Member current = member;
-        if (frame[0] != FrameType.PEER_HELLO) {
-          delegate = calls;
-        } else if (current != null) {
-          delegate = current.acceptControllerPeer(connection);
-        } else {
-          connection.setReading(false);
-          connection.close();
-          return;
-        }
+        delegate = listenerByFrameType.apply(frame[0]);
       }
-      delegate.onFrame(connection, frame);
+      if (delegate == null) {
+        connection.setReading(false);
+        connection.close();
+      } else {
+        delegate.onFrame(connection, frame);
+      }
     }
 
     @Override

@@ -28,7 +28,7 @@ final class ResponseBuffer {
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A shorter wait would save too few packets to justify its timer. */
-  private static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final ReplicaHost host;
@@ -124,12 +124,15 @@ final class ResponseBuffer {
   private void flushResults() {
     long intervalNanos = Math.min(2 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
     long nowNanos = loop.getNanoTime();
-    long delayNanos = Math.max(lastSendNanos + intervalNanos - nowNanos, holdEndNanos - nowNanos);
+    long delayNanos = holdEndNanos - nowNanos;
+    if (!(connection instanceof DeferringConnection)) {
+      delayNanos = Math.max(delayNanos, lastSendNanos + intervalNanos - nowNanos);
+    }
     if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {
       loop.schedule(delayNanos, resultFlushTask);
     } else {
       resultFlushScheduled = false;
-      flush();
+      flush(flushScheduled ? 0 : intervalNanos);
     }
   }
 
@@ -148,12 +151,20 @@ final class ResponseBuffer {
   }
 
   void flush() {
+    flush(0);
+  }
+
+  private void flush(long intervalNanos) {
     if (frame.getLength() == 0) {
       frame.writeByte(FrameType.RESPONSE);
     }
     trailerWriter.accept(frame);
     if (frame.getLength() > 1) {
-      connection.send(frame);
+      if (connection instanceof DeferringConnection shared) {
+        shared.sendDeferred(frame, intervalNanos);
+      } else {
+        connection.send(frame);
+      }
       lastSendNanos = loop.getNanoTime();
     }
     trimFrame();

@@ -28,6 +28,12 @@ abstract class BucketQueue {
 
   private static final String NO_RESPONSE = "no response";
 
+  /**
+   * On this many nodes, a frame has so few rows that its packet costs more than a hand-off between
+   * shards.
+   */
+  private static final int MIN_SHARING_NODE_COUNT = 5;
+
   final Dispatcher dispatcher;
   final TableContext table;
   final int bucket;
@@ -244,7 +250,7 @@ abstract class BucketQueue {
     String reason = "";
     for (int remaining = table.getReplicas(bucket).size(); remaining > 0; remaining--) {
       ShardLink candidate = dispatcher.getLink(table.getLeader(bucket));
-      candidate.connectIfDue();
+      candidate.connectIfDue(table.getNodeCount() >= MIN_SHARING_NODE_COUNT);
       if (candidate.isAvailable()) {
         return candidate;
       }

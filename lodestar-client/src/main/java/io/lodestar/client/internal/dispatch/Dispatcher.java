@@ -2,6 +2,8 @@ package io.lodestar.client.internal.dispatch;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.core.runtime.Address;
+import java.util.HashMap;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -39,6 +41,10 @@ public final class Dispatcher {
   private final RequestFrames frames;
   private final Map<TableContext, TableQueues> tables = new LinkedHashMap<>();
   private final Map<ShardAddress, ShardLink> links = new LinkedHashMap<>();
+
+  /** The newest shared channel to each node. */
+  private final Map<Address, NodeChannel> sharedChannels = new HashMap<>();
+
   private final Long2ObjectOpenHashMap<WriteQueue> writeQueues = new Long2ObjectOpenHashMap<>();
 
   /** The queues that have had a request since the last tick. */
@@ -108,10 +114,6 @@ public final class Dispatcher {
     return config;
   }
 
-  Network getNetwork() {
-    return client.getEnvironment().getNetwork();
-  }
-
   RequestFrames getFrames() {
     return frames;
   }
@@ -126,6 +128,30 @@ public final class Dispatcher {
       link.active = true;
       activeLinks.add(link);
     }
+  }
+
+  /** Returns a channel to which the link to {@code target} can be added. */
+  NodeChannel openChannel(ShardAddress target, boolean isShared) {
+    NodeChannel channel = isShared ? sharedChannels.get(target.address()) : null;
+    if (channel == null || !channel.canAdd(target.shard())) {
+      Network network = client.getEnvironment().getNetwork();
+      channel =
+          new NodeChannel(
+              loop,
+              target.shard(),
+              isShared,
+              listener -> network.connect(loop, target.address(), target.shard(), listener));
+      if (isShared) {
+        sharedChannels.put(target.address(), channel);
+      }
+    }
+    return channel;
+  }
+
+  /** Returns whether the link to {@code target} could join a working channel of other links. */
+  boolean hasBetterChannel(ShardAddress target) {
+    NodeChannel channel = sharedChannels.get(target.address());
+    return channel != null && channel.canAdd(target.shard()) && channel.isResponsive();
   }
 
   WriteQueue newWriteQueue(WriteRequest first) {

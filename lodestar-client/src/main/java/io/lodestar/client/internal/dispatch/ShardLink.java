@@ -14,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection to one shard. It gathers the requests of all its buckets into frames, and detects
+ * The link to one shard. It gathers the requests of all its buckets into frames, and detects
  * a shard that has gone silent. Requests are sent only after the shard has answered a ping, so
  * those that waited for a failed connection attempt are known to have had no effect.
  */
-final class ShardLink implements ConnectionListener {
+final class ShardLink {
   private enum State {
     /** No connection. The next attempt is due at {@code reconnectNanos}. */
     DISCONNECTED,
@@ -37,6 +37,9 @@ final class ShardLink implements ConnectionListener {
   private static final int PING_TICK_COUNT = 3;
   private static final int SUSPECT_TICK_COUNT = 10;
   private static final int CLOSE_TICK_COUNT = 100;
+
+  /** Links that a silence has spread over several channels rejoin after this many ticks. */
+  private static final int REJOIN_TICK_COUNT = 50;
 
   private static final long MIN_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -62,14 +65,14 @@ final class ShardLink implements ConnectionListener {
   boolean inUse;
 
   private State state = State.DISCONNECTED;
-  private @Nullable Connection connection;
+  private @Nullable NodeChannel channel;
   private String failureReason = "";
   private long reconnectNanos;
   private long reconnectDelayNanos;
   private int silentTickCount;
   private boolean flushRequested;
   private EventLoop.@Nullable Timer coalescingTimer;
-  private long lastWriteNanos;
+  private int separatedTickCount;
 
   ShardLink(Dispatcher dispatcher, ShardAddress address) {
     this.dispatcher = dispatcher;
@@ -84,6 +87,14 @@ final class ShardLink implements ConnectionListener {
     return address.nodeId();
   }
 
+  int getShard() {
+    return address.shard();
+  }
+
+  int getAwaitedWriteCount() {
+    return Math.max(0, responses.getAwaitedWriteCount());
+  }
+
   String getFailureReason() {
     return failureReason;
   }
@@ -92,13 +103,16 @@ final class ShardLink implements ConnectionListener {
     return state == State.READY || state == State.CONNECTING;
   }
 
-  void connectIfDue() {
+  /** With {@code sharesConnection}, the links to a node use one connection. */
+  void connectIfDue(boolean sharesConnection) {
     if (state == State.DISCONNECTED && loop.getNanoTime() - reconnectNanos >= 0) {
       state = reconnectDelayNanos == 0 ? State.CONNECTING : State.SUSPECT;
       silentTickCount = 0;
       dispatcher.activateLink(this);
-      connection = dispatcher.getNetwork().connect(loop, address.address(), address.shard(), this);
-      connection.send(PING, 0, PING.length);
+      separatedTickCount = 0;
+      channel = dispatcher.openChannel(address, sharesConnection);
+      channel.addLink(this);
+      selectConnection().send(PING, 0, PING.length);
     }
   }
 
@@ -124,11 +138,11 @@ final class ShardLink implements ConnectionListener {
     if (flushRequested || state != State.READY || !credit.isFlushNeeded()) {
       return;
     }
-    if (queue instanceof WriteQueue && responses.getAwaitedWriteCount() > 0) {
+    if (queue instanceof WriteQueue && requireNonNull(channel).countAwaitedWrites() > 0) {
       if (coalescingTimer != null) {
         return;
       }
-      long delayNanos = lastWriteNanos + getCoalescingNanos() - loop.getNanoTime();
+      long delayNanos = channel.getLastWriteNanos() + getCoalescingNanos() - loop.getNanoTime();
       if (delayNanos > 0) {
         coalescingTimer = loop.schedule(delayNanos, this::flush);
         return;
@@ -143,28 +157,34 @@ final class ShardLink implements ConnectionListener {
    */
   void tick(long nowNanos) {
     responses.tick(nowNanos);
-    if (connection == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
+    if (channel == null || (state == State.READY && !inUse && !responses.isAwaitingLookups())) {
       silentTickCount = 0;
     } else if (++silentTickCount == PING_TICK_COUNT) {
-      connection.send(PING, 0, PING.length);
-    } else if (silentTickCount == SUSPECT_TICK_COUNT) {
+      selectConnection().send(PING, 0, PING.length);
+    } else if (silentTickCount == SUSPECT_TICK_COUNT && channel.getHomeShard() == getShard()) {
       fail(State.SUSPECT, "the node is not responding");
-    } else if (silentTickCount == CLOSE_TICK_COUNT) {
+    } else if (silentTickCount == SUSPECT_TICK_COUNT || silentTickCount == CLOSE_TICK_COUNT) {
+      // On the channel of another shard, that one may be what is silent.
       disconnect("the node is not responding");
+    }
+    if (state == State.READY
+        && dispatcher.hasBetterChannel(address)
+        && ++separatedTickCount >= REJOIN_TICK_COUNT) {
+      disconnect("the link moves to the node's shared connection");
     }
     inUse = false;
   }
 
   /** Returns whether further ticks would change nothing until the link is used again. */
   boolean isIdle() {
-    return (connection == null || (state == State.READY && silentTickCount == 0))
+    return (channel == null || (state == State.READY && silentTickCount == 0))
         && responses.isEmpty();
   }
 
   void disconnect(String reason) {
-    if (connection != null) {
-      connection.close();
-      connection = null;
+    if (channel != null) {
+      channel.removeLink(this);
+      channel = null;
     }
     reconnectNanos = loop.getNanoTime() + reconnectDelayNanos;
     reconnectDelayNanos =
@@ -174,11 +194,7 @@ final class ShardLink implements ConnectionListener {
     fail(State.DISCONNECTED, reason);
   }
 
-  @Override
-  public void onFrame(Connection source, byte[] frame) {
-    if (!source.equals(connection)) {
-      return;
-    }
+  void handleFrame(byte[] frame) {
     silentTickCount = 0;
     if (state != State.READY) {
       state = State.READY;
@@ -193,15 +209,9 @@ final class ShardLink implements ConnectionListener {
     }
   }
 
-  @Override
-  public void onWritable(Connection source) {
-    requestFlush();
-  }
-
-  @Override
-  public void onClose(Connection source, @Nullable Throwable cause) {
-    if (source.equals(connection)) {
-      disconnect(cause == null ? "the connection was closed" : String.valueOf(cause.getMessage()));
+  void flushIfCoalescing() {
+    if (coalescingTimer != null) {
+      flush();
     }
   }
 
@@ -210,13 +220,17 @@ final class ShardLink implements ConnectionListener {
     return address.toString();
   }
 
+  private Connection selectConnection() {
+    return requireNonNull(channel).selectShard(getShard());
+  }
+
   private LinkCredit getCredit(RequestKind kind) {
     return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
   }
 
   /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
   private long getCoalescingNanos() {
-    return coalescingNanos == 0 || responses.getAwaitedWriteCount() < MIN_ADAPTIVE_WRITE_COUNT
+    return coalescingNanos == 0 || requireNonNull(channel).countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT
         ? coalescingNanos
         : Math.max(
             coalescingNanos,
@@ -227,9 +241,9 @@ final class ShardLink implements ConnectionListener {
     boolean wasAvailable = isAvailable();
     state = newState;
     failureReason = reason;
-    lookupCredit.reset(connection != null);
-    writeCredit.reset(connection != null);
-    responses.abandonRequests(connection != null);
+    lookupCredit.reset(channel != null);
+    writeCredit.reset(channel != null);
+    responses.abandonRequests(channel != null);
     // No queue uses an unavailable link, so the attempts to reconnect to it need not visit them
     // all.
     if (wasAvailable) {
@@ -238,7 +252,7 @@ final class ShardLink implements ConnectionListener {
   }
 
   /** The flush follows the tasks that are queued already, so a busy client sends larger frames. */
-  private void requestFlush() {
+  void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
       loop.execute(this::flush);
@@ -255,17 +269,21 @@ final class ShardLink implements ConnectionListener {
     RequestFrames frames = dispatcher.getFrames();
     while (state == State.READY
         && (lookupCredit.isFlushNeeded() || writeCredit.isFlushNeeded())
-        && requireNonNull(connection).isWritable()) {
+        && requireNonNull(channel).isWritable()) {
       lookupCredit.encodeRequests(frames);
       writeCredit.encodeRequests(frames);
+      Connection connection = selectConnection();
       int writeCount = frames.send(connection);
       lookupCredit.requestCreditIfExhausted(connection);
       writeCredit.requestCreditIfExhausted(connection);
       if (writeCount > 0) {
         responses.recordSentWrites(writeCount);
-        lastWriteNanos = loop.getNanoTime();
+        channel.recordSentWrites();
       }
     }
     flushRequested = false;
+    if (channel != null) {
+      channel.flushWaitingWrites();
+    }
   }
 }

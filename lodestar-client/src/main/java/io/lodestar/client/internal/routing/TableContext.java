@@ -93,6 +93,11 @@ public final class TableContext {
     return routes.getReplicas(bucket);
   }
 
+  /** Returns the number of nodes that are known to have replicas of the table. */
+  public int getNodeCount() {
+    return routes.getNodes().size();
+  }
+
   public int getLeaderId(int bucket) {
     return routes.getLeaderId(bucket);
   }
