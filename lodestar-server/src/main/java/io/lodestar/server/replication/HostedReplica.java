@@ -83,6 +83,10 @@ final class HostedReplica implements Replica {
     wake();
   }
 
+  ReplicaContext getContext() {
+    return context;
+  }
+
   RaftReplica getRaft() {
     return raft;
   }

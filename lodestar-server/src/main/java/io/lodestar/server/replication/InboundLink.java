@@ -1,5 +1,9 @@
 package io.lodestar.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.raft.Message;
+import org.jspecify.annotations.Nullable;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -21,6 +25,7 @@ final class InboundLink {
   private final List<Connection> connections = new ArrayList<>(2);
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
   private final ByteWriter reply = new ByteWriter();
+  private @Nullable MessageSender replies;
   private int silentTicks;
   private boolean closed;
 
@@ -52,12 +57,26 @@ final class InboundLink {
     }
     switch (type) {
       case FrameType.PEER_MESSAGES -> {
+        if (replies == null) {
+          replies = new MessageSender(connection);
+        }
         while (in.hasRemaining()) {
-          listener.onMessage(nodeId, in.readVarLong(), MessageCodec.readMessage(in));
+          listener.onMessage(nodeId, in.readVarLong(), MessageCodec.readMessage(in), this);
         }
       }
       case FrameType.PEER_HEARTBEAT -> answerHeartbeat(connection, in);
       default -> throw new MalformedDataException("frame type=" + type + " is not a peer frame");
+    }
+  }
+
+  /** Queues a reply to a message that has arrived on this link. */
+  void addReply(long groupId, Message message) {
+    requireNonNull(replies).addMessage(groupId, message);
+  }
+
+  void flushReplies() {
+    if (replies != null) {
+      replies.flushMessages();
     }
   }
 

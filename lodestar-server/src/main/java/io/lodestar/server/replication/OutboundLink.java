@@ -20,14 +20,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This shard's two connections to one peer shard, which fail together. One carries the Raft
- * messages of all groups. The other carries heartbeats, which announce the groups that this shard
+ * messages of all groups, and the replies to appends. The other carries heartbeats, which announce the groups that this shard
  * leads and confirm its leadership for reads, and so never wait behind entries.
  */
 final class OutboundLink implements ConnectionListener {
   private static final Logger logger = LoggerFactory.getLogger(OutboundLink.class);
-
-  /** A frame is sent early once it has this size. */
-  private static final int FRAME_BYTES = 256 << 10;
 
   /** Further confirmation rounds wait for an answer, so their rate adapts to the round trip. */
   private static final int MAX_UNANSWERED_ROUNDS = 2;
@@ -35,7 +32,7 @@ final class OutboundLink implements ConnectionListener {
   /** A link that announces nothing is closed after this many election timeouts without use. */
   private static final int IDLE_TIMEOUTS = 60;
 
-  private record Connections(Connection heartbeats, Connection messages) {}
+  private record Connections(Connection heartbeats, MessageSender messages) {}
 
   private record Round(long startNanos, int confirmationCount) {}
 
@@ -43,7 +40,6 @@ final class OutboundLink implements ConnectionListener {
   private final RaftOptions options;
   private final NodeInfo node;
   private final int endpoint;
-  private final ByteWriter messageFrame = new ByteWriter();
   private final ByteWriter heartbeatFrame = new ByteWriter();
   private final ByteReader reader = new ByteReader();
   private final ArrayDeque<Round> unansweredRounds = new ArrayDeque<>();
@@ -90,7 +86,7 @@ final class OutboundLink implements ConnectionListener {
   }
 
   boolean isWritable() {
-    return reachable && connections != null && connections.messages.isWritable();
+    return reachable && connections != null && connections.messages.getConnection().isWritable();
   }
 
   boolean isIdle() {
@@ -103,9 +99,9 @@ final class OutboundLink implements ConnectionListener {
     }
     ByteWriter hello = peers.createHello(node).encode();
     connections =
-        new Connections(peers.connect(node, endpoint, this), peers.connect(node, endpoint, this));
+        new Connections(peers.connect(node, endpoint, this), new MessageSender(peers.connect(node, endpoint, this)));
     connections.heartbeats.send(hello);
-    connections.messages.send(hello);
+    connections.messages.getConnection().send(hello);
 
     ticksSinceAnswer = 0;
     unsentChanges.clear();
@@ -115,24 +111,15 @@ final class OutboundLink implements ConnectionListener {
 
   void addMessage(long groupId, Message message) {
     ticksSinceUse = 0;
-    if (connections == null) {
-      return;
-    }
-    if (messageFrame.getLength() == 0) {
-      messageFrame.writeByte(FrameType.PEER_MESSAGES);
-    }
-    messageFrame.writeVarLong(groupId);
-    MessageCodec.writeMessage(messageFrame, message);
-    if (messageFrame.getLength() >= FRAME_BYTES) {
-      flushMessages();
+    if (connections != null) {
+      connections.messages.addMessage(groupId, message);
     }
   }
 
   void flushMessages() {
-    if (messageFrame.getLength() > 0 && connections != null) {
-      connections.messages.send(messageFrame);
+    if (connections != null) {
+      connections.messages.flushMessages();
     }
-    messageFrame.clearAndTrim(4 * FRAME_BYTES);
   }
 
   /** Announces that this shard leads a group in {@code term}, or no longer does if it is 0. */
@@ -193,13 +180,12 @@ final class OutboundLink implements ConnectionListener {
   void close() {
     Connections closing = connections;
     connections = null;
-    messageFrame.clear();
     unsentConfirmations.clear();
     unansweredRounds.clear();
     confirmationNeeded = false;
     if (closing != null) {
       closing.heartbeats.close();
-      closing.messages.close();
+      closing.messages.getConnection().close();
     }
   }
 
@@ -210,8 +196,14 @@ final class OutboundLink implements ConnectionListener {
     }
     reader.wrap(frame, 0, frame.length);
     int type = reader.readByte();
+    if (type == FrameType.PEER_MESSAGES) {
+      while (reader.hasRemaining()) {
+        peers.getListener().onMessage(node.id(), reader.readVarLong(), MessageCodec.readMessage(reader), null);
+      }
+      return;
+    }
     if (type != FrameType.PEER_HEARTBEAT_REPLY) {
-      throw new MalformedDataException("frame type=" + type + " is not a heartbeat reply");
+      throw new MalformedDataException("frame type=" + type + " is not a reply");
     }
     long round = reader.readVarLong();
     Round answered = unansweredRounds.poll();
@@ -257,7 +249,7 @@ final class OutboundLink implements ConnectionListener {
 
   private boolean isCurrent(Connection connection) {
     return connections != null
-        && (connection.equals(connections.heartbeats) || connection.equals(connections.messages));
+        && (connection.equals(connections.heartbeats) || connection.equals(connections.messages.getConnection()));
   }
 
   private void fail(String reason) {

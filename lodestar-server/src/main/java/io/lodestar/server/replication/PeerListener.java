@@ -1,10 +1,12 @@
 package io.lodestar.server.replication;
 
+import org.jspecify.annotations.Nullable;
 import io.lodestar.raft.Message;
 
 /** Receives what peer shards send, and changes of their liveness. */
 interface PeerListener {
-  void onMessage(int nodeId, long groupId, Message message);
+  /** {@code link} is null for a reply on one of this shard's own links. */
+  void onMessage(int nodeId, long groupId, Message message, @Nullable InboundLink link);
 
   void onLeaderAnnounced(int nodeId, long groupId, long term);
 

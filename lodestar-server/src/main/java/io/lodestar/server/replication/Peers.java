@@ -151,6 +151,7 @@ final class Peers {
 
   void flushMessages() {
     outboundLinks.forEach(OutboundLink::flushMessages);
+    inboundLinks.values().forEach(InboundLink::flushReplies);
   }
 
   PeerHello createHello(NodeInfo target) {

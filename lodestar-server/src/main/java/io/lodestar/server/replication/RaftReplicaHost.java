@@ -305,7 +305,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     }
   }
 
-  private void requestFlush() {
+  void requestFlush() {
     if (!flushing) {
       flushTask.request();
     }
@@ -403,7 +403,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   /** Routes what peers send to the replicas. Traffic for a group that is not open is dropped. */
   private final class PeerEvents implements PeerListener {
     @Override
-    public void onMessage(int senderId, long groupId, Message message) {
+    public void onMessage(int senderId, long groupId, Message message, @Nullable InboundLink link) {
       HostedReplica replica = replicas.get(groupId);
       if (replica == null) {
         if (message instanceof RecoveryRequest request) {
@@ -420,6 +420,9 @@ public final class RaftReplicaHost implements ReplicaHost {
           && !append.entries().isEmpty()
           && updateUnsyncedMemory().isFull()) {
         return;
+      }
+      if (message instanceof Append) {
+        replica.getContext().setAppendLink(link);
       }
       replica.getRaft().receive(senderId, message);
       replica.wake();

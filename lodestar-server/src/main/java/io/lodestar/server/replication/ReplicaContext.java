@@ -20,6 +20,9 @@ final class ReplicaContext implements RaftContext {
   /** The links on which this replica has announced its leadership. */
   private List<OutboundLink> announcedLinks = List.of();
 
+  /** The link of the last append. */
+  private @Nullable InboundLink appendLink;
+
   ReplicaContext(RaftReplicaHost host, HostedReplica replica, long groupId) {
     this.host = host;
     this.peers = host.getPeers();
@@ -46,9 +49,25 @@ final class ReplicaContext implements RaftContext {
     peers.getHeartbeats().requestHeartbeats();
   }
 
+  void setAppendLink(@Nullable InboundLink link) {
+    appendLink = link;
+  }
+
+  /**
+   * The reply to an append returns on its connection, and so carries TCP's acknowledgment, which
+   * would otherwise be a packet of its own.
+   */
   @Override
   public void send(int nodeId, Message message) {
-    host.send(nodeId, groupId, message);
+    if ((message instanceof Message.AppendAccepted || message instanceof Message.AppendRejected)
+        && appendLink != null
+        && appendLink.getNodeId() == nodeId
+        && !appendLink.isClosed()) {
+      appendLink.addReply(groupId, message);
+      host.requestFlush();
+    } else {
+      host.send(nodeId, groupId, message);
+    }
   }
 
   @Override
