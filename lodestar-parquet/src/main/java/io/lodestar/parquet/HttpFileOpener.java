@@ -37,7 +37,12 @@ public final class HttpFileOpener implements FileOpener {
 
   /** Created on first use, because it starts a thread. */
   private final Supplier<HttpClient> client =
-      Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NORMAL).build());
+      Suppliers.memoize(
+          () ->
+              HttpClient.newBuilder()
+                  .version(HttpClient.Version.HTTP_1_1)
+                  .followRedirects(HttpClient.Redirect.NORMAL)
+                  .build());
 
   /** {@code requestTimeout} is how long one attempt may receive nothing. */
   public HttpFileOpener(Duration requestTimeout) {

@@ -28,8 +28,10 @@ public final class Violations {
     }
   }
 
-  /** Counts a result that could not be checked within the checker's memory. */
-  void addUncheckedResult() {
+  /**
+   * Counts a result that could not be checked within the checker's memory, or of a lost process.
+   */
+  public void addUncheckedResult() {
     uncheckedCount.increment();
   }
 

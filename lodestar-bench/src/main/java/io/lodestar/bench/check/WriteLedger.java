@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that the stream consists of exactly the acknowledged writes, each at its acknowledged
@@ -40,6 +41,7 @@ public final class WriteLedger {
   private final Duration readTimeout;
   private final Long2IntOpenHashMap unknownWriteCounts = new Long2IntOpenHashMap();
   private int remainingSearchSteps;
+  private boolean hasLostProcess;
 
   public WriteLedger(TableChecker checker, StoreTable store, Duration readTimeout) {
     this.checker = checker;
@@ -52,14 +54,23 @@ public final class WriteLedger {
     return Digests.bindToOffset(writeDigest, offset) << COUNT_BITS | 1;
   }
 
-  /** Compares all processes' acknowledgments with the stream that the verifiers read. */
-  public void reconcileWrites(List<CheckState> states, long[] endOffsets)
+  /**
+   * Compares all processes' acknowledgments with the stream that the verifiers read. {@code
+   * lostStates} are earlier states of lost processes: the windows that those wrote or verified
+   * later count as unchecked.
+   */
+  public void reconcileWrites(
+      List<CheckState> finalStates, List<CheckState> lostStates, long[] endOffsets)
       throws InterruptedException {
+    List<CheckState> states = Stream.concat(finalStates.stream(), lostStates.stream()).toList();
+    hasLostProcess = !lostStates.isEmpty();
     for (CheckState state : states) {
       Arrays.stream(state.unknownWrites()).forEach(digest -> unknownWriteCounts.addTo(digest, 1));
     }
     for (int bucket = 0; bucket < endOffsets.length; bucket++) {
       long[] surplus = findStreamedSums(states, bucket).clone();
+      boolean isVerifierLost = hasLostProcess && findStreamedSums(finalStates, bucket).length == 0;
+      int completeCount = isVerifierLost ? surplus.length - 1 : Integer.MAX_VALUE;
       for (CheckState state : states) {
         long[] acknowledged = state.acknowledged()[bucket];
         surplus = Arrays.copyOf(surplus, Math.max(surplus.length, acknowledged.length));
@@ -68,7 +79,9 @@ public final class WriteLedger {
         }
       }
       for (int index = 0; index < surplus.length; index++) {
-        if (surplus[index] != 0) {
+        if (index >= completeCount) {
+          checker.addUncheckedResult();
+        } else if (surplus[index] != 0) {
           explainSurplus(new Window(bucket, index, surplus[index]), endOffsets[bucket]);
         }
       }
@@ -99,7 +112,7 @@ public final class WriteLedger {
     if (selectCandidates(candidates, window.surplus())) {
       return;
     }
-    if (remainingSearchSteps < 0) {
+    if (remainingSearchSteps < 0 || hasLostProcess) {
       checker.addUncheckedResult();
     } else {
       checker.addViolation(

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Leads the workers through one run: preload, warm-up, measurement and final checks. */
 public final class Coordinator {
@@ -130,10 +131,13 @@ public final class Coordinator {
       failure = describeFailure(e);
     }
     try {
-      results = workers.getResults();
+      List<Worker.Results> complete = workers.getResults();
+      List<Worker.Results> partial = workers.getLostResults();
+      results = Stream.concat(complete.stream(), partial.stream()).toList();
       results.forEach(result -> violations.addSummary(result.violations()));
+      partial.forEach(_ -> violations.addUncheckedResult());
       if (checked && failure == null) {
-        compareProcesses(stores, results);
+        compareProcesses(stores, complete, partial);
       }
     } catch (RuntimeException e) {
       failure = Objects.requireNonNullElse(failure, describeFailure(e));
@@ -196,6 +200,7 @@ public final class Coordinator {
   }
 
   private void runLoad(List<StoreTable> stores, FaultSchedule faults) throws InterruptedException {
+    workers.takeCheckpoints(_ -> true);
     long startNanos = clock.getNanos() + LOAD_START_DELAY.toNanos();
     long zeroNanos = startNanos + workload.warmup().toNanos();
     progress.accept(
@@ -223,17 +228,20 @@ public final class Coordinator {
     waitForPhase(observer.getIntervals().getLast()::addFailures, () -> "still comparing");
   }
 
-  private void compareProcesses(List<StoreTable> stores, List<Worker.Results> results)
+  private void compareProcesses(
+      List<StoreTable> stores, List<Worker.Results> complete, List<Worker.Results> partial)
       throws InterruptedException {
     long[][] endOffsets = fetchEndOffsets(stores);
     for (int i = 0; i < tables.size(); i++) {
       int tableIndex = i;
-      List<CheckState> states =
-          results.stream().map(result -> result.tables().get(tableIndex)).toList();
+      Function<Worker.Results, CheckState> getState = result -> result.tables().get(tableIndex);
+      List<CheckState> states = complete.stream().map(getState).toList();
+      List<CheckState> lostStates = partial.stream().map(getState).toList();
       var checker = new TableChecker(workload, tables.get(i), null, violations);
       checker.compareReaders(states);
+      checker.compareReaders(lostStates);
       new WriteLedger(checker, stores.get(i), workload.checks().timeout())
-          .reconcileWrites(states, endOffsets[i]);
+          .reconcileWrites(states, lostStates, endOffsets[i]);
       progress.accept("comparing the replicas of table " + tables.get(i).getSpec().name());
       comparedReplicaCount +=
           new ReplicaChecker(checker, stores.get(i), workload.checks())

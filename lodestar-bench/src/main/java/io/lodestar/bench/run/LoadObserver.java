@@ -103,6 +103,9 @@ final class LoadObserver {
         point = new Measurements();
       }
       servers.checkHealth();
+      // One after another, so that no second has the cost of all.
+      long turn = Math.floorMod(second, workload.interval().toSeconds());
+      workers.takeCheckpoints(index -> index % workload.interval().toSeconds() == turn);
     }
   }
 

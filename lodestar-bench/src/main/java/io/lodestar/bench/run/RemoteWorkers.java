@@ -36,6 +36,10 @@ public final class RemoteWorkers {
   private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_MESSAGE_BYTES = 256 << 20;
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A machine that has failed closes no connection. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
+
   private static final ObjectMapper MAPPER = JsonMapper.builder().build();
 
   private record Call(int protocolVersion, String method, List<JsonNode> arguments) {}
@@ -52,7 +56,9 @@ public final class RemoteWorkers {
       listener.bind(new InetSocketAddress(address.host(), address.port()), count);
       listener.setSoTimeout((int) JOIN_TIMEOUT.toMillis());
       while (workers.size() < count) {
-        workers.add(createProxy(new Channel(listener.accept())));
+        Socket socket = listener.accept();
+        socket.setSoTimeout((int) REPLY_TIMEOUT.toMillis());
+        workers.add(createProxy(new Channel(socket)));
       }
       return workers;
     } catch (SocketTimeoutException e) {
@@ -140,7 +146,7 @@ public final class RemoteWorkers {
           ? null
           : MAPPER.treeToValue(reply.result(), method.getReturnType());
     } catch (IOException e) {
-      throw new IllegalStateException("lost the process at " + channel + ": " + e, e);
+      throw new WorkerLostException("lost the process at " + channel + ": " + e, e);
     }
   }
 

@@ -1,24 +1,34 @@
 package io.lodestar.bench.run;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lodestar.bench.load.ProcessAssignment;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
 import io.lodestar.bench.load.Worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Calls all workers of a run in parallel, and keeps the first error of each kind. */
+/**
+ * Calls all workers of a run in parallel, and keeps the first error of each kind. Once a worker has
+ * a checkpoint of its results, the run continues if it is lost.
+ */
 final class WorkerGroup implements AutoCloseable {
   private static final int MAX_ERROR_COUNT = 50;
   private static final int CLOCK_PROBE_COUNT = 20;
@@ -29,6 +39,9 @@ final class WorkerGroup implements AutoCloseable {
 
   /** By their text without numbers, so that one repeated error cannot hide the later ones. */
   private final Map<String, String> errors = new LinkedHashMap<>();
+
+  private final Map<Integer, Worker.Results> checkpoints = new ConcurrentHashMap<>();
+  private final Set<Integer> lostIndexes = new ConcurrentSkipListSet<>();
 
   WorkerGroup(List<Worker> workers, Consumer<String> progress) {
     this.workers = workers;
@@ -75,39 +88,73 @@ final class WorkerGroup implements AutoCloseable {
 
   /** Returns a sample of each worker, or throws {@link IllegalStateException} if one has failed. */
   List<Sample> takeSamples() {
-    List<Sample> samples = callAll(index -> workers.get(index).takeSample());
-    for (int index = 0; index < samples.size(); index++) {
-      for (String error : samples.get(index).errors()) {
-        if (errors.size() < MAX_ERROR_COUNT
-            && errors.putIfAbsent(error.replaceAll("[0-9]+", ""), error) == null) {
-          progress.accept("error: " + error);
-        }
-      }
-      String failure = samples.get(index).failure();
-      checkState(failure == null, "process %s: %s", index, failure);
-    }
-    return samples;
+    return callAll(
+        index -> {
+          Sample sample = workers.get(index).takeSample();
+          sample.errors().forEach(this::addError);
+          checkState(sample.failure() == null, "process %s: %s", index, sample.failure());
+          return sample;
+        });
   }
 
+  /** Saves the results so far of the workers that {@code indexFilter} accepts. */
+  void takeCheckpoints(IntPredicate indexFilter) {
+    callAll(
+        index -> {
+          if (workers.size() > 1 && indexFilter.test(index)) {
+            checkpoints.put(index, workers.get(index).getResults());
+          }
+          return true;
+        });
+  }
+
+  /** Returns the results of the workers that are not lost. */
   List<Worker.Results> getResults() {
     return callAll(index -> workers.get(index).getResults());
   }
 
-  List<String> getErrors() {
+  /** Returns the last checkpoint of each lost worker. */
+  List<Worker.Results> getLostResults() {
+    return lostIndexes.stream().map(index -> requireNonNull(checkpoints.get(index))).toList();
+  }
+
+  synchronized List<String> getErrors() {
     return List.copyOf(errors.values());
   }
 
+  private synchronized void addError(String error) {
+    if (errors.size() < MAX_ERROR_COUNT
+        && errors.putIfAbsent(error.replaceAll("[0-9]+", ""), error) == null) {
+      progress.accept("error: " + error);
+    }
+  }
+
+  private <T> Optional<T> callUnlessLost(int index, IntFunction<T> call) {
+    try {
+      return lostIndexes.contains(index) ? Optional.empty() : Optional.of(call.apply(index));
+    } catch (WorkerLostException e) {
+      if (!checkpoints.containsKey(index)) {
+        throw e;
+      }
+      lostIndexes.add(index);
+      addError(e.getMessage() + "; continuing without it");
+      return Optional.empty();
+    }
+  }
+
+  @CanIgnoreReturnValue
   private <T> List<T> callAll(IntFunction<T> call) {
-    List<CompletableFuture<T>> futures =
+    List<CompletableFuture<Optional<T>>> futures =
         IntStream.range(0, workers.size())
-            .mapToObj(index -> CompletableFuture.supplyAsync(() -> call.apply(index), executor))
+            .mapToObj(
+                index -> CompletableFuture.supplyAsync(() -> callUnlessLost(index, call), executor))
             .toList();
     try {
       CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    return futures.stream().map(CompletableFuture::join).toList();
+    return futures.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
   }
 
   @Override

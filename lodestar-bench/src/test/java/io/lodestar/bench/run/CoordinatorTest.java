@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
 import io.lodestar.bench.load.LocalWorker;
 import io.lodestar.bench.load.Worker;
 import io.lodestar.bench.run.ModelStore.Defect;
@@ -11,6 +12,7 @@ import io.lodestar.bench.store.StoreAdapter;
 import io.lodestar.bench.workload.WorkloadFile;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.launcher.Ports;
+import java.io.EOFException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a small version of the reference workload against {@link ModelStore}. */
 @Timeout(120)
@@ -152,6 +157,25 @@ class CoordinatorTest {
     assertThat(report.path("writes_per_second").asDouble()).isPositive();
   }
 
+  /** Process 1 is a verifier, and process 3 is not. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void comparesWritesAfterLossOfProcess(int lostIndex) throws Exception {
+    JsonNode report = runWithLostWorker(new ModelStore(null, false), lostIndex);
+
+    assertThat(report.path("failure").isNull()).as(report.path("failure").asText()).isTrue();
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("unchecked_result_count").asLong()).isPositive();
+    assertThat(report.path("compared_replica_count").asInt()).isPositive();
+  }
+
+  @Test
+  void findsLostWriteAfterLossOfProcess() throws Exception {
+    JsonNode report = runWithLostWorker(new ModelStore(Defect.LOST_WRITE, false), 3);
+
+    assertThat(report.path("violations").toString()).contains("not the acknowledged writes");
+  }
+
   @Test
   void splitVerifierFindsCorruptProjection() throws Exception {
     WorkloadFile file = createWorkload();
@@ -231,6 +255,32 @@ class CoordinatorTest {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  /** The worker is lost after its load, so its last checkpoint lacks some of its writes. */
+  private static JsonNode runWithLostWorker(ModelStore store, int lostIndex)
+      throws InterruptedException {
+    WorkloadFile file = createWorkload();
+    file.setField("checks.verifiers", "2");
+    file.setField("clients.count", "4");
+    file.setField("interval", "2s");
+    List<Worker> workers =
+        Stream.<Worker>generate(() -> new LocalWorker(store))
+            .limit(4)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Worker lost = workers.get(lostIndex);
+    workers.set(
+        lostIndex,
+        Reflection.newProxy(
+            Worker.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("startFinalChecks")) {
+                lost.close();
+                throw new WorkerLostException("lost the process", new EOFException());
+              }
+              return method.invoke(lost, arguments);
+            }));
+    return runWorkers(file, store, workers);
   }
 
   private static JsonNode runWorkers(WorkloadFile file, ModelStore store, List<Worker> workers)

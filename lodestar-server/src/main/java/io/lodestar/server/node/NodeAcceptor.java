@@ -2,16 +2,16 @@ package io.lodestar.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.server.shard.SharedConnection;
-import io.lodestar.server.shard.Shard;
-import java.util.function.IntFunction;
-import java.util.List;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Connection;
 import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import io.lodestar.server.shard.Shard;
+import io.lodestar.server.shard.SharedConnection;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns a node's inbound connections to its shards, stream loops and control loop. */
@@ -69,12 +69,17 @@ final class NodeAcceptor implements Network.Acceptor {
       return shards.get(shardIndex).accept(connection);
     }
     return new SharedConnection(
-        shards.stream().map(shard -> new SharedConnection.Target(shard.getLoop(), shard::accept)).toList(),
+        shards.stream()
+            .map(shard -> new SharedConnection.Target(shard.getLoop(), shard::accept))
+            .toList(),
         shardIndex,
         connection);
   }
 
-  /** Passes a connection to the listener for the type of its first frame, or closes it if there is none. */
+  /**
+   * Passes a connection to the listener for the type of its first frame, or closes it if there is
+   * none.
+   */
   private static final class FirstFrameRouter implements ConnectionListener {
     private final IntFunction<@Nullable ConnectionListener> listenerByFrameType;
     private @Nullable ConnectionListener delegate;

@@ -2,18 +2,18 @@ package io.lodestar.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.raft.Message;
-import org.jspecify.annotations.Nullable;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
+import io.lodestar.raft.Message;
 import io.lodestar.raft.MessageCodec;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of a peer shard's {@link OutboundLink}. The peer's announcements last as long

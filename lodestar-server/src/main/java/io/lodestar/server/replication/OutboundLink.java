@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This shard's two connections to one peer shard, which fail together. One carries the Raft
- * messages of all groups, and the replies to appends. The other carries heartbeats, which announce the groups that this shard
- * leads and confirm its leadership for reads, and so never wait behind entries.
+ * messages of all groups, and the replies to appends. The other carries heartbeats, which announce
+ * the groups that this shard leads and confirm its leadership for reads, and so never wait behind
+ * entries.
  */
 final class OutboundLink implements ConnectionListener {
   private static final Logger logger = LoggerFactory.getLogger(OutboundLink.class);
@@ -99,7 +100,9 @@ final class OutboundLink implements ConnectionListener {
     }
     ByteWriter hello = peers.createHello(node).encode();
     connections =
-        new Connections(peers.connect(node, endpoint, this), new MessageSender(peers.connect(node, endpoint, this)));
+        new Connections(
+            peers.connect(node, endpoint, this),
+            new MessageSender(peers.connect(node, endpoint, this)));
     connections.heartbeats.send(hello);
     connections.messages.getConnection().send(hello);
 
@@ -198,7 +201,9 @@ final class OutboundLink implements ConnectionListener {
     int type = reader.readByte();
     if (type == FrameType.PEER_MESSAGES) {
       while (reader.hasRemaining()) {
-        peers.getListener().onMessage(node.id(), reader.readVarLong(), MessageCodec.readMessage(reader), null);
+        peers
+            .getListener()
+            .onMessage(node.id(), reader.readVarLong(), MessageCodec.readMessage(reader), null);
       }
       return;
     }
@@ -249,7 +254,8 @@ final class OutboundLink implements ConnectionListener {
 
   private boolean isCurrent(Connection connection) {
     return connections != null
-        && (connection.equals(connections.heartbeats) || connection.equals(connections.messages.getConnection()));
+        && (connection.equals(connections.heartbeats)
+            || connection.equals(connections.messages.getConnection()));
   }
 
   private void fail(String reason) {

@@ -1,7 +1,7 @@
 package io.lodestar.server.replication;
 
-import org.jspecify.annotations.Nullable;
 import io.lodestar.raft.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Receives what peer shards send, and changes of their liveness. */
 interface PeerListener {

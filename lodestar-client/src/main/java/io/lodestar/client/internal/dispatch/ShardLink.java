@@ -8,15 +8,14 @@ import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.runtime.Connection;
-import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The link to one shard. It gathers the requests of all its buckets into frames, and detects
- * a shard that has gone silent. Requests are sent only after the shard has answered a ping, so
- * those that waited for a failed connection attempt are known to have had no effect.
+ * The link to one shard. It gathers the requests of all its buckets into frames, and detects a
+ * shard that has gone silent. Requests are sent only after the shard has answered a ping, so those
+ * that waited for a failed connection attempt are known to have had no effect.
  */
 final class ShardLink {
   private enum State {
@@ -230,7 +229,8 @@ final class ShardLink {
 
   /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
   private long getCoalescingNanos() {
-    return coalescingNanos == 0 || requireNonNull(channel).countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT
+    return coalescingNanos == 0
+            || requireNonNull(channel).countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT
         ? coalescingNanos
         : Math.max(
             coalescingNanos,
