@@ -12,4 +12,5 @@ tables:
   - {name: orders, keys: 40000000, buckets: 400}
 # One machine can neither verify the whole stream nor scan 1.4 billion changes every minute.
 checks: {verifiers: 6, threads: 2, max_scanned_buckets: 10}
+limits: {lookup_p99: 30ms, lookup_p999: null, write_p99: 60ms, delivery_p99: 150ms, history_lag: 2m, request_stall: 2s}
 cluster: {nodes: 60}

@@ -11,21 +11,23 @@ import java.util.function.LongSupplier;
 final class HeartbeatPacer {
   private static final int BURST_COUNT = 2;
 
-  /** A confirmation is late after this long, or after two round trips if that is longer. */
+  /**
+   * A confirmation is late after this long, or after two round trips if that is longer; three on a
+   * slow network.
+   */
   private static final long MIN_LATE_NANOS = 700_000;
 
   private final EventLoop loop;
   private final List<OutboundLink> links;
-  private final LongSupplier roundTripNanos;
+  private final Peers peers;
   private final PacedTask sendTask;
   private boolean lateCheckScheduled;
 
   /** {@code links} is a live view. */
-  HeartbeatPacer(
-      EventLoop loop, long intervalNanos, List<OutboundLink> links, LongSupplier roundTripNanos) {
+  HeartbeatPacer(EventLoop loop, long intervalNanos, List<OutboundLink> links, Peers peers) {
     this.loop = loop;
     this.links = links;
-    this.roundTripNanos = roundTripNanos;
+    this.peers = peers;
     sendTask = new PacedTask(loop, intervalNanos, BURST_COUNT, this::sendHeartbeats);
   }
 
@@ -53,7 +55,8 @@ final class HeartbeatPacer {
     for (OutboundLink link : links) {
       ageNanos = Math.max(ageNanos, link.getConfirmationAgeNanos(nowNanos));
     }
-    long remainingNanos = Math.max(MIN_LATE_NANOS, 2 * roundTripNanos.getAsLong()) - ageNanos;
+    long lateNanos = (peers.isNetworkSlow() ? 3 : 2) * peers.getRoundTripNanos();
+    long remainingNanos = Math.max(MIN_LATE_NANOS, lateNanos) - ageNanos;
     if (remainingNanos <= 0) {
       links.forEach(OutboundLink::promoteSpareConfirmations);
       links.forEach(OutboundLink::flushHeartbeat);

@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class OutboundLink implements ConnectionListener {
   private static final Logger logger = LoggerFactory.getLogger(OutboundLink.class);
 
-  /** Further confirmation rounds wait for an answer, so their rate adapts to the round trip. */
+  /**
+   * Further confirmation rounds wait for an answer, so their rate adapts to the round trip. A slow
+   * network gets only one.
+   */
   private static final int MAX_UNANSWERED_ROUNDS = 2;
 
   /** A link that announces nothing is closed after this many election timeouts without use. */
@@ -160,7 +163,8 @@ final class OutboundLink implements ConnectionListener {
 
   void flushHeartbeat() {
     if (!unsentChanges.isEmpty()
-        || (confirmationNeeded && unansweredRounds.size() < MAX_UNANSWERED_ROUNDS)) {
+        || (confirmationNeeded
+            && unansweredRounds.size() < (peers.isNetworkSlow() ? 1 : MAX_UNANSWERED_ROUNDS))) {
       sendHeartbeat();
     }
   }

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Peers {
   /** A link is slow if its round trip exceeds twice the median by this much. */
   private static final long SLOW_MARGIN_NANOS = 100_000;
+
+  private static final long MIN_SLOW_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A node and the link to each of its shards. */
   private record PeerNode(NodeInfo info, @Nullable OutboundLink[] links) {}
@@ -64,9 +67,7 @@ final class Peers {
     this.directory = directory;
     this.options = options.raft();
     this.listener = listener;
-    heartbeats =
-        new HeartbeatPacer(
-            loop, options.confirmationIntervalNanos(), outboundLinks, this::getRoundTripNanos);
+    heartbeats = new HeartbeatPacer(loop, options.confirmationIntervalNanos(), outboundLinks, this);
   }
 
   PeerListener getListener() {
@@ -131,6 +132,14 @@ final class Peers {
 
   boolean isSlow(OutboundLink link) {
     return link.getRoundTripNanos() > 2 * medianRoundTripNanos + SLOW_MARGIN_NANOS;
+  }
+
+  /**
+   * Returns whether the round trip is so long that packets probably cause it. See
+   * journal/packet-rate.md.
+   */
+  boolean isNetworkSlow() {
+    return getRoundTripNanos() >= MIN_SLOW_ROUND_TRIP_NANOS;
   }
 
   long getNanoTime() {

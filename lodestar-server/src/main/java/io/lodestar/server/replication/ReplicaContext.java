@@ -54,12 +54,14 @@ final class ReplicaContext implements RaftContext {
   }
 
   /**
-   * The reply to an append returns on its connection, and so carries TCP's acknowledgment, which
-   * would otherwise be a packet of its own.
+   * On a slow network, the reply to an append returns on its connection, and so carries TCP's
+   * acknowledgment, which would otherwise be a packet of its own. On a fast one, replies share
+   * frames with this shard's own appends.
    */
   @Override
   public void send(int nodeId, Message message) {
     if ((message instanceof Message.AppendAccepted || message instanceof Message.AppendRejected)
+        && peers.isNetworkSlow()
         && appendLink != null
         && appendLink.getNodeId() == nodeId
         && !appendLink.isClosed()) {

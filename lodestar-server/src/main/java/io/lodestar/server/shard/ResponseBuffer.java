@@ -13,10 +13,10 @@ import java.util.function.Consumer;
 /**
  * Collects the responses to one connection, and sends them as one frame per loop iteration.
  *
- * <p>On a slow network, the results of writes wait up to two round trips after the previous frame,
- * unless a lookup's answer takes them along. Fewer packets shorten the round trip where packets
- * cause it (journal/packet-rate.md). A client that waits for each result is never delayed, since
- * its write takes that long.
+ * <p>On a slow network, the results of writes wait up to two round trips, or four on a shared
+ * connection, after the previous frame, unless a lookup's answer takes them along. Fewer packets
+ * shorten the round trip where packets cause it (journal/packet-rate.md). A client that waits for
+ * each result is never delayed, since its write takes that long.
  */
 final class ResponseBuffer {
   private static final int TARGET_FRAME_BYTES = 128 << 10;
@@ -122,10 +122,12 @@ final class ResponseBuffer {
   }
 
   private void flushResults() {
-    long intervalNanos = Math.min(2 * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
+    boolean isShared = connection instanceof DeferringConnection;
+    long intervalNanos =
+        Math.min((isShared ? 4 : 2) * host.getRoundTripNanos(), MAX_RESULT_INTERVAL_NANOS);
     long nowNanos = loop.getNanoTime();
     long delayNanos = holdEndNanos - nowNanos;
-    if (!(connection instanceof DeferringConnection)) {
+    if (!isShared) {
       delayNanos = Math.max(delayNanos, lastSendNanos + intervalNanos - nowNanos);
     }
     if (delayNanos >= MIN_RESULT_DELAY_NANOS && frame.getLength() > 0) {

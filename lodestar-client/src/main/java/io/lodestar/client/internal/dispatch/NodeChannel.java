@@ -22,6 +22,7 @@ final class NodeChannel implements ConnectionListener {
 
   private final EventLoop loop;
   private final int homeShard;
+  private final boolean shared;
   private final Connection connection;
   private final ShardSwitch shardSwitch;
   private final List<ShardLink> links = new CopyOnWriteArrayList<>();
@@ -41,6 +42,7 @@ final class NodeChannel implements ConnectionListener {
       Function<ConnectionListener, Connection> connector) {
     this.loop = loop;
     this.homeShard = homeShard;
+    shared = isShared;
     receivingShard = homeShard;
     shardSwitch = new ShardSwitch(isShared ? ShardSwitch.NO_SHARD : homeShard);
     lastFrameNanos = loop.getNanoTime() - MAX_RESPONSIVE_SILENCE_NANOS;
@@ -49,6 +51,10 @@ final class NodeChannel implements ConnectionListener {
 
   int getHomeShard() {
     return homeShard;
+  }
+
+  boolean isShared() {
+    return shared;
   }
 
   boolean canAdd(int shard) {

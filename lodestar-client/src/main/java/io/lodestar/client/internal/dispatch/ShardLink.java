@@ -141,7 +141,8 @@ final class ShardLink {
       if (coalescingTimer != null) {
         return;
       }
-      long delayNanos = channel.getLastWriteNanos() + getCoalescingNanos() - loop.getNanoTime();
+      long delayNanos =
+          channel.getLastWriteNanos() + getCoalescingNanos(channel) - loop.getNanoTime();
       if (delayNanos > 0) {
         coalescingTimer = loop.schedule(delayNanos, this::flush);
         return;
@@ -227,14 +228,16 @@ final class ShardLink {
     return kind == RequestKind.WRITE ? writeCredit : lookupCredit;
   }
 
-  /** Where writes are slow, waiting costs less in proportion, and packets usually cost more. */
-  private long getCoalescingNanos() {
-    return coalescingNanos == 0
-            || requireNonNull(channel).countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT
-        ? coalescingNanos
-        : Math.max(
-            coalescingNanos,
-            Math.min(responses.getWriteLatencyNanos() / 2, MAX_ADAPTIVE_COALESCING_NANOS));
+  /**
+   * Where writes are slow, waiting costs less in proportion, and packets usually cost more. On a
+   * shared channel, the wait is long enough for most writes to leave with a lookup.
+   */
+  private long getCoalescingNanos(NodeChannel current) {
+    if (coalescingNanos == 0 || current.countAwaitedWrites() < MIN_ADAPTIVE_WRITE_COUNT) {
+      return coalescingNanos;
+    }
+    long adaptiveNanos = responses.getWriteLatencyNanos() / (current.isShared() ? 1 : 2);
+    return Math.max(coalescingNanos, Math.min(adaptiveNanos, MAX_ADAPTIVE_COALESCING_NANOS));
   }
 
   private void fail(State newState, String reason) {
