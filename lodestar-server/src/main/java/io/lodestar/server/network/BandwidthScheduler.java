@@ -39,6 +39,10 @@ public final class BandwidthScheduler {
   private static final int MAX_INEFFECTIVE_INTERVAL_COUNT = 5;
 
   private static final long COMMIT_DELAY_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Congestion that returns this soon after the limits were lifted is this node's own. */
+  private static final long LIFT_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int LIVE = TrafficClass.LIVE_STREAM.ordinal();
 
   private final long[] pacingRates = new long[TrafficClass.values().length];
@@ -59,6 +63,12 @@ public final class BandwidthScheduler {
 
   /** The level that others cause. Yielding to it would keep readers behind for ever. */
   private double toleratedLevel;
+
+  /** The limits are lifted if commits become timely with live streams below this rate. */
+  private double liftRate;
+
+  private boolean onProbation;
+  private long liftNanos;
 
   private boolean commitsDelayed;
   private long lastCommitDelayNanos;
@@ -97,6 +107,10 @@ public final class BandwidthScheduler {
     boolean wasLowered = justLowered;
     justLowered = false;
     double level = computeCongestionLevel();
+    onProbation &= nowNanos - liftNanos < LIFT_PROBATION_NANOS;
+    if (!commitsDelayed && pacingRates[LIVE] < liftRate) {
+      liftLimits(level, nowNanos);
+    }
     if (level <= 1 + toleratedLevel) {
       toleratedLevel -= Math.max(0, toleratedLevel - 1.5 * level) / 16;
       decreaseCount = 0;
@@ -121,6 +135,18 @@ public final class BandwidthScheduler {
     lostSegmentCount = 0;
   }
 
+  /**
+   * A machine that stalls for a second has late commits and long round trips whatever it sends, and
+   * slow flows take seconds to measure that they are short again. See journal/fleet-runs.md.
+   */
+  private void liftLimits(double level, long nowNanos) {
+    Arrays.fill(pacingRates, UNLIMITED);
+    toleratedLevel = 1.5 * level;
+    liftRate = 0;
+    liftNanos = nowNanos;
+    onProbation = true;
+  }
+
   private double computeCongestionLevel() {
     double lossRatio =
         lostSegmentCount < MIN_LOST_SEGMENT_COUNT
@@ -142,6 +168,7 @@ public final class BandwidthScheduler {
         if (!commitsDelayed) {
           return false;
         }
+        liftRate = onProbation ? 0 : rate / 4;
         LOG.warn("The network is congested, and commits are late; slowing down live streams");
       }
       pacingRates[index] = Math.max(MIN_RATE, (long) (factor * rate));

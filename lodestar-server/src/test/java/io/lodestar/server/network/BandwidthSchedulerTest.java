@@ -4,6 +4,7 @@ import static io.lodestar.server.network.BandwidthScheduler.MIN_RATE;
 import static io.lodestar.server.network.BandwidthScheduler.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -52,10 +53,42 @@ class BandwidthSchedulerTest {
     assertThat(measureRates(4 * DEMAND)).containsOnly(DEMAND);
   }
 
+  @Test
+  void limitsEndSoonAfterStallOfTheMachine() {
+    foreignLossRatio = 0.05;
+    commitsDelayed = true;
+    measureRates(4 * DEMAND, 30);
+    assertThat(pacingRates[0]).isLessThan(DEMAND / 4);
+
+    // TCP's estimates lag behind the end of the stall.
+    commitsDelayed = false;
+    measureRates(4 * DEMAND, 7);
+    assertThat(pacingRates).containsOnly(UNLIMITED);
+  }
+
+  @Test
+  void limitsStayIfCongestionReturnsAfterTheyWereLifted() {
+    long linkRate = DEMAND / 10;
+    int liftCount = 0;
+    for (int step = 0; step < 300; step++) {
+      boolean wasLimited = pacingRates[0] != UNLIMITED;
+      commitsDelayed = pacingRates[0] > 2 * linkRate;
+      measureRates(linkRate, 1);
+      liftCount += wasLimited && pacingRates[0] == UNLIMITED ? 1 : 0;
+    }
+    assertThat(liftCount).isEqualTo(1);
+  }
+
   /** Returns the mean rates of the second of two periods of 30 s. */
   private long[] measureRates(long linkRate) {
+    return measureRates(linkRate, 300);
+  }
+
+  /** Returns the mean rates of the second of two periods of {@code stepCount} samples. */
+  @CanIgnoreReturnValue
+  private long[] measureRates(long linkRate, int stepCount) {
     long[] rateSums = new long[pacingRates.length];
-    for (int step = -300; step < 300; step++) {
+    for (int step = -stepCount; step < stepCount; step++) {
       nowNanos += PacedFlow.SAMPLE_INTERVAL_NANOS;
       if (commitsDelayed) {
         scheduler.recordCommitDelay(nowNanos);
@@ -73,6 +106,6 @@ class BandwidthSchedulerTest {
         rateSums[index] += step < 0 ? 0 : rates[index];
       }
     }
-    return Arrays.stream(rateSums).map(sum -> sum / 300).toArray();
+    return Arrays.stream(rateSums).map(sum -> sum / stepCount).toArray();
   }
 }
