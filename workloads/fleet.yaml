@@ -1,5 +1,6 @@
 # The reference workload for 60 servers, with 200 replicas on each. Run it with --server and
-# --server-cores, on 60 machines of 4 cores (--processes). Set --keys to what the disks hold.
+# --server-cores, on 64 machines of 4 cores (--processes), so that the cold readers have their own.
+# Set --keys to what the disks hold.
 extends: memory.yaml
 name: fleet
 warmup: 1m

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +47,7 @@ record ProcessPlan(
     int clientProcessCount = Math.min(processCount, totalClientCount);
     int sliceCount = Math.min(workload.checks().verifiers(), processCount);
     if (sliceCount > 0 && capableCount > 0) {
-      // Clients are assigned from the last process backwards, because the first readers cost most.
-      int rank = processCount - 1 - processIndex;
+      int rank = rankForClients(all, sliceCount, processIndex, processCount);
       boolean verifies = processIndex < sliceCount;
       return new ProcessPlan(
           rank,
@@ -76,6 +77,24 @@ record ProcessPlan(
   /** Returns whether this process compares its verifier's totals with scans of the history. */
   boolean checksHistory(int processIndex) {
     return verifiedBuckets != null && verifiedBuckets.index() == processIndex;
+  }
+
+  /**
+   * Clients are assigned from the last process backwards, because the first readers cost most.
+   * Processes with a reader of history come last: it fills their link, and so delays their
+   * requests.
+   */
+  private static int rankForClients(
+      List<ReaderGroup> all, int sliceCount, int processIndex, int processCount) {
+    Function<Integer, Boolean> readsHistory =
+        index ->
+            selectReaders(all, 1, sliceCount, index, processCount).stream()
+                .anyMatch(reader -> reader.group().start() == Start.HISTORY);
+    return IntStream.range(0, processCount)
+        .boxed()
+        .sorted(Comparator.comparing(readsHistory).thenComparing(Comparator.reverseOrder()))
+        .toList()
+        .indexOf(processIndex);
   }
 
   private static int countClients(int totalCount, int index, int processCount) {

@@ -3,8 +3,8 @@ package io.lodestar.bench.run;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.lodestar.bench.load.ProcessAssignment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.bench.load.ProcessAssignment;
 import io.lodestar.bench.load.RunClock;
 import io.lodestar.bench.load.Sample;
 import io.lodestar.bench.load.Worker;

@@ -13,10 +13,23 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProcessPlanTest {
+  @Test
+  void spareProcessesKeepClientsAwayFromColdReaders() {
+    Workload workload = WorkloadFile.readFile(Path.of("../workloads/fleet.yaml")).toWorkload();
+    for (int index = 0; index < 64; index++) {
+      ProcessPlan plan = ProcessPlan.createPlan(workload, true, index, 64);
+      boolean readsHistory =
+          plan.readers().stream()
+              .anyMatch(reader -> reader.group().start() == Workload.Start.HISTORY);
+      assertThat(plan.clientCount()).isEqualTo(readsHistory ? 0 : 1);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 40", "1, 1", "1, 2", "2, 7", "2, 40", "2, 75", "20, 30"})
   void assignsEveryClientReaderAndKeyShareOnce(int verifierCount, int processCount) {

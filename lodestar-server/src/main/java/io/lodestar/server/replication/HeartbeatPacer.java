@@ -2,7 +2,6 @@ package io.lodestar.server.replication;
 
 import io.lodestar.core.runtime.EventLoop;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * Paces the heartbeats that carry announcements and confirmations. A read asks only the voters that

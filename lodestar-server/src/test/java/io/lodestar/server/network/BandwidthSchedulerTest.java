@@ -57,7 +57,7 @@ class BandwidthSchedulerTest {
   void limitsEndSoonAfterStallOfTheMachine() {
     foreignLossRatio = 0.05;
     commitsDelayed = true;
-    measureRates(4 * DEMAND, 30);
+    measureRates(4 * DEMAND, 50);
     assertThat(pacingRates[0]).isLessThan(DEMAND / 4);
 
     // TCP's estimates lag behind the end of the stall.
