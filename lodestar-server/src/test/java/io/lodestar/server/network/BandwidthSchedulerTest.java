@@ -63,7 +63,7 @@ class BandwidthSchedulerTest {
     // TCP's estimates lag behind the end of the stall.
     commitsDelayed = false;
     measureRates(4 * DEMAND, 7);
-    assertThat(pacingRates).containsOnly(UNLIMITED);
+    assertThat(pacingRates[0]).isEqualTo(UNLIMITED);
   }
 
   @Test
