@@ -101,14 +101,18 @@ public final class BandwidthScheduler {
 
   private void finishInterval(long nowNanos) {
     commitsDelayed &= nowNanos - lastCommitDelayNanos < COMMIT_DELAY_MEMORY_NANOS;
-    if (commitsDelayed) {
+    onProbation &= nowNanos - liftNanos < LIFT_PROBATION_NANOS;
+    if (commitsDelayed && !onProbation) {
       toleratedLevel = 0;
     }
     boolean wasLowered = justLowered;
     justLowered = false;
     double level = computeCongestionLevel();
-    onProbation &= nowNanos - liftNanos < LIFT_PROBATION_NANOS;
-    if (!commitsDelayed && pacingRates[LIVE] < liftRate) {
+    boolean isPacingIneffective =
+        !onProbation
+            && pacingRates[LIVE] == MIN_RATE
+            && ineffectiveIntervalCount >= MAX_INEFFECTIVE_INTERVAL_COUNT;
+    if (isPacingIneffective || (!commitsDelayed && pacingRates[LIVE] < liftRate)) {
       liftLimits(level, nowNanos);
     }
     if (level <= 1 + toleratedLevel) {

@@ -18,6 +18,7 @@ class BandwidthSchedulerTest {
   private long nowNanos;
   private boolean commitsDelayed;
   private double foreignLossRatio;
+  private long foreignDelayNanos;
 
   @Test
   void lateCommitsWithoutCongestionLimitNothing() {
@@ -67,6 +68,13 @@ class BandwidthSchedulerTest {
   }
 
   @Test
+  void liveStreamsGetMostOfTheirRateOnMachineThatStaysSlow() {
+    foreignDelayNanos = 80_000_000;
+    commitsDelayed = true;
+    assertThat(measureRates(4 * DEMAND)[0]).isGreaterThan(DEMAND / 2);
+  }
+
+  @Test
   void limitsStayIfCongestionReturnsAfterTheyWereLifted() {
     long linkRate = DEMAND / 10;
     int liftCount = 0;
@@ -101,7 +109,11 @@ class BandwidthSchedulerTest {
         long segmentCount = rates[index] / 15_000;
         var sample =
             new PacedFlow.Sample(
-                trafficClass, rates[index], 0, segmentCount, (long) (lossRatio * segmentCount));
+                trafficClass,
+                rates[index],
+                foreignDelayNanos,
+                segmentCount,
+                (long) (lossRatio * segmentCount));
         pacingRates[index] = scheduler.addSample(sample, nowNanos);
         rateSums[index] += step < 0 ? 0 : rates[index];
       }
