@@ -50,6 +50,9 @@ Further tuning gained nothing, and was not committed: a threshold of 40 ms that 
 | Kept | 0.75 to 0.94 s; 0.19 to 0.22 s | 19 to 37 s |
 | Tuned | 0.70 to 0.88 s; 0.19 to 0.21 s | 20 to 36 s |
 
+The test's own seed later took 30 s, after an unrelated change. Once most readers were current, the last ones had the lowest rate and regained it over seconds, on an idle link. A class now grows by up to
+a factor of two per interval while the total is below 85% of that at the last congestion. That seed takes 22 s. Of seeds 1 to 16, 13 take at most 26 s, and three take 30 s; in those the first decrease still leaves the link idle for 4 to 6 s.
+
 ## On a real kernel
 
 [One run](../docs/performance.md#a-hot-bucket-on-3-nodes) of `9388ef5` behind a token bucket, without packet loss. Write p99 per 5 s alternated between 47 to 95 ms and 450 to 860 ms once it had settled, and the link

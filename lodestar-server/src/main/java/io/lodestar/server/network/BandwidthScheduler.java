@@ -35,6 +35,11 @@ public final class BandwidthScheduler {
   /** Each interval without congestion adds this to the growth, so losses recur only in seconds. */
   private static final double GROWTH_STEP = 0.005;
 
+  /** Below this share of the throughput at the last congestion, the rates grow faster. */
+  private static final double RECOVERY_SHARE = 0.85;
+
+  private static final double MAX_GROWTH = 2;
+
   /** Congestion that outlasts this many intervals at the lowest rates has another cause. */
   private static final int MAX_INEFFECTIVE_INTERVAL_COUNT = 5;
 
@@ -49,6 +54,7 @@ public final class BandwidthScheduler {
 
   // The samples of the current interval. Delays are weighted by the rates of their flows.
   private final double[] maxFlowRates = new double[pacingRates.length];
+  private final double[] classRateSums = new double[pacingRates.length];
   private double rateSum;
   private double weightedDelaySum;
   private long segmentCount;
@@ -60,6 +66,9 @@ public final class BandwidthScheduler {
   private int ineffectiveIntervalCount;
   private double previousLevel;
   private boolean justLowered;
+
+  /** The highest {@link #rateSum} of the last congestion. */
+  private double congestedRateSum;
 
   /** The level that others cause. Yielding to it would keep readers behind for ever. */
   private double toleratedLevel;
@@ -92,6 +101,7 @@ public final class BandwidthScheduler {
     }
     int classIndex = sample.trafficClass().ordinal();
     maxFlowRates[classIndex] = Math.max(maxFlowRates[classIndex], sample.bytesPerSecond());
+    classRateSums[classIndex] += sample.bytesPerSecond();
     rateSum += sample.bytesPerSecond();
     weightedDelaySum += sample.bytesPerSecond() * sample.queueingDelayNanos();
     segmentCount += sample.segmentCount();
@@ -121,6 +131,8 @@ public final class BandwidthScheduler {
       ineffectiveIntervalCount = 0;
       raiseMostUrgentRate(1 + GROWTH_STEP * ++uncongestedIntervalCount);
     } else {
+      congestedRateSum =
+          uncongestedIntervalCount > 0 ? rateSum : Math.max(congestedRateSum, rateSum);
       uncongestedIntervalCount = 0;
       // The samples of the interval after a decrease were mostly taken before it.
       if (!wasLowered && level >= 0.9 * previousLevel) {
@@ -133,6 +145,7 @@ public final class BandwidthScheduler {
     }
     previousLevel = level;
     Arrays.fill(maxFlowRates, 0);
+    Arrays.fill(classRateSums, 0);
     rateSum = 0;
     weightedDelaySum = 0;
     segmentCount = 0;
@@ -182,12 +195,16 @@ public final class BandwidthScheduler {
     return false;
   }
 
-  private void raiseMostUrgentRate(double factor) {
+  private void raiseMostUrgentRate(double minFactor) {
     for (int index = 0; index < pacingRates.length; index++) {
       // A limit that no flow comes near is none.
       if (pacingRates[index] > 4 * maxFlowRates[index]) {
         pacingRates[index] = UNLIMITED;
       } else {
+        // The samples lag, so one step takes only a part of the spare throughput.
+        double spareRate = (RECOVERY_SHARE * congestedRateSum - rateSum) / 3;
+        double factor =
+            Math.max(minFactor, Math.min(MAX_GROWTH, 1 + spareRate / classRateSums[index]));
         pacingRates[index] = (long) (factor * pacingRates[index]);
         return;
       }
