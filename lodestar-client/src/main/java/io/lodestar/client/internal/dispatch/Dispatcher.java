@@ -131,7 +131,9 @@ public final class Dispatcher {
   }
 
   /** Returns a channel to which the link to {@code target} can be added. */
-  NodeChannel openChannel(ShardAddress target, boolean isShared) {
+  NodeChannel openChannel(ShardAddress target, boolean prefersSharing) {
+    // A link that ignored a better channel would close its own again and again to move there.
+    boolean isShared = prefersSharing || hasBetterChannel(target);
     NodeChannel channel = isShared ? sharedChannels.get(target.address()) : null;
     if (channel == null || !channel.canAdd(target.shard())) {
       Network network = client.getEnvironment().getNetwork();
