@@ -1,4 +1,4 @@
-# One connection per node, measured and removed
+# One connection per node
 
 ## Problem
 
@@ -29,10 +29,21 @@ Three alternating runs each on an otherwise idle machine of 32 cores, over loopb
 
 ## Choice
 
-The connection per shard stays. A fifth to a quarter fewer packets saved no CPU time that these runs can resolve, which is about 1 µs, and lookups
+The connection per shard stays on small clusters. A fifth to a quarter fewer packets saved no CPU time that these runs can resolve, which is about 1 µs, and lookups
 became slower, also on an idle cluster. In a profile of the experiment, sends were 22% of a shard and receives 4%, and nearly half of a send woke the
 receiving thread. The likely reason is that a hand-off to a sleeping shard pays for the same wake-up.
 
 One confirmation round per node pair was not built. Half the rounds, with no hand-off at all, gained nothing measurable.
 
-Separate machines were not measured. Where [packets decide latency](packet-rate.md), the result may differ.
+## From five nodes on
+
+On separate machines, requests were over half of a node's packets, so `b459bc7a` shares the connection if a table is on five or more nodes.
+[The measurements](packet-rate.md#third-attempt-fewer-connections-and-acknowledgments) are from a slow network; on a fast one, the hand-off presumably costs the 0.1 ms above.
+
+- The rule counts nodes, not the round trip, because a link cannot change its connection without resending, and a cold JVM's first round trip says little.
+- A frame names the shard of the following ones, so no request is copied. Results wait in the connection, where either shard's lookup takes them along.
+- Both task queues are bounded, and push back through the socket.
+- The first shard's loop carries the others' frames. So a link that is silent for a second leaves for a connection of its own, and rejoins after five seconds of use.
+  The simulator covers a silent node, but not a single hung loop.
+
+Not built: putting all of a node's leaders on one shard, which needs no hand-off, but limits leaders to one core.

@@ -122,3 +122,51 @@ An almost idle network has 1.7 and 6.2 ms.
 
 On [60 machines](fleet-runs.md#60-servers-of-8-cores-with-default-settings), two shards were still too many for this network. One is not the default, because a node of 4 cores on an ordinary network needs two.
 One connection per node instead of per shard would remove the trade-off, at the price of a hand-off between threads for each request. It was not built.
+
+## Third attempt: fewer connections and acknowledgments
+
+Ten servers of 4 cores at 250,000 writes/s, with 60 clients and 40 readers on 60 machines of 2 cores, so that a server has the fleet's destinations. The idle round trip was 3.1 ms, and 6 ms at p99.
+A JVM used 1.4 cores: shards 0.72, WAL syncs 0.24, streams 0.18. So a write that is nearly an entry of its own cost the shards 29 µs, and streams were no bottleneck. The tunnel used 1.4 cores.
+
+Packets that a typical server sent per second, from the sockets' counters, as data + bare acknowledgments. Latencies are typical p99s of 5 s, in milliseconds.
+
+| Build, one run each | Requests | Peers | Streams | Write | Lookup |
+|---|---|---|---|---|---|
+| Before | 8,500 + 2,700 | 4,100 + 1,700 | 1,500 | 85–150 | 55–85 |
+| The same with one shard | 6,100 + 1,600 to 9,600 + 2,100 | 3,400 + 1,500 to 4,700 + 1,700 | 1,450 | 60–230 | 27–43 |
+| One shard and a lease | | | | 60–300 | 18–31 |
+| [One connection per node](connection-per-node.md#from-five-nodes-on) | 8,000 + 2,000 | 6,100 + 2,500 | 1,600 | 70–135 | 35–65 |
+| And replies on the append's connection | 8,500 + 2,200 | 7,100 + 1,100 | 1,400 | 80 | 52 |
+
+**Every pacer follows the round trip, so a saving comes back as more packets elsewhere.** The last build therefore changed its pacers every 15 s. Medians of 4 to 6 windows:
+
+| Variant | Packets/s | Write p50; p99 | Lookup p50; p99 | Delivery p99 |
+|---|---|---|---|---|
+| Unchanged | 19,300 | 29; 80 | 13; 52 | 127 |
+| Writes wait their whole latency, results four round trips | 18,400 | 33; 91 | 11; 56 | 173 |
+| One confirmation round in flight; spares after three round trips | 17,800 | 28; 85 | 14; 59 | 131 |
+| Entries four round trips apart | 19,500 | 31; 102 | 12; 52 | 174 |
+| The second and third together (kept), with larger grants of stream credit (no gain) | 16,700 | 29; 78 | 11; 50 | 123 |
+| All | 15,900 | 30; 84 | 10; 52 | 140 |
+
+The differences in p99 are within the noise. What was kept applies only to shared connections, or from a round trip of 2 ms on: on a fast network, replies on the append's
+connection nearly doubled the frames of `ReplicaHostTest`.
+
+The next guess was that bursts of bytes cause the tail. It was wrong, or the noise hid it. Medians of 8 windows, in an experimental build that was not committed:
+
+| Variant | Write p99 | Lookup p99 | Round trip p99 |
+|---|---|---|---|
+| As kept | 84 | 54 | 35 |
+| A publication's sends spread at 120 MB/s | 91 | 59 | 28 |
+| Uploads paced at 15 MB/s | 98 | 72 | 32 |
+| Both | 91 | 61 | 27 |
+| Both, and zstd | 92 | 62 | 32 |
+| Both, and twice the publications | 97 | 68 | 35 |
+
+So choosing the compression by the link was not built. Unpinned shards waited 36% of the time for a core instead of 26%, and were no faster; nor was CUBIC in place of BBR.
+
+**The tail follows the host's steal time.** By server and minute, the round trip's p99 was 9 to 16 ms where the host stole about 1% of the cores, and 35 to 61 ms above 10%.
+The runs with one shard had little steal time, so their advantage is not proven.
+
+**The three-hop lookup was not built.** The lease bounds its gain at about 10 ms, since it saves two hops where that design saves one. It would also add a packet between
+peers for most lookups, where ReadIndex has one round for several.
