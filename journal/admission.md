@@ -73,6 +73,19 @@ All runs are `bin/time-overload` on otherwise idle 32-core AMD EPYC VMs, whose d
 
 The target costs about a tenth of the throughput while a light client writes. On a disk whose fsync alone exceeds it, the window stays at its minimum of 256 KiB; that cost was not measured.
 
+**600 clients against 12,** with the light client beside both, in pairs. The control adds `--override clients.count=12 --override writes.max_in_flight=10000`. No write failed, and no run had a violation.
+
+| Commit | Checks | Thousand writes/s: 600; 12 | Ratio | Beside 600: write p99; lookup p99, ms | Beside 12 |
+|---|---|---|---|---|---|
+| 7b6674d7 | On | 76; 88 | 87% | 38; 7.1 | 43; 4.2 |
+| | On | 74; 76 | 97% | 30; 6.5 | 55; 5.0 |
+| | On | 64; 86 | **75%** | 29; 6.1 | 32; 6.1 |
+| | Off | 74; 89 | **83%** | 42; 6.7 | 29; 4.2 |
+| a014932a, on another VM | On | 83; 117 | **70%** | 31; 7.3 | 25; 6.3 |
+
+The light client meets its limits in every run. The ratio misses 85% in three pairs of five; the cause was not traced, and no pair ran without the light client. The other pairs of a014932a
+are incomplete, because nodes exited at startup, probably by the crash that d2f86e0d removed.
+
 ## One row per request
 
 The target is 60% of the server CPU time of 0.2.0, **and it is missed.** In a profile of lookups from 200 clients, two thirds of a shard's time is in the kernel: sends take 43% of the shard,
