@@ -64,7 +64,7 @@ This followed [the experiments on a sixth of the fleet](packet-rate.md#second-at
   the limit of 2 MiB in flight per follower. [It was wrong](hot-buckets.md).
 - The controller's leader was the machine that was destroyed. One election replaced it, within 3 s.
 
-## The misses
+## The misses of release 0.2.0
 
 | Miss | Bottleneck | Attacks that were tried |
 |---|---|---|
@@ -73,3 +73,80 @@ This followed [the experiments on a sixth of the fleet](packet-rate.md#second-at
 | Cold readers at 0.55M changes/s; as-of queries of 52 s | One machine of the blob store relayed all of a reader's bytes, and fetched them twice | 32 requests in flight raised it from 0.37M, and cut queries from 192 s. [Later attacks](cold-reads.md#cold-reads-from-an-erasure-coded-store) doubled the rate on a smaller cluster. |
 | Latency of a second on one-core nodes | Tunnel, hypervisor and compiler leave under half a core for requests | Flush limits, no optimizing compiler, and background threads at full weight: see the runs above. None came near the limits. |
 | 750 nodes: the final comparison, and the generator above 3M/s | One thread per client serves 750 connections and 50,000 queues | None. The run was not repeated. |
+
+## 60 servers of 4 cores, with the reworked data path
+
+**The load was carried through the loss of a node, but the limits on latency were missed in every minute.** [The rehearsals](packet-rate.md#third-attempt-fewer-connections-and-acknowledgments) came first.
+
+```sh
+bin/lodestar bench workloads/fleet.yaml --server ... --server-cores 240 --processes 64 --keys 60000000 --override readers.0.parts=3
+```
+
+Settings were the defaults, with a heap of 8 GiB, and the data was memory-resident. Each server first filled its page cache, because a VM's first touch of a page
+was 40% of the WAL threads' CPU time. The blob store was a minimal S3 server written for these runs, on 16 machines of 3 cores: one copy of each object, no fsync,
+no check of signatures, and a redirect to the owner for presigned reads. So cold reads and history lag are those of a store that is no bottleneck, not those of MinIO.
+
+The idle round trip was 3.4 ms, and 9 ms at p99. A server sent 92 MB/s in 14,000 packets/s, against 22,000 in 0.2.0, and a quarter of its cores were idle. In the first run, three servers sent these packets per second:
+
+| Requests | Peers | Streams | Blob store | Bare acknowledgments |
+|---|---|---|---|---|
+| 5,300 | 3,300 to 4,400 | 1,900 | 70 | 2,100, of which 1,500 for requests |
+
+### First run
+
+`d7f149fd` with the changes up to `9b1a44fe`, and 60 generators. No request failed and no promise was violated, with 10 results unchecked. Write p99 was 146 ms, lookup p99 97 ms, the worst
+history lag 182 s, and the slowest request 3.2 s. The generator was saturated in four minutes. It showed two faults:
+
+- **Live streams were throttled to 64 KiB/s per reader whenever a host stalled a server,** since that makes commits late and round trips long. Throttling cannot help then, and recovery took 5 to
+  55 s. `3dfef35f` and `5745286c` lift the limits in that case. In the first 11 minutes, 47 of 132 windows of 5 s had a delivery p99 above 3 s; in the second run, 5 had.
+- **Cold readers shared their machines with clients.** They reached only 1.14M changes/s, and the round trip to those machines was 15 ms at the median, against 3 ms. `a149295e` separates them.
+
+### Second run
+
+`a43fb80a` with the changes up to `5745286c`, and 64 generators. It acknowledged 1,499,664 writes/s and 300,123 lookups/s with no failed request and no violation; 7 results outgrew the checkers' memory.
+The generator was not saturated. Times are in milliseconds, and steal time is a percentage of a server's cores.
+
+| Minute | Write p50; p99 | Lookup p50; p99 | Delivery p99 | History lag, s | Round trip p50; p99 | Steal: mean; worst | Event |
+|---|---|---|---|---|---|---|---|
+| 1 | 44; 126 | 20; 83 | 852 | 95 | 5.8; 36 | 5; 26 | |
+| 2 | 44; 129 | 20; 84 | 594 | 113 | 5.6; 37 | 5; 27 | The controller's leader is destroyed |
+| 3 | 44; 131 | 20; 87 | 565 | 76 | 5.6; 43 | 5; 23 | |
+| 4 | 41; 120 | 18; 80 | 371 | 70 | 5.2; 39 | 4; 18 | |
+| 5 | 40; 107 | 18; 74 | 451 | 68 | 4.9; 34 | 3; 16 | |
+| 6 | 39; 103 | 17; 69 | 406 | 70 | 4.9; 31 | 3; 17 | |
+| 7 | 38; 101 | 17; 66 | 414 | 66 | 4.6; 30 | 3; 21 | |
+| 8 | 38; 99 | 16; 62 | 498 | 81 | 4.5; 29 | 3; 25 | |
+| 9 | 39; 114 | 17; 69 | 328 | 97 | 4.3; 30 | 4; 13 | |
+| 10 | 38; 109 | 16; 67 | 522 | 94 | 4.2; 26 | 4; 20 | |
+| 11 | 39; 110 | 17; 71 | 487 | 88 | 4.5; 28 | 4; 22 | |
+| 12 | 44; 569 | 19; 121 | 14,680 | 94 | 4.9; 39 | 5; 18 | Repair starts |
+| 13 | 44; 220 | 20; 151 | 40,370 | 147 | 5.4; 50 | 5; 13 | The last index is filled, 56 s after the start |
+| 14 | 44; 138 | 20; 94 | 38,273 | 157 | 5.4; 41 | 5; 11 | |
+| 15 | 44; 140 | 20; 94 | 1,212 | 78 | 5.4; 40 | 5; 15 | |
+
+| Measure | Result | Limit |
+|---|---|---|
+| p99 of the run: lookups; writes; delivery | **82 ms; 130 ms; 19 s** | 30; 60; 150 ms |
+| Slowest request before the repair, at the loss; during it | 1.6 s; **7.5 s** | 2 s |
+| History lag before the repair; after it | 113 s; **157 s** | 120 s |
+| Slowest cold reader | 1.61M changes/s | The write rate |
+| Slowest as-of query of 10 buckets | **35 s** | 10 s |
+| Packets sent per server | **14,000/s** | 10,000 |
+
+The other 59 nodes then took 40 s at each rate, on 20 million keys. No request failed and no promise was violated, with 56 results unchecked. The slowest cold reader stayed at 1.56M changes/s.
+
+| Writes/s | Write p50; p99 | Lookup p50; p99 | Delivery p99 | Round trip p50; p99 | MB/s per server | Generator |
+|---|---|---|---|---|---|---|
+| 1,502,000 | 40; 111 | 18; 78 | 342 | 5.4; 34 | 95 | |
+| 1,996,000 | 49; 138 | 26; 97 | 268 | 7.1; 43 | 119 | |
+| 2,497,000 | 67; 397 | 38; 165 | 13,369 | 10; 90 | 144 | Saturated |
+| 2,996,000 | 83; 1,917 | 48; 238 | 44,040 | 12; 125 | 153 | Saturated |
+
+### What remains
+
+- **A lookup takes two round trips, and the loaded one alone has a p99 of 26 to 50 ms.** It follows the hosts' steal time. A third fewer packets than in 0.2.0 lowered it only from 47 ms, on half the cores.
+  The lookups alone are about 4,200 packets/s each way.
+- **The repair is the worst phase,** also in the first run. It changed 384 groups at once, in a cluster with little idle time. Which resource delays requests and readers then was not traced.
+- Shards handed over their leaders 135 times for a slow disk. In the rehearsal that happened mostly on servers with much steal time, and readers then lagged for up to 2 s.
+- Readers that start with the load, in a cold JVM, fall 20 to 45 s behind during the warm-up. That was not traced either, nor were the slow as-of queries.
+- No generator was lost in these runs, so only `CoordinatorTest` covers the comparison after such a loss.

@@ -163,7 +163,7 @@ The next guess was that bursts of bytes cause the tail. It was wrong, or the noi
 | Both, and zstd | 92 | 62 | 32 |
 | Both, and twice the publications | 97 | 68 | 35 |
 
-So choosing the compression by the link was not built. Unpinned shards waited 36% of the time for a core instead of 26%, and were no faster; nor was CUBIC in place of BBR.
+So choosing the compression by the link was not built. Unpinned shards waited 36% of the time for a core instead of 26%, and were no faster. Alternating BBR and CUBIC showed no visible difference. That the uploads were really paced was not verified.
 
 **The tail follows the host's steal time.** By server and minute, the round trip's p99 was 9 to 16 ms where the host stole about 1% of the cores, and 35 to 61 ms above 10%.
 The runs with one shard had little steal time, so their advantage is not proven.
