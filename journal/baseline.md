@@ -26,7 +26,7 @@ LODESTAR_JAVA_OPTIONS=-Xmx8g bin/lodestar bench workloads/memory.yaml --rate 750
 
 No rate that was tried met the limits: the lookups' p99 was never below 10 ms in a 5 s window. The generator
 also dispatched late (p99 4 ms to 1.5 s by minute), so `bench` marks both runs as saturated. They show correctness
-and flat memory; `docs/performance.md` compares it with the current code.
+and flat memory; [later runs](earlier-runs.md#compared-with-earlier-commits) compare it with release 0.2.0.
 
 A first 10-minute run ended after 470 s, when the machine ran out of memory: with ZGC and no heap limit, the
 generator had grown to 27 GB beside three 20 GB servers.

@@ -17,7 +17,7 @@ It may be on by default only below 2%. The `memory` workload at b57760b0, with 4
 | 2 MiB/s | 6.1, 6.0, 4.6 | 160, 155, 121 |
 
 The processes' totals vary too much to show the cost. The threads' time omits the index reads, the collector and the JIT, so the first default, 4 MiB/s at 1.7%
-of the cores, left no margin. The default is now 2 MiB/s, at 0.8%. That is 4 ns per hashed byte, and 3.8% of the CPU time that the servers used at this low load. The effect on peak throughput was not measured.
+of the cores, left no margin. The default is now 2 MiB/s, at 0.8%. That is 4 ns per hashed byte, and 3.8% of the CPU time that the servers used at this low load. In the main job at 500,000 writes/s (`f7c4070`, one run of 30 s), the threads used 0.11 cores: 0.9% of the 12, and 1.3% of what the servers used.
 
 ## What the simulator found
 

@@ -36,7 +36,7 @@ So slices shorten the tail, asking one follower saves about 9% of a shard, and t
 as a ring without removal, and the sessions' reads in a loop of their own, were not timed alone. Batches of 64 puts instead of 32 took a put from 645 to 610 ns
 in one pair of runs of `IndexBenchmark`.
 
-At full scale, with all readers decoding, the gain in CPU time was only 3% to 4%, while the lookups' p99 nearly halved; `docs/performance.md` has those runs.
+At full scale, with all readers decoding, the gain in CPU time was only 3% to 4%, while the lookups' p99 nearly halved; [those runs](earlier-runs.md#compared-with-earlier-commits) are on record.
 
 ## The stall at 70% busy
 

@@ -55,5 +55,5 @@ a factor of two per interval while the total is below 85% of that at the last co
 
 ## On a real kernel
 
-[One run](../docs/performance.md#a-hot-bucket-on-3-nodes) of `9388ef5` behind a token bucket, without packet loss. Write p99 per 5 s alternated between 47 to 95 ms and 450 to 860 ms once it had settled, and the link
+[One run](earlier-runs.md#a-hot-bucket-on-3-nodes) of `9388ef5` behind a token bucket, without packet loss. Write p99 per 5 s alternated between 47 to 95 ms and 450 to 860 ms once it had settled, and the link
 carried 1.0 GB where 1.6 GB would have fitted. The rate probably oscillates, because it grows until the queue is 50 ms long and then falls too far; it was not traced.

@@ -57,5 +57,18 @@ At 450,000 writes/s the shards were 68% busy, yet write p99 was 24 to 460 ms. A 
 So a byte of a short-lived file costs 2.1 ns, and one of a recycled WAL segment 0.9. A write moves about 1,500 B, of which the three WALs take an estimated 900. That is 2.1 µs, so this
 device saturates near 480,000 writes/s, whatever the CPU does. Recycling index files would raise that to an estimated 650,000. Anything beyond needs compressed runs and entries; LZ4 takes 27% off [rows](stream-frames.md). Neither was built.
 
-Those estimates come from short runs on at most 2 million keys, and are too high for the main job. The run of ten minutes on 20 million keys wrote 2,980 B per write,
-or 745 MB/s at 250,000 writes/s. Which files take the additional bytes was not measured.
+A run of ten minutes on 20 million keys reported 2,980 B per write, which was wrong. A process's counter adds the length of a whole folio for each write to it, so the WALs seemed to write 800 MB/s where the device
+took 250. `bench` now reads the device's counters. By those, a write at 250,000/s puts 1,770 B on it: about 920 in the WALs, 120 in tiered files, and the rest mostly in index flushes.
+
+Flushing less would need more space. A resident bucket's files mirror the row cache's log, about twice its rows, and merging at that size instead would write about as much (computed).
+
+## At 500,000 writes/s
+
+One run of 30 s on `f7c4070`, with 4 million keys, all readers and checks, and the audit. In its last three windows of 5 s, with almost no steal time, write p99 was 20 to 26 ms and lookup p99 3.0 to 4.3 ms.
+
+| Threads | Shards | Streams | Tiering | WAL syncs and files | Index flushes | The rest | Total |
+|---|---|---|---|---|---|---|---|
+| µs per write | 9.9 | 2.6 | 1.6 | 1.4 | 0.6 | 1.6 | 17.7 |
+
+Of a shard, sends take 24%, and 10% is the wake-up of the receiver within them. Applying takes 22%, evaluation 19%, and receiving with polling 20%. No Java method takes more than 2.3%, apart from array copies.
+A thread that sends for the shards was not built: it would save them about 14%, but fill the other cores (computed).
