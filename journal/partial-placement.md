@@ -15,7 +15,8 @@ Three things relied on every node having everything: routing without the control
 | Only the controller's nodes are complete | Not built as the default. A recovery follows the loss of most of exactly those nodes. |
 | A fixed number of complete nodes, spread over the racks | Built, with 16. A cluster of up to 16 nodes has no partial one. |
 
-A partial node can still have acted on a version that no surviving complete node has. The leader therefore releases a version to partial nodes only once a majority of the live complete ones has stored it.
+A partial node can still have acted on a version that no surviving complete node has. The leader therefore releases a version to partial nodes only once a majority of the complete ones has stored it, or all live ones have.
+A majority of only the live ones was too few: in seed 8212092, one of four was down, two stored the version, and those two were destroyed.
 That makes the case rare, not impossible, so `node remove --lost` also compares the versions, and refuses. For the same reason a node adopts a peer's list of lost nodes only together with that peer's version.
 
 A node must also learn which buckets have left it, and the leader keeps no history of placements. Remembering each node's last removal would have been wrong for a node that got

@@ -215,3 +215,8 @@ frames of a live cluster. No damaged request stopped a node. These findings are 
 - An undecodable row threw on the client's loop, so its lookup never completed.
 - A node with no shards or address, a routing without its nodes, and an entry shorter than its header
   were accepted, and failed later with an index or a null.
+
+## An acknowledgment that arrived late
+
+Of 20,000 new seeds on `fa7775a`, one failed: in 8104476, a learner of an idle group was never promoted. Its acknowledgment with no readiness arrived after the newer one that said ready. On a slow network, replies
+travel on the append's connection and other messages on the follower's own, so they can overtake each other. A leader now polls each follower that it does not know to be ready.

@@ -122,7 +122,10 @@ final class Replicator {
     }
   }
 
-  /** Returns true while a reachable follower lacks an entry or the commit index. */
+  /**
+   * Returns true while a reachable follower lacks an entry or the commit index, or is not ready.
+   * Its readiness is polled, because an older acknowledgment may arrive after the newest.
+   */
   boolean tick() {
     boolean hasGrown = state.log.getLastIndex() > lastIndexAtTick;
     boolean isBusy = hasGrown && grewBeforeLastTick;
@@ -137,7 +140,8 @@ final class Replicator {
       follower.unreachableTicks = 0;
       if (follower.probing
           || follower.matchIndex < state.log.getLastIndex()
-          || follower.acknowledgedCommitIndex < state.commitIndex) {
+          || follower.acknowledgedCommitIndex < state.commitIndex
+          || follower.readiness != Readiness.READY) {
         active = true;
         // The commit index travels with the next entry, or with a tick if none is expected soon.
         boolean commitDue =

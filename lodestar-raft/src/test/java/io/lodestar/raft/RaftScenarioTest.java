@@ -196,6 +196,19 @@ class RaftScenarioTest extends RaftScenario {
   }
 
   @Test
+  void outdatedReadinessIsCorrectedInAnIdleGroup() {
+    cluster.runTicks(20);
+    long index = first.raft.getCommitIndex();
+    first.raft.receive(
+        2, new Message.AppendAccepted(first.raft.getTerm(), index, index, index, Readiness.NONE));
+    first.process();
+    assertThat(first.raft.listServableVoters()).containsExactly(1, 3);
+
+    cluster.runTicks(20);
+    assertThat(first.raft.listServableVoters()).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void missingVoterIsReplacedFromTheLogAlone() {
     ModelNode fourth = cluster.getNode(4);
     fourth.canServe = false;

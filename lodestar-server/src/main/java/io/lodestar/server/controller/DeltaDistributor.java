@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Decides which version of the metadata each node may have, and holds heartbeats until there is a
  * newer one.
  *
- * <p>A version is <i>released</i> to the partial nodes once a majority of the live complete nodes
- * has stored it. A forced recovery of the controller needs a complete copy that is as new as any
- * version that a running node has acted on.
+ * <p>A version is <i>released</i> to the partial nodes once a majority of the complete nodes has
+ * stored it, or all live ones have. A forced recovery of the controller needs a complete copy that
+ * is as new as any version that a running node has acted on.
  */
 final class DeltaDistributor {
   /**
@@ -80,7 +80,7 @@ final class DeltaDistributor {
       liveCount += tracker.mayBeLive(node.id()) ? 1 : 0;
       storedCount += report != null && report.metadataVersion() >= candidate.version() ? 1 : 0;
     }
-    if (storedCount > liveCount / 2) {
+    if (storedCount > 0 && storedCount >= Math.min(liveCount, completeNodes.size() / 2 + 1)) {
       released = candidate;
       candidate = current;
       answerOutdatedHeartbeats();
