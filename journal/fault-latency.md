@@ -56,6 +56,16 @@ With 20 million keys and heaps of 16 GiB, one run had write p99 of 21 to 22 ms a
 still busy with the others. Its round trip also entered the one estimate that sets the pauses of rounds and results. Since `f7c4070`, each link has its own estimate, the median sets the pauses, and a link at twice the median is asked last.
 The host stole 0.2 to 0.8% in those windows, and the generator was late by up to 2 ms, so that run does not prove the cause.
 
+Three alternating runs each then had the full size on a quiet VM, with `--warmup 35s --duration 135s`. The commits differ in more than that change, and **neither holds the limits.**
+
+| Commit | Stall of requests, ms | Of readers | Windows within the limits, of 26 | Worst write p99 after the restart, ms |
+|---|---|---|---|---|
+| `5b64761` | 208, 311, 218 | 309, 375, 348 | 19, 22, 21 | 660, 475, 475 |
+| `a2099d3` | 207, 223, 243 | 324, 315, 371 | 23, 20, 21 | 287, 202, 133 |
+
+In five of the six, the worst window was 20 to 35 s after the restart began, and a smaller spike followed about 35 s later. Lookups barely noticed, so writes probably waited for the shared disk or for an index flush. That was not traced; the two runs
+on the other VM had no such spike.
+
 ## The leadership ramp is needed
 
 Run 2 had none. Each restarted node's two shared cores were then saturated for 20 s, mostly by the compiler and the warming of the row cache. Write p99 was 20 to 98 ms per 5 s, and lookup p99 up to 9 ms.

@@ -220,3 +220,5 @@ frames of a live cluster. No damaged request stopped a node. These findings are 
 
 Of 20,000 new seeds on `fa7775a`, one failed: in 8104476, a learner of an idle group was never promoted. Its acknowledgment with no readiness arrived after the newer one that said ready. On a slow network, replies
 travel on the append's connection and other messages on the follower's own, so they can overtake each other. A leader now polls each follower that it does not know to be ready.
+
+The next 20,000 seeds had one failure too, [in the release of metadata](partial-placement.md). With both fixes, 20,000 further seeds passed.
