@@ -31,6 +31,14 @@ public interface Environment {
 
   Network getNetwork();
 
+  /**
+   * Returns how long the calling thread has run or waited for a core since its previous call, or 0
+   * if that is unknown.
+   */
+  default long takeCpuDemandNanos() {
+    return 0;
+  }
+
   /** Returns whether the current thread may wait for an event loop, which no event loop may. */
   default boolean isBlockingAllowed() {
     return false;

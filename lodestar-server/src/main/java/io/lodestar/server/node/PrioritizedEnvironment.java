@@ -57,6 +57,11 @@ record PrioritizedEnvironment(Environment delegate, CoreAssignment cores) implem
   }
 
   @Override
+  public long takeCpuDemandNanos() {
+    return CpuDemand.takeNanos();
+  }
+
+  @Override
   public void halt(String reason, Throwable cause) {
     delegate.halt(reason, cause);
   }

@@ -2,6 +2,7 @@ package io.lodestar.storage.wal;
 
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.disk.DiskFile;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,9 @@ final class GroupCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommitter.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int PAGE_SIZE = 4096;
+
+  /** A follower that catches up flushes tens of megabytes, which would block the other WALs. */
+  private static final int MAX_WRITE_LENGTH = 2 << 20;
 
   private record Flush(
       List<SegmentLog.Chunk> chunks,
@@ -29,6 +34,7 @@ final class GroupCommitter {
   private final Witness witness;
   private final EventLoop loop;
   private final Executor executor;
+  private final LongSupplier cpuDemandNanos;
   private final BiConsumer<String, Throwable> failureHandler;
   private final Runnable flushListener;
   private List<Runnable> waitingCallbacks = new ArrayList<>();
@@ -45,6 +51,7 @@ final class GroupCommitter {
       Witness witness,
       EventLoop loop,
       Executor executor,
+      LongSupplier cpuDemandNanos,
       BiConsumer<String, Throwable> failureHandler,
       Runnable flushListener) {
     this.log = log;
@@ -52,6 +59,7 @@ final class GroupCommitter {
     this.witness = witness;
     this.loop = loop;
     this.executor = executor;
+    this.cpuDemandNanos = cpuDemandNanos;
     this.failureHandler = failureHandler;
     this.flushListener = flushListener;
   }
@@ -110,7 +118,9 @@ final class GroupCommitter {
               SegmentLog.Chunk chunk = flush.chunks().get(chunkIndex);
               files.getReserve().runWrite(chunk.records().getLength(), () -> writeChunk(chunk));
             }
-            lastSyncNanos = loop.getNanoTime() - submitNanos;
+            // Busy cores must not look like a slow disk, since a handover would overload the peers.
+            long elapsedNanos = loop.getNanoTime() - submitNanos;
+            lastSyncNanos = Math.max(1, elapsedNanos - cpuDemandNanos.getAsLong());
             if (flush.updatesWitness()) {
               witness.write(new Witness.State(startId, flush.endPosition()));
             }
@@ -137,8 +147,15 @@ final class GroupCommitter {
     records.writeZeros(-(chunk.offset() + length) & (PAGE_SIZE - 1));
     int paddedLength = records.getLength();
     records.truncate(length);
-    segment.getFile().write(chunk.offset(), records.getArray(), 0, paddedLength);
-    SegmentFiles.syncFile(segment.getFile());
+    DiskFile file = segment.getFile();
+    for (int offset = 0; offset < paddedLength; offset += MAX_WRITE_LENGTH) {
+      if (offset > 0) {
+        file.writeBack();
+      }
+      int partLength = Math.min(MAX_WRITE_LENGTH, paddedLength - offset);
+      file.write((long) chunk.offset() + offset, records.getArray(), offset, partLength);
+    }
+    SegmentFiles.syncFile(file);
   }
 
   private void scheduleRetry(Flush flush, int chunkIndex, IOException cause) {

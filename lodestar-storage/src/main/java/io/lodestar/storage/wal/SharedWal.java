@@ -70,7 +70,15 @@ public final class SharedWal implements Wal {
             IoClass.WAL_READ, environment.newBlockingExecutor("wal-catch-up", READ_THREAD_COUNT));
     reader = new EntryReader(log, files, loop, readExecutor, catchUpExecutor, this::halt);
     committer =
-        new GroupCommitter(log, files, witness, loop, syncExecutor, this::halt, this::trimCache);
+        new GroupCommitter(
+            log,
+            files,
+            witness,
+            loop,
+            syncExecutor,
+            environment::takeCpuDemandNanos,
+            this::halt,
+            this::trimCache);
     collector =
         new SegmentCollector(
             config, log, files, groups.values(), committer, loop, fileExecutor, this::halt);

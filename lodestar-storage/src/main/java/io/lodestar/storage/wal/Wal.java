@@ -71,7 +71,7 @@ public interface Wal {
   /** Returns for how long the current flush has been in progress, or 0 if none is. */
   long getStallNanos();
 
-  /** Returns how long the last flush took, without its wait for the loop. */
+  /** Returns how long the last flush waited for the disk, as opposed to the loop or a core. */
   long getLastSyncNanos();
 
   /** Syncs, closes the files and runs {@code callback}. No other call may follow. */
