@@ -50,6 +50,8 @@ final class StreamChangeSource implements ChangeSource {
         StreamOptions.DEFAULT
             .withStart(new StreamStart.AtOffsets(toPosition.apply(OffsetRange::startOffset)))
             .withEnd(new StreamEnd.AtOffsets(toPosition.apply(OffsetRange::endOffset)))
+            // A backfill is encoded with its own columns, and yields to live readers.
+            .withPreferHistory(true)
             .withColumns(
                 columns == null
                     ? null
