@@ -380,6 +380,14 @@ public final class RaftReplica {
     return index;
   }
 
+  /** Returns whether this replica leads, and cannot reach one of its followers. */
+  public boolean hasUnreachableFollower() {
+    Leader leader = roles.getLeader();
+    return leader != null
+        && Arrays.stream(leader.getReplicator().getFollowers())
+            .anyMatch(progress -> !state.context.isReachable(progress.nodeId));
+  }
+
   public Configuration getLatestConfiguration() {
     return state.membership.getLatest();
   }

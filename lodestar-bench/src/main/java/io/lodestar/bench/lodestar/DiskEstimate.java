@@ -2,6 +2,7 @@ package io.lodestar.bench.lodestar;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.bench.workload.Fault;
 import io.lodestar.bench.workload.Workload;
 import io.lodestar.bench.workload.WorkloadTable;
 import io.lodestar.server.config.Machine;
@@ -50,6 +51,10 @@ record DiskEstimate(long indexBytes, long walBytes, long historyBytes) {
       history += (table.keys() + writeCount) * rowBytes * HISTORY_BYTES_PER_ROW_BYTE;
     }
     double retained = (double) config.get(Settings.WAL_RETAINED_SIZE) * workload.cluster().nodes();
+    if (workload.faults().stream()
+        .anyMatch(fault -> fault.action() != Fault.Action.PAUSE_READERS)) {
+      retained *= Settings.OUTAGE_RETENTION_FACTOR;
+    }
     return new DiskEstimate(
         (long) index, (long) Math.min(log, untieredLog + retained), (long) history);
   }

@@ -2,6 +2,7 @@ package io.lodestar.server.bucket;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
@@ -64,6 +65,7 @@ public final class Bucket implements StateMachine {
   private final KeyStore keyStore;
   private final Lookups lookups;
   private final HistoryLagMeter lagMeter;
+  private final ElectionQueue electionQueue;
   private TableInfo table;
   private LogState state;
   private HotLog hotLog;
@@ -88,6 +90,7 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
+    electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
     keyStore = new KeyStore(context, table.getGroupId(bucket));
@@ -176,7 +179,9 @@ public final class Bucket implements StateMachine {
   }
 
   public void submitWrites(Responder responder, WriteRun run) {
-    if (leader == null) {
+    if (isElecting()) {
+      electionQueue.addRequest(() -> submitWrites(responder, run));
+    } else if (leader == null) {
       responder.refuseRun(
           run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
     } else if (!isReady()
@@ -198,8 +203,12 @@ public final class Bucket implements StateMachine {
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
   public void submitLookup(
       Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
-    lookupCount++;
-    lookups.submit(responder, tag, key, page, cost);
+    if (isElecting()) {
+      electionQueue.addRequest(() -> submitLookup(responder, tag, key, page, cost));
+    } else {
+      lookupCount++;
+      lookups.submit(responder, tag, key, page, cost);
+    }
   }
 
   /** Returns a counter of the bucket's changes and of this replica's lookups. */
@@ -270,6 +279,7 @@ public final class Bucket implements StateMachine {
   public void close() {
     closed = true;
     onLeadershipLost();
+    electionQueue.abortWait();
     hotLog.close();
     rows.close();
     keyStore.close();
@@ -366,6 +376,13 @@ public final class Bucket implements StateMachine {
   }
 
   @Override
+  public void onLeaderChanged(int leaderId) {
+    if (hasRemoteLeader()) {
+      electionQueue.onLeaderElected();
+    }
+  }
+
+  @Override
   public int prepareEntry() {
     return leader == null ? 0 : leader.prepareEntry();
   }
@@ -449,6 +466,23 @@ public final class Bucket implements StateMachine {
     return leader;
   }
 
+  /** See {@link Changelog#deferDuringElection}. */
+  boolean deferDuringElection(Runnable request) {
+    boolean isDeferred = isElecting();
+    if (isDeferred) {
+      electionQueue.addRequest(request);
+    }
+    return isDeferred;
+  }
+
+  private boolean isElecting() {
+    return leader == null && !hasRemoteLeader() && electionQueue.isAccepting();
+  }
+
+  private boolean hasRemoteLeader() {
+    return getLeaderId() != NodeInfo.NO_NODE && getLeaderId() != replica.getNodeId();
+  }
+
   private void storeKeys() {
     if (state.getSessions().takeKeyChange()) {
       keyStore.update(state.getSessions().getKeys());
@@ -474,6 +508,7 @@ public final class Bucket implements StateMachine {
       lagMeter.markLeadershipStart();
       proposeMissingFence();
       context.listener().onLeadershipChange(changelog);
+      electionQueue.onLeaderElected();
     }
   }
 

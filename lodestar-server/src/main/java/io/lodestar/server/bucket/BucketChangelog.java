@@ -47,6 +47,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public boolean deferDuringElection(Runnable request) {
+    return bucket.deferDuringElection(request);
+  }
+
+  @Override
   public int getLeaderId() {
     return bucket.getLeaderId();
   }

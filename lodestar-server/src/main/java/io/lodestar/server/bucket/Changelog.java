@@ -45,6 +45,12 @@ public interface Changelog {
   int getLeaderId();
 
   /**
+   * Returns whether an election is in progress. If so, {@code request} runs when it has ended, or
+   * after a short timeout.
+   */
+  boolean deferDuringElection(Runnable request);
+
+  /**
    * Returns the first offset that {@link #readChanges} can return. Everything below it is tiered.
    */
   long getHotStartOffset();

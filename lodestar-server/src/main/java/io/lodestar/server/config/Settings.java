@@ -256,7 +256,13 @@ public final class Settings {
           ofSize("0"),
           "4GiB",
           "The node's budget for WAL that is already tiered, which serves readers and replicas"
-              + " that are slightly behind.");
+              + " that are slightly behind. It triples for the buckets of a follower that is down.");
+
+  /**
+   * A leader retains this many times as much for a follower that is down. One that returns behind
+   * the log's start needs all of the log and a rebuild. See journal/fault-latency.md.
+   */
+  public static final int OUTAGE_RETENTION_FACTOR = 3;
 
   public static final Setting<Long> WAL_MAX_SIZE =
       define(

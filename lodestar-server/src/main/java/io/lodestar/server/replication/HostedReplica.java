@@ -191,6 +191,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public int getNodeId() {
+    return host.getNodeId();
+  }
+
+  @Override
   public boolean isLeader() {
     return servingTerm != 0;
   }
@@ -305,6 +310,11 @@ final class HostedReplica implements Replica {
   @Override
   public long getReplicatedIndex() {
     return raft.getReplicatedIndex();
+  }
+
+  @Override
+  public boolean hasUnreachableFollower() {
+    return raft.hasUnreachableFollower();
   }
 
   @Override

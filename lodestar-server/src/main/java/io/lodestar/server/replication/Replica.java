@@ -22,6 +22,9 @@ public interface Replica {
 
   long getGroupId();
 
+  /** Returns the id of the node that hosts this replica. */
+  int getNodeId();
+
   /** Returns true between {@link StateMachine#onLeadershipGained} and its loss. */
   boolean isLeader();
 
@@ -81,6 +84,9 @@ public interface Replica {
    * install a snapshot.
    */
   long getReplicatedIndex();
+
+  /** Returns whether this replica leads, and cannot reach one of its followers. */
+  boolean hasUnreachableFollower();
 
   /** Reports that {@link StateMachine#canApply} or {@link StateMachine#isReady} has changed. */
   void onStateMachineChanged();

@@ -2,9 +2,11 @@ package io.lodestar.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.config.Settings;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.SpacePressure;
 import io.lodestar.storage.wal.Wal;
@@ -51,7 +53,7 @@ final class LogRetention {
   }
 
   private void compactLogs() {
-    if (wal.getSizeBytes() >= getRetainedBytes()) {
+    if (wal.getSizeBytes() >= computeRetainedBytes(1)) {
       pendingBuckets.addAll(buckets);
     }
     compactNextLog();
@@ -71,8 +73,11 @@ final class LogRetention {
     if (bucket.isClosed()) {
       return;
     }
+    long retainedBytes =
+        computeRetainedBytes(
+            bucket.getReplica().hasUnreachableFollower() ? Settings.OUTAGE_RETENTION_FACTOR : 1);
     long maxIndex =
-        requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(getRetainedBytes());
+        requireNonNull(wal.getGroup(bucket.getGroupId())).getLastExpiredIndex(retainedBytes);
     // After a reboot, the index can be ahead of what is known to be committed.
     maxIndex = Math.min(maxIndex, bucket.getReplica().getCommitIndex());
     if (!isShortOfSpace()) {
@@ -83,7 +88,7 @@ final class LogRetention {
     }
   }
 
-  private long getRetainedBytes() {
+  private long computeRetainedBytes(int factor) {
     // With small entries, the memory that locates them runs out before the disk space does.
     double indexableBytes =
         (double) wal.getSizeBytes()
@@ -92,7 +97,7 @@ final class LogRetention {
     return isShortOfSpace()
         ? 0
         : Math.min(
-            options.retainedBytes(),
+            LongMath.saturatedMultiply(factor, options.retainedBytes()),
             Math.min(options.maxWalBytes() / 2, (long) (indexableBytes / 4)));
   }
 

@@ -32,6 +32,9 @@ final class Publisher {
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /** After {@link #shortenPauses}, a pause grows by the elapsed time divided by this. */
+  private static final int PAUSE_GROWTH_DIVISOR = 8;
+
   /** While the encoders have this much to do, changes stay in the inbox, which is bounded. */
   private static final int MAX_PENDING_BYTES = 8 << 20;
 
@@ -43,6 +46,8 @@ final class Publisher {
   private Map<Channel, List<BucketReader>> joiningReaders = new LinkedHashMap<>();
   private EventLoop.Timer timer = () -> {};
   private long lastPublicationNanos;
+  private long lastShorteningNanos;
+  private boolean publicationScheduled;
   private boolean awaitingEncoders;
 
   Publisher(EventLoop loop, CatchUpCache cache, EncoderPool encoders, IntSupplier subscriberCount) {
@@ -55,6 +60,7 @@ final class Publisher {
             () -> loop.execute(this::schedulePublication),
             () -> loop.execute(this::startPublication));
     lastPublicationNanos = loop.getNanoTime();
+    lastShorteningNanos = lastPublicationNanos;
   }
 
   Inbox getInbox() {
@@ -71,12 +77,22 @@ final class Publisher {
         .add(reader);
   }
 
+  /** Called when a feed opens, because the first changes of a new leader are already late. */
+  void shortenPauses() {
+    lastShorteningNanos = loop.getNanoTime();
+    if (publicationScheduled) {
+      schedulePublication();
+    }
+  }
+
   private void schedulePublication() {
+    publicationScheduled = true;
+    long growthNanos = Math.abs(loop.getNanoTime() - lastShorteningNanos) / PAUSE_GROWTH_DIVISOR;
     long pauseNanos =
         Math.clamp(
             subscriberCount.getAsInt() * PAUSE_PER_SUBSCRIBER_NANOS,
             MIN_PAUSE_NANOS,
-            MAX_PAUSE_NANOS);
+            Math.min(MAX_PAUSE_NANOS, MIN_PAUSE_NANOS + growthNanos));
     long delayNanos = lastPublicationNanos + pauseNanos - loop.getNanoTime();
     timer.cancel();
     timer = loop.schedule(Math.max(0, delayNanos), this::startPublication);
@@ -87,6 +103,7 @@ final class Publisher {
    * one task makes sure that every feed of the updates is open.
    */
   private void startPublication() {
+    publicationScheduled = false;
     awaitingEncoders = encoders.getPendingByteCount() > MAX_PENDING_BYTES;
     if (!awaitingEncoders) {
       lastPublicationNanos = loop.getNanoTime();

@@ -34,11 +34,6 @@ final class ShardForwarder implements ChangelogListener {
 
   private static final int BATCHES_PER_DELAY_CHECK = 8;
 
-  // During an election, readers wait here for its result instead of polling all replicas.
-  private static final long ELECTION_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final int MAX_ELECTION_CHECK_COUNT = 20;
-
-  private final int nodeId;
   private final EventLoop loop;
   private final RecentChanges recentChanges;
   private final StreamEndpoint endpoint;
@@ -47,8 +42,7 @@ final class ShardForwarder implements ChangelogListener {
   private final Set<BucketFeed> feedsAwaitingElection = new HashSet<>();
   private long batchCount;
 
-  ShardForwarder(int nodeId, EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
-    this.nodeId = nodeId;
+  ShardForwarder(EventLoop loop, StreamEndpoint endpoint, MemoryAccount recentMemory) {
     recentChanges = new RecentChanges(recentMemory);
     this.loop = loop;
     this.endpoint = endpoint;
@@ -115,22 +109,11 @@ final class ShardForwarder implements ChangelogListener {
   }
 
   void startWatch(BucketFeed feed) {
-    startWatch(feed, MAX_ELECTION_CHECK_COUNT);
-  }
-
-  private void startWatch(BucketFeed feed, int remainingCheckCount) {
     Changelog changelog = changelogs.get(feed.getGroupId());
     if (changelog == null) {
       closeFeed(feed, EventType.UNKNOWN_BUCKET, NodeInfo.NO_NODE);
-    } else if (isElecting(changelog) && remainingCheckCount > 0) {
+    } else if (changelog.deferDuringElection(() -> retryWatch(feed))) {
       feedsAwaitingElection.add(feed);
-      loop.schedule(
-          ELECTION_CHECK_NANOS,
-          () -> {
-            if (feedsAwaitingElection.remove(feed)) {
-              startWatch(feed, remainingCheckCount - 1);
-            }
-          });
     } else if (!changelog.isLeader()) {
       closeFeed(feed, EventType.NOT_LEADER, changelog.getLeaderId());
     } else {
@@ -139,13 +122,20 @@ final class ShardForwarder implements ChangelogListener {
       long endOffset = changelog.getEndOffset();
       watches.put(feed.getGroupId(), new Watch(feed, epoch));
       RecentChanges.Tail tail = recentChanges.openTail(changelog, endOffset);
-      endpoint.getLoop().execute(() -> feed.open(table, epoch, endOffset, tail));
+      endpoint
+          .getLoop()
+          .execute(
+              () -> {
+                endpoint.getPublisher().shortenPauses();
+                feed.open(table, epoch, endOffset, tail);
+              });
     }
   }
 
-  private boolean isElecting(Changelog changelog) {
-    int leaderId = changelog.getLeaderId();
-    return !changelog.isLeader() && (leaderId == NodeInfo.NO_NODE || leaderId == nodeId);
+  private void retryWatch(BucketFeed feed) {
+    if (feedsAwaitingElection.remove(feed)) {
+      startWatch(feed);
+    }
   }
 
   void stopWatch(BucketFeed feed) {

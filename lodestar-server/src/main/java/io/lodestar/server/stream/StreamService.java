@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class StreamService {
   private final Int2ObjectLinkedOpenHashMap<StreamEndpoint> endpoints =
       new Int2ObjectLinkedOpenHashMap<>();
-  private final int nodeId;
   private final MemoryBudget memory;
   private final int shardCount;
 
@@ -33,7 +32,6 @@ public final class StreamService {
       BandwidthScheduler bandwidthScheduler,
       MemoryBudget memory,
       Compression compression) {
-    nodeId = node.id();
     shardCount = node.shardCount();
     this.memory = memory;
     Executor liveExecutor = environment.newBlockingExecutor("stream-encoder", shardCount);
@@ -66,7 +64,7 @@ public final class StreamService {
     StreamEndpoint endpoint = endpoints.get(StreamFrames.getEndpoint(shardIndex));
     var forwarder =
         new ShardForwarder(
-            nodeId, shardLoop, endpoint, memory.openAccount(MemoryPool.RECENT_CHANGES, shardCount));
+            shardLoop, endpoint, memory.openAccount(MemoryPool.RECENT_CHANGES, shardCount));
     rpcServer.register(StreamRpcs.FIND_OFFSETS, new OffsetHandler(forwarder::findChangelog));
     endpoint.getLoop().execute(() -> endpoint.addShard(shardIndex, forwarder));
     return forwarder;

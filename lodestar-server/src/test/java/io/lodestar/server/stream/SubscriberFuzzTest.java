@@ -37,8 +37,7 @@ class SubscriberFuzzTest {
             1,
             MemoryAccount.withFixedLimit(1 << 20),
             Compression.LZ4);
-    endpoint.addShard(
-        0, new ShardForwarder(1, loop, endpoint, MemoryAccount.withFixedLimit(1 << 20)));
+    endpoint.addShard(0, new ShardForwarder(loop, endpoint, MemoryAccount.withFixedLimit(1 << 20)));
     var bits = BitSet.valueOf(new long[] {-1});
     List<ByteWriter> validFrames =
         List.of(

@@ -102,6 +102,11 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
+  public boolean deferDuringElection(Runnable request) {
+    return false;
+  }
+
+  @Override
   public int getLeaderId() {
     return leading ? 1 : NodeInfo.NO_NODE;
   }

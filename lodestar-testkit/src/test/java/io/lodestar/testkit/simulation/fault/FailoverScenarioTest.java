@@ -3,8 +3,11 @@ package io.lodestar.testkit.simulation.fault;
 import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.Changelog;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.check.Item;
 import io.lodestar.testkit.simulation.check.ItemChange;
@@ -14,6 +17,7 @@ import io.lodestar.testkit.simulation.check.Operation.Kind;
 import io.lodestar.testkit.simulation.check.WriteRecord;
 import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.RecordingReader;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,6 +212,64 @@ class FailoverScenarioTest {
     scenario.runMillis(5000);
     assertThat(scenario.awaitLeader()).isEqualTo(preferred);
     scenario.verify();
+  }
+
+  @Test
+  void leaderRetainsThreeTimesAsMuchForFollowerThatIsDown() {
+    var scenario = new Scenario(5, 3, Map.of("shards", "1", "wal.retained-size", "1MiB"));
+    scenario.stopLoad();
+    Replica leader = scenario.getReplica(scenario.awaitLeader());
+    Replica liveFollower = scenario.getReplica(scenario.listFollowers().getLast());
+    long killIndex = leader.getLastIndex();
+    scenario.listFollowers().getFirst().kill();
+
+    writeTwoMegabytes(scenario, 1000);
+    assertThat(liveFollower.getLogStartIndex()).isGreaterThan(killIndex);
+    assertThat(leader.getLogStartIndex()).isLessThan(killIndex);
+
+    writeTwoMegabytes(scenario, 2000);
+    assertThat(leader.getLogStartIndex()).isGreaterThan(killIndex);
+    scenario.verify();
+  }
+
+  @Test
+  void requestsWaitForAnElectionOnlyUntilItsTimeout() {
+    var scenario = new Scenario(6);
+    scenario.stopLoad();
+    SimulatedNode survivor = scenario.listFollowers().getFirst();
+    Changelog changelog =
+        survivor.listBuckets().stream()
+            .filter(bucket -> bucket.getGroupId() == scenario.groupId)
+            .findFirst()
+            .orElseThrow()
+            .getChangelog();
+    List<Integer> order = new ArrayList<>();
+    assertThat(changelog.deferDuringElection(() -> order.add(0))).isFalse();
+
+    List.of(scenario.listFollowers().getLast(), scenario.awaitLeader())
+        .forEach(SimulatedNode::kill);
+    scenario.simulation.runUntil(
+        "the leader is lost",
+        SimulatedCluster.TIMEOUT,
+        () -> changelog.getLeaderId() == NodeInfo.NO_NODE);
+    assertThat(changelog.deferDuringElection(() -> order.add(1))).isTrue();
+    assertThat(changelog.deferDuringElection(() -> order.add(2))).isTrue();
+    scenario.runMillis(50);
+    assertThat(order).isEmpty();
+
+    scenario.runMillis(100);
+    assertThat(changelog.deferDuringElection(() -> order.add(3))).isFalse();
+    assertThat(order).containsExactly(1, 2);
+    scenario.verify();
+  }
+
+  /** Also waits for their tiering and for the cut of the log. */
+  private static void writeTwoMegabytes(Scenario scenario, int firstItem) {
+    for (int item = firstItem; item < firstItem + 250; item++) {
+      var key = new ItemKey(KEY.shop(), item);
+      scenario.await(scenario.client.write(new Operation(Kind.UPSERT, key, 0, "x".repeat(8000))));
+    }
+    scenario.runMillis(10_000);
   }
 
   /** Returns the stall after the kill. The checkers would find a lost update of either column. */
