@@ -66,6 +66,26 @@ Three alternating runs each then had the full size on a quiet VM, with `--warmup
 In five of the six, the worst window was 20 to 35 s after the restart began, and a smaller spike followed about 35 s later. Lookups barely noticed, so writes probably waited for the shared disk or for an index flush. That was not traced; the two runs
 on the other VM had no such spike.
 
+## What the returning node received
+
+Local runs on a noisy host (5 to 25% stolen), so they give causes and no figures.
+
+| Observation | Change |
+|---|---|
+| At 200,000 writes/s, an outage of 80 s exceeds `wal.retained-size`. The returning node received the whole retained log, and then rebuilt all 200 indexes too. | Leaders keep three times as much for an unreachable follower (`0d80469`). The same run then had no rebuild. |
+| A follower that catches up flushed tens of megabytes at once, ahead of the other WALs' syncs on the shared device. | A flush is written back in parts of 2 MiB (`8f1588d`). |
+| A sync's duration included the time that its thread ran or waited for a core. Busy cores thus counted as a slow disk, and the handover overloaded the peers; throughput collapsed at 500,000 writes/s and in a preload. | That time is subtracted (`8f1588d`). |
+| Each as-of query caused a delivery spike of 155 to 200 ms: its hot changes were encoded at the live readers' CPU weight. | They are read as a backfill (`3932095`). The slowest query took 11.0 s instead of 8.1, in one run each. |
+
+A restarted node needs about 20 s to touch its heap of 16 GiB, and its optimizing compiler then takes 0.6 to 0.9 cores.
+
+## Where a kill's stall goes
+
+The sockets of a killed JVM close after about 90 ms for a heap of 16 GiB in huge pages, and 0.1 ms more per MB of other memory (226 MB). Elections end 40 to 165 ms after that. Meanwhile the shards spend a quarter of their time
+in the interpreter, in linking and in deoptimization, and the rest on the backlog and on refusing retries. Since `0d80469` a replica holds requests during an election, and publications follow each other faster after it.
+
+One trial with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` stalled requests for 203 ms and readers for 307, against 312 and 450 without. The host was quiet only in the first, so this shows nothing, and the options were not adopted.
+
 ## The leadership ramp is needed
 
 Run 2 had none. Each restarted node's two shared cores were then saturated for 20 s, mostly by the compiler and the warming of the row cache. Write p99 was 20 to 98 ms per 5 s, and lookup p99 up to 9 ms.

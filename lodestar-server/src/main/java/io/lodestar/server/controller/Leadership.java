@@ -70,6 +70,10 @@ final class Leadership {
     return tracker;
   }
 
+  DeltaDistributor getDistributor() {
+    return distributor;
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -83,6 +83,11 @@ public final class NodeRpcs {
     return client.call(address, DESCRIBE, request, TIMEOUT_NANOS);
   }
 
+  /** Sends {@code delta} once, and ignores the outcome. */
+  public static void pushMetadata(RpcClient client, Address address, byte[] delta) {
+    client.call(address, PUSH_METADATA, new ControllerRpcs.MetadataUpdate(delta), TIMEOUT_NANOS);
+  }
+
   /**
    * Like {@link #describeNode}, and takes a delta that the node cannot send from one of its
    * sources, if that answers.

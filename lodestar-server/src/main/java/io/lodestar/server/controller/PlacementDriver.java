@@ -61,7 +61,7 @@ final class PlacementDriver {
     this.leadership = leadership;
     this.controllerReplica = controllerReplica;
     tracker = leadership.getTracker();
-    silentNodeUpdater = new SilentNodeUpdater(node);
+    silentNodeUpdater = new SilentNodeUpdater(node, leadership.getDistributor());
   }
 
   void runRound() {

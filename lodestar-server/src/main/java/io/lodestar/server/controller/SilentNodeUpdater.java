@@ -17,11 +17,13 @@ final class SilentNodeUpdater {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final NodeContext node;
+  private final DeltaDistributor distributor;
   private long nextAttemptNanos;
   private int attemptCount;
 
-  SilentNodeUpdater(NodeContext node) {
+  SilentNodeUpdater(NodeContext node, DeltaDistributor distributor) {
     this.node = node;
+    this.distributor = distributor;
     nextAttemptNanos = node.controlLoop().getNanoTime();
   }
 
@@ -50,17 +52,12 @@ final class SilentNodeUpdater {
         .thenAccept(
             description -> {
               long knownVersion = description.metadataVersion();
-              if (metadata.clusterId().equals(description.clusterId())
-                  && knownVersion > 0
-                  && knownVersion < metadata.version()) {
-                node.rpcClient()
-                    .call(
-                        address,
-                        NodeRpcs.PUSH_METADATA,
-                        new ControllerRpcs.MetadataUpdate(
-                            new DeltaCache()
-                                .getDelta(metadata, knownVersion, description.node().id())),
-                        NodeRpcs.TIMEOUT_NANOS);
+              byte[] delta =
+                  metadata.clusterId().equals(description.clusterId()) && knownVersion > 0
+                      ? distributor.getDelta(knownVersion, description.node().id())
+                      : null;
+              if (delta != null) {
+                NodeRpcs.pushMetadata(node.rpcClient(), address, delta);
               }
             });
   }

@@ -274,12 +274,7 @@ final class HeartbeatSender {
     long peerVersion = description.metadataVersion();
     byte[] delta = peerVersion == 0 ? null : cache.getDelta(peerVersion, description.node().id());
     if (delta != null) {
-      node.rpcClient()
-          .call(
-              peer,
-              NodeRpcs.PUSH_METADATA,
-              new ControllerRpcs.MetadataUpdate(delta),
-              NodeRpcs.TIMEOUT_NANOS);
+      NodeRpcs.pushMetadata(node.rpcClient(), peer, delta);
     }
   }
 }
