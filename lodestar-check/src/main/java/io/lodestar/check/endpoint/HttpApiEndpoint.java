@@ -35,7 +35,7 @@ public final class HttpApiEndpoint implements Endpoint {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
 
   private final HttpClient client =
-      HttpClient.newBuilder()
+      ClientCredentials.createHttpClientBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
@@ -137,7 +137,14 @@ public final class HttpApiEndpoint implements Endpoint {
   private HttpRequest.Builder newRequest(String path) {
     String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
     return HttpRequest.newBuilder(
-        URI.create("http://" + address + "/v1/tables/" + tableName + "/" + path));
+        URI.create(
+            ClientCredentials.getHttpScheme()
+                + "://"
+                + address
+                + "/v1/tables/"
+                + tableName
+                + "/"
+                + path));
   }
 
   private CompletableFuture<HttpResponse<String>> postJson(

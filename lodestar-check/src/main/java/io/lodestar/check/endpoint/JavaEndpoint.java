@@ -10,7 +10,6 @@ import io.lodestar.check.event.ScanParameters;
 import io.lodestar.check.event.StreamQuery;
 import io.lodestar.check.event.VersionedItem;
 import io.lodestar.client.Assignment;
-import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Guard;
 import io.lodestar.client.Lodestar;
@@ -52,7 +51,9 @@ public final class JavaEndpoint implements Endpoint {
       int maxOpenAttemptCount) {
     this.name = name;
     this.schema = schema;
-    client = Lodestar.connectToCluster(ClientConfig.of(servers).withRequestTimeout(requestTimeout));
+    client =
+        Lodestar.connectToCluster(
+            ClientCredentials.createConfig(servers).withRequestTimeout(requestTimeout));
     try {
       table = openTable(client, tableName, maxOpenAttemptCount);
     } catch (RuntimeException e) {

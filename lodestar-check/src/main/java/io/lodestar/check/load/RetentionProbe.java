@@ -2,6 +2,7 @@ package io.lodestar.check.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.check.endpoint.ClientCredentials;
 import io.lodestar.check.event.Event.EarliestOffset;
 import io.lodestar.check.event.Event.ExpiringWrite;
 import io.lodestar.check.event.EventLog;
@@ -25,7 +26,7 @@ final class RetentionProbe implements AutoCloseable {
 
   RetentionProbe(EventLog log, String servers, String tableName, int replicaCount) {
     this.log = log;
-    client = Lodestar.connectToCluster(servers);
+    client = Lodestar.connectToCluster(ClientCredentials.createConfig(servers));
     table =
         client.createTable(
             TableSpec.of(tableName, Schema.parse("id INT", "id"))

@@ -2,6 +2,7 @@ package io.lodestar.check.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.check.endpoint.ClientCredentials;
 import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.check.event.Event.Fault;
 import io.lodestar.check.event.EventLog;
@@ -11,7 +12,6 @@ import io.lodestar.check.event.TableEvent;
 import io.lodestar.check.event.TableEvent.AdminCall;
 import io.lodestar.check.event.TableEvent.CallKind;
 import io.lodestar.client.Admin;
-import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
@@ -109,7 +109,8 @@ final class ReusedNameAdmin implements AutoCloseable {
     var status = Outcome.Status.UNKNOWN;
     TableInfo table = null;
     try (var client =
-        Lodestar.connectToCluster(ClientConfig.of(server).withRequestTimeout(requestTimeout))) {
+        Lodestar.connectToCluster(
+            ClientCredentials.createConfig(server).withRequestTimeout(requestTimeout))) {
       table =
           submitCall(client.getAdmin(), kind, callId, sourceUuid)
               .orTimeout(CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS)

@@ -2,6 +2,7 @@ package io.lodestar.check.load;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lodestar.check.endpoint.ClientCredentials;
 import io.lodestar.check.endpoint.HttpApiEndpoint;
 import io.lodestar.check.endpoint.UnavailableException;
 import io.lodestar.check.event.ItemRows;
@@ -37,7 +38,7 @@ final class TableProbe implements AutoCloseable {
       List<String> httpAddresses,
       String namePrefix,
       int replicaCount) {
-    client = Lodestar.connectToCluster(servers);
+    client = Lodestar.connectToCluster(ClientCredentials.createConfig(servers));
     this.recordingClient = recordingClient;
     this.httpAddresses = httpAddresses;
     this.namePrefix = namePrefix;
