@@ -11,6 +11,7 @@ import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.client.internal.stream.BucketStatus;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.HistoryRpcs.HistoryOffsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +50,9 @@ final class BucketsCommand implements Callable<Integer> {
               .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       Map<Integer, BucketStatus> statuses =
           new OffsetFinder(table).findStatuses(buckets, STATUS_TIMEOUT).join();
-      long @Nullable [] earliestOffsets = null;
+      HistoryOffsets historyOffsets = null;
       try {
-        earliestOffsets = history.join().earliestOffsets();
+        historyOffsets = history.join();
       } catch (CompletionException e) {
         output
             .getStreams()
@@ -63,15 +64,29 @@ final class BucketsCommand implements Callable<Integer> {
                   () -> buckets.stream().map(table::getReplicas).toList(),
                   getContext(client).getLoop())
               .join();
-      printBuckets(replicas, statuses, earliestOffsets);
+      printBuckets(replicas, statuses, historyOffsets);
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /**
+   * Returns null if the offset is unknown. A restarted leader reports the start of its hot log
+   * until it has polled history, so that value is only a lower bound.
+   */
+  static @Nullable Long getTieredOffset(BucketStatus status, @Nullable HistoryOffsets history) {
+    long leaderOffset = status.tieredOffset();
+    if (leaderOffset > status.hotStartOffset() || leaderOffset >= status.endOffset()) {
+      return leaderOffset;
+    }
+    return history == null
+        ? null
+        : Math.clamp(history.tieredOffsets()[status.bucket()], leaderOffset, status.endOffset());
   }
 
   private void printBuckets(
       List<List<Integer>> replicas,
       Map<Integer, BucketStatus> statuses,
-      long @Nullable [] earliestOffsets) {
+      @Nullable HistoryOffsets history) {
     try (ResultPrinter printer =
         output.openPrinter(
             "bucket",
@@ -83,7 +98,7 @@ final class BucketsCommand implements Callable<Integer> {
             "end_offset")) {
       for (int bucket = 0; bucket < replicas.size(); bucket++) {
         BucketStatus status = statuses.get(bucket);
-        Long earliestOffset = earliestOffsets == null ? null : earliestOffsets[bucket];
+        Long earliestOffset = history == null ? null : history.earliestOffsets()[bucket];
         if (status == null) {
           printer.print(bucket, null, replicas.get(bucket), earliestOffset, null, null, null);
         } else {
@@ -93,7 +108,7 @@ final class BucketsCommand implements Callable<Integer> {
               replicas.get(bucket),
               earliestOffset,
               status.hotStartOffset(),
-              status.tieredOffset(),
+              getTieredOffset(status, history),
               status.endOffset());
         }
       }
