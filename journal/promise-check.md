@@ -160,3 +160,22 @@ No run showed a wrong answer, a lost write or a second application.
 | `ab234a5` | 41, 3, 3; 43, 5, 5 | 300 s | No violation |
 | `2a81079` | 45, 3, 3 | 170 s | No violation |
 | `2a81079` | 46, 5, 3 | 170 s | Unfinished after 320 s on 8 cores; no violation on 32 |
+
+## TLS on machines without spare CPU time
+
+The first run with TLS on separate machines had 40 `HISTORY_LAG` violations, and no wrong answer. After a power loss, links between nodes stayed down for
+30 to 60 s and the controller was nearly leaderless for five minutes, while two plaintext clusters on the same machines recovered in 10 to 15 s.
+
+A caller closes a connection after a second without an answer, and did so during the handshake too. The node's one acceptor thread then worked through handshakes that nobody
+waited for. A direct comparison confirmed it: with and without the fix on the same five machines, 90 s after a restart, the accept queues held 0 to 2 and 281 to 1,120 connections.
+Without the fix no node reached the controller from the first power loss of all nodes until the load had ended, 5 min 20 s later.
+
+| Change | Purpose |
+|---|---|
+| A new connection continues the pending handshake of a closed one. | One handshake per caller and 10 s, instead of one per second. |
+| A link that is already down starts its second when the handshake ends. | A handshake that ended late in a second, or between two attempts, was discarded. |
+
+The first test of the transfer slept in the acceptor, so its result depended on the machine's speed. It now holds the handshake in a proxy.
+
+**`table buckets` printed a tiered offset of 0 between two of 14,001,** which the check reported as a lag of six minutes. A restarted leader knows only the start of its hot log until it
+has polled history. The command now takes such an offset from history, or prints null. A flag in the leader's answer would be exact, but changes the protocol for one column.

@@ -12,6 +12,8 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.rpc.RpcServer;
 import io.lodestar.core.runtime.Address;
+import io.lodestar.core.runtime.Connection;
+import io.lodestar.core.runtime.ConnectionListener;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.security.Credentials;
@@ -19,13 +21,19 @@ import io.lodestar.core.security.Permission;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +76,50 @@ class TlsTransportTest {
     assertThat(call(address, "admin", "x".repeat(3 << 20))).hasSizeGreaterThan(3 << 20);
     Credentials credentials = Credentials.load(directory.resolve("analyst"));
     assertThat(issued.out() + issued.err() + credentials).doesNotContain(credentials.token());
+  }
+
+  @Test
+  void continuesPendingHandshakeOfClosedConnection() throws Exception {
+    var config =
+        TransportConfig.DEFAULT.withCredentials(Credentials.load(directory.resolve("node")));
+    try (var environment = NettyEnvironment.forClient(config);
+        var proxy = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      EventLoop loop = environment.newEventLoop("peers");
+      Network network = environment.getNetwork();
+      var collector = new FrameCollector();
+      Address serverAddress = findFreeAddress();
+      network.listen(serverAddress, Network.Acceptor.ofListener(loop, collector));
+      var proxyAddress = new Address("127.0.0.1", proxy.getLocalPort());
+      Function<byte[], Connection> connectAndSend =
+          frame ->
+              CompletableFuture.supplyAsync(
+                      () -> {
+                        Connection connection = network.connect(loop, proxyAddress, 0, collector);
+                        connection.send(frame, 0, frame.length);
+                        return connection;
+                      },
+                      loop)
+                  .join();
+
+      Connection abandoned = connectAndSend.apply(new byte[] {0});
+      try (Socket inbound = proxy.accept()) {
+        int firstByte = inbound.getInputStream().read();
+        assertThat(CompletableFuture.supplyAsync(abandoned::isTlsHandshakePending, loop).join())
+            .isTrue();
+        loop.execute(abandoned::close);
+        // Only one of two connections can continue the handshake. When the other reaches the
+        // proxy, which never answers it, the transfer has taken place.
+        var unusedFirst = connectAndSend.apply(new byte[] {1});
+        var unusedSecond = connectAndSend.apply(new byte[] {1});
+        try (var _ = proxy.accept();
+            var outbound = new Socket(serverAddress.host(), serverAddress.port())) {
+          outbound.getOutputStream().write(firstByte);
+          startForwarding(inbound, outbound);
+          startForwarding(outbound, inbound);
+          assertThat(collector.frames.poll(30, TimeUnit.SECONDS)).containsExactly(1);
+        }
+      }
+    }
   }
 
   @Test
@@ -169,12 +221,15 @@ class TlsTransportTest {
     var rpc = new RpcServer(loop);
     rpc.registerImmediate(
         DESCRIBE_CALLER, (request, context) -> new Text(context.caller() + request.value()));
-    Address free;
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      free = new Address("127.0.0.1", socket.getLocalPort());
-    }
+    Address free = findFreeAddress();
     environment.getNetwork().listen(free, Network.Acceptor.ofListener(loop, rpc));
     return free;
+  }
+
+  private static Address findFreeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
   }
 
   private static String call(Address server, String credentialsName, String suffix) {
@@ -195,5 +250,22 @@ class TlsTransportTest {
         .hasMessageContaining(message)
         .extracting("error")
         .isEqualTo(RpcError.UNAUTHENTICATED);
+  }
+
+  private static void startForwarding(Socket source, Socket destination) {
+    Thread.startVirtualThread(
+        new FutureTask<>(() -> source.getInputStream().transferTo(destination.getOutputStream())));
+  }
+
+  private static final class FrameCollector implements ConnectionListener {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {}
   }
 }

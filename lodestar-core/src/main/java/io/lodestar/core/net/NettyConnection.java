@@ -63,6 +63,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean backlogged;
   private boolean awaitingMemory;
   private boolean flushRequested;
+  private boolean tlsHandshakeStarted;
   private boolean closed;
 
   NettyConnection(NettyEventLoop loop, Caller caller, @Nullable ClientMemory memory) {
@@ -80,6 +81,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setListener(ConnectionListener newListener) {
     listener = newListener;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void markTlsHandshakeStarted() {
+    tlsHandshakeStarted = true;
+  }
+
+  @Override
+  public boolean isTlsHandshakePending() {
+    return tlsHandshakeStarted && channel == null && !closed;
   }
 
   /** Takes over a channel after its handshake. */

@@ -56,6 +56,7 @@ final class NettyNetwork implements Network {
   private final @Nullable IdentityLoader identityLoader;
   private final @Nullable Authenticator authenticator;
   private final AtomicInteger clientConnectionCount = new AtomicInteger();
+  private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
   private volatile ClientMemory clientMemory =
       new ClientMemory(new MemoryBudget(Runtime.getRuntime().maxMemory() / 2));
   private volatile @Nullable UUID clusterId;
@@ -189,6 +190,13 @@ final class NettyNetwork implements Network {
       return;
     }
     var hello = createHello(endpoint, identity == null ? "" : identity.credentials().token());
+    var target =
+        identity == null ? null : new PendingHandshakes.Target(loop, address, hello, identity);
+    if (target != null && pendingHandshakes.transferHandshake(target, connection)) {
+      connection.markTlsHandshakeStarted();
+      return;
+    }
+    var handshake = new OutboundHandshake(this, hello, connection);
     new Bootstrap()
         .group(loop.getIoLoop())
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -205,13 +213,17 @@ final class NettyNetwork implements Network {
                                 .tls()
                                 .newHandler(channel.alloc(), address.host(), address.port()));
                   }
-                  channel.pipeline().addLast(new OutboundHandshake(this, hello, connection));
+                  channel.pipeline().addLast(handshake);
                 }))
         .connect(resolved)
         .addListener(
             result -> {
               if (!result.isSuccess()) {
                 connection.abort(new ConnectException(result.cause().getMessage()));
+              } else if (target != null) {
+                // Not earlier, because an unanswered SYN is repeated only after seconds.
+                pendingHandshakes.addHandshake(target, handshake);
+                connection.markTlsHandshakeStarted();
               }
             });
   }

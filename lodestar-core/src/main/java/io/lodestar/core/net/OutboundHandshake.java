@@ -8,18 +8,33 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLHandshakeException;
 
 /** The connecting side of the handshake. Frames stay queued until the acceptor has answered. */
 final class OutboundHandshake extends HandshakeHandler {
   private final NettyNetwork network;
   private final Hello hello;
-  private final NettyConnection connection;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private NettyConnection connection;
 
   OutboundHandshake(NettyNetwork network, Hello hello, NettyConnection connection) {
     this.network = network;
     this.hello = hello;
     this.connection = connection;
+  }
+
+  void runWhenFinished(Runnable action) {
+    completion.thenRun(action);
+  }
+
+  /** Returns false, and does nothing, if the handshake's connection is still open. */
+  boolean replaceClosedConnection(NettyConnection replacement) {
+    if (!connection.isClosed()) {
+      return false;
+    }
+    connection = replacement;
+    return true;
   }
 
   @Override
@@ -30,6 +45,7 @@ final class OutboundHandshake extends HandshakeHandler {
   @Override
   void handleHello(Channel channel, Hello reply, ByteBuf remainder) throws CloseNotice {
     network.checkCluster(reply);
+    completion.complete(null);
     connection.attach(channel);
     if (remainder.isReadable()) {
       connection.receive(remainder.retain());
@@ -38,6 +54,7 @@ final class OutboundHandshake extends HandshakeHandler {
 
   @Override
   void handleFailure(Channel channel, Throwable cause) {
+    completion.complete(null);
     connection.abort(describeFailure(cause));
     channel.close();
   }

@@ -52,6 +52,14 @@ public interface Connection {
   /** Returns false while the send queue is above its high-water mark, or once closed. */
   boolean isWritable();
 
+  /**
+   * Returns whether the other side's machine has accepted the connection, and the handshake over
+   * TLS has not ended. The transport closes the connection if that takes too long.
+   */
+  default boolean isTlsHandshakePending() {
+    return false;
+  }
+
   /** Returns null if the transport cannot tell, or once closed. It may cost a system call. */
   default @Nullable PathStatistics readPathStatistics() {
     return null;

@@ -173,6 +173,11 @@ final class OutboundLink implements ConnectionListener {
     ticksSinceUse++;
     ticksSinceAnswer++;
     silentTicks++;
+    if (!reachable && connections != null && connections.heartbeats.isTlsHandshakePending()) {
+      // The peer cannot answer yet. A timeout soon after the handshake would waste it, and each new
+      // one takes CPU time from a peer that is already slow.
+      ticksSinceAnswer = 0;
+    }
     if (connections == null) {
       if (ticksSinceAnswer >= options.retryTicks()) {
         connectIfDisconnected();
