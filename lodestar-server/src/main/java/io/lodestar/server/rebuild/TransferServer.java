@@ -111,6 +111,7 @@ final class TransferServer implements FrameHandler {
   private final class Transfer implements IndexCursor.Callback {
     private final Connection connection;
     private final PacedFlow flow;
+    private final ByteWriter frameBuffer = new ByteWriter();
     private EventLoop.Timer idleTimer = () -> {};
     private boolean hasRequest;
     private @Nullable IndexCursor cursor;
@@ -194,20 +195,23 @@ final class TransferServer implements FrameHandler {
         // Rows follow a batch that is not the last, so this overflows only where it is unused.
         nextSortKey = row.getSortKey() + 1;
       }
-      ByteWriter frame = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows).encode();
+      var message = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows);
       service
           .getSendThrottle()
-          .acquireBytes(shard.getLoop(), frame.getLength())
+          .acquireBytes(shard.getLoop(), rows.getLength())
           .thenRun(
               () -> {
                 isReading = false;
-                flow.startSampling();
-                connection.send(frame);
+                // The next read overlaps the encoding and sending of this frame.
                 if (isLast) {
                   closeCursor();
                 } else {
                   readNextBatch();
                 }
+                frameBuffer.clear();
+                message.write(frameBuffer);
+                flow.startSampling();
+                connection.send(frameBuffer);
               });
     }
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,28 @@ final class RebuildTest {
   void resumesCopyAfterPowerLossesOfReceiver(long seed) {
     startPeerCopy(seed);
     cutPowerUntilIndexIsCopied();
+    verifyRebuild();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void commitsNoRangeAfterFailedWrite(int failingWriteNumber) {
+    startPeerCopy(failingWriteNumber);
+    var writeCount = new AtomicInteger();
+    follower
+        .getDisk()
+        .setFaultInjector(
+            (operation, path) -> {
+              if (operation == MemoryDisk.Operation.WRITE
+                  && path.toString().endsWith(".run")
+                  && writeCount.incrementAndGet() == failingWriteNumber) {
+                throw new IOException("injected failure of a write to " + path);
+              }
+            });
+
+    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+
+    assertThat(writeCount.get()).isGreaterThan(failingWriteNumber);
     verifyRebuild();
   }
 
