@@ -27,9 +27,10 @@ public enum IoClass {
 
   /**
    * That of a copy between peers, on both sides. Beside all foreground classes, it gives a queue
-   * half of the time. See journal/index-transfer.md.
+   * nine tenths of the time, in which a foreground request waits for one of its requests. See
+   * journal/index-transfer.md.
    */
-  public static final double PEER_COPY_BACKLOG = 0.7;
+  public static final double PEER_COPY_BACKLOG = 0.9;
 
   final int shares;
   final boolean isForeground;
