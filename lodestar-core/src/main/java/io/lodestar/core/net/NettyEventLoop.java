@@ -59,6 +59,13 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public int openEventDescriptor(Runnable onSignal) {
+    return ioLoop.isCompatible(EventDescriptor.class)
+        ? EventDescriptor.open(ioLoop, () -> runTask(onSignal), this::reportFailure)
+        : -1;
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     try {
       ScheduledFuture<?> future =

@@ -23,6 +23,14 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
+  /**
+   * Returns a Linux {@code eventfd} after whose signals the loop runs {@code onSignal}, or -1 if
+   * the loop cannot watch one. It stays open until the loop ends. Thread-safe.
+   */
+  default int openEventDescriptor(Runnable onSignal) {
+    return -1;
+  }
+
   /** Runs {@code task} once on this loop after {@code delayNanos}. */
   Timer schedule(long delayNanos, Runnable task);
 

@@ -116,7 +116,7 @@ final class DirectFile implements DiskFile {
     channel.close();
   }
 
-  /** Returns a descriptor for {@link BatchReader}, or a negative value. */
+  /** Returns a descriptor for an {@link AioContext}, or a negative value. */
   synchronized int getReadDescriptor() {
     if (readDescriptor < 0 && channel.isOpen()) {
       readDescriptor = LinuxCalls.openForDirectReads(path);

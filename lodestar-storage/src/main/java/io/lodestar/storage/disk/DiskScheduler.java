@@ -95,6 +95,11 @@ public final class DiskScheduler {
     };
   }
 
+  /** Records a request of a foreground class that uses no thread. */
+  public void recordForegroundRequest(IoClass ioClass) {
+    requireNonNull(activities.get(ioClass)).lastEndNanos = loop.getNanoTime();
+  }
+
   /**
    * Returns an executor whose tasks are one request each, and run one at a time, in order.
    *

@@ -13,6 +13,7 @@ final class LinuxCalls {
   private static final int OPENAT = selectConstant(257, 56);
   private static final int CLOSE = selectConstant(3, 57);
   private static final int IO_SETUP = selectConstant(206, 0);
+  private static final int IO_DESTROY = selectConstant(207, 1);
   private static final int IO_SUBMIT = selectConstant(209, 2);
   private static final int IO_GETEVENTS = selectConstant(208, 4);
   private static final int READAHEAD = selectConstant(187, 213);
@@ -20,12 +21,15 @@ final class LinuxCalls {
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final int AT_FDCWD = -100;
   private static final int O_DIRECT = selectConstant(0x4000, 0x10000);
+  private static final int O_NOATIME = 0x40000;
   private static final int O_CLOEXEC = 0x80000;
 
   private LinuxCalls() {}
 
   static int openForDirectReads(Path path) {
-    return openDescriptor(path, O_DIRECT);
+    // An update of the access time may wait for the journal. Only the file's owner can omit it.
+    int descriptor = openDescriptor(path, O_DIRECT | O_NOATIME);
+    return descriptor >= 0 ? descriptor : openDescriptor(path, O_DIRECT);
   }
 
   /** Starts to read exactly this range into the page cache. Ignores failures. */
@@ -68,13 +72,18 @@ final class LinuxCalls {
     }
   }
 
+  /** Waits for the context's reads, and frees it. */
+  static void destroyContext(long context) {
+    invokeCall(IO_DESTROY, context, 0, 0, 0, 0);
+  }
+
   /** Returns how many of the requests were submitted. */
   static int submitRequests(long context, int count, long requestPointersAddress) {
     return (int) invokeCall(IO_SUBMIT, context, count, requestPointersAddress, 0, 0);
   }
 
-  /** Waits for {@code count} events, and returns how many arrived before a signal did. */
-  static int awaitEvents(long context, int count, long eventsAddress) {
-    return (int) invokeCall(IO_GETEVENTS, context, count, count, eventsAddress, 0);
+  /** Waits for {@code minCount} events or a signal, and returns how many events it took. */
+  static int takeEvents(long context, int minCount, int maxCount, long eventsAddress) {
+    return (int) invokeCall(IO_GETEVENTS, context, minCount, maxCount, eventsAddress, 0);
   }
 }

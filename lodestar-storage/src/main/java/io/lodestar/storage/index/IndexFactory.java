@@ -74,14 +74,16 @@ public final class IndexFactory {
               memory.openReadGate(),
               lookupExecutor,
               MAX_LOOKUP_DEPTH,
-              ReadQueue.MAX_BATCH_SIZE),
+              ReadQueue.MAX_BATCH_SIZE,
+              () -> scheduler.recordForegroundRequest(IoClass.LOOKUP_READ)),
           new ReadQueue(
               loop,
               engine,
               memory.openReadGate(),
               writeReadExecutor,
               MAX_WRITE_READ_DEPTH,
-              INITIAL_WRITE_BATCH_SIZE),
+              INITIAL_WRITE_BATCH_SIZE,
+              () -> scheduler.recordForegroundRequest(IoClass.WRITE_READ)),
           scanExecutor,
           scheduler);
     } catch (IOException | RuntimeException e) {

@@ -14,9 +14,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Overlaps a shard's disk reads: in batches if the engine can, and otherwise on many threads. A
- * worker that finds more reads waiting starts the next worker, so the event loop wakes at most one
- * thread per burst, and fast reads share a thread. Completions return to the loop in batches.
+ * Overlaps a shard's disk reads. Those that an {@link AsyncReadQueue} cannot run on the loop go to
+ * workers: in batches if the engine can, and otherwise on many threads. A worker that finds more
+ * reads waiting starts the next worker, so the event loop wakes at most one thread per burst, and
+ * fast reads share a thread. Completions return to the loop in batches.
  */
 final class ReadQueue {
   /** One read. */
@@ -51,9 +52,13 @@ final class ReadQueue {
    */
   private static final int BACKLOG_BATCH_COUNT = 12;
 
+  /** The loop takes completions only between its tasks, so it needs more reads than threads do. */
+  private static final int ASYNC_BATCH_COUNT = 4;
+
   private final EventLoop loop;
   private final IndexEngine engine;
   private final MemoryGate largeReads;
+  private final AsyncReadQueue asyncReads;
   private final Executor executor;
   private final int initialBatchSize;
   private final int maxBatchSize;
@@ -72,7 +77,8 @@ final class ReadQueue {
 
   /**
    * At most {@code maxDepth} reads are in progress at once. A batch may have {@code
-   * initialBatchSize} reads, and more while many are waiting.
+   * initialBatchSize} reads, and more while many are waiting. {@code onDiskUse} reports the reads
+   * that bypass {@code executor}.
    */
   ReadQueue(
       EventLoop loop,
@@ -80,7 +86,8 @@ final class ReadQueue {
       MemoryGate largeReads,
       Executor executor,
       int maxDepth,
-      int initialBatchSize) {
+      int initialBatchSize,
+      Runnable onDiskUse) {
     this.loop = loop;
     this.engine = engine;
     this.largeReads = largeReads;
@@ -88,6 +95,14 @@ final class ReadQueue {
     maxBatchSize = Math.min(engine.getMaxLookupCount(), MAX_BATCH_SIZE);
     this.initialBatchSize = Math.min(initialBatchSize, maxBatchSize);
     maxWorkerCount = maxDepth / maxBatchSize;
+    asyncReads =
+        new AsyncReadQueue(
+            loop,
+            engine,
+            Math.min(maxDepth, ASYNC_BATCH_COUNT * initialBatchSize),
+            maxDepth,
+            onDiskUse,
+            request -> publishReads(List.of(request)));
   }
 
   void submitRead(Request request) {
@@ -116,12 +131,20 @@ final class ReadQueue {
 
   void close() {
     isClosed = true;
+    asyncReads.close();
   }
 
   private void publishBurst() {
-    waitingCount.addAndGet(burst.size());
-    waiting.addAll(burst);
+    List<Request> requests = List.copyOf(burst);
     burst.clear();
+    if (!asyncReads.trySubmitReads(requests)) {
+      publishReads(requests);
+    }
+  }
+
+  private void publishReads(List<Request> requests) {
+    waitingCount.addAndGet(requests.size());
+    waiting.addAll(requests);
     startWorkerIfNeeded();
   }
 

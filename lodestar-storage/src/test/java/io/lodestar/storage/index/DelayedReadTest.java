@@ -60,7 +60,8 @@ final class DelayedReadTest {
             memory.openReadGate(),
             readEnvironment.newBlockingExecutor("read", 1),
             ReadQueue.MAX_BATCH_SIZE,
-            ReadQueue.MAX_BATCH_SIZE);
+            ReadQueue.MAX_BATCH_SIZE,
+            () -> {});
     Executor executor = environment.newBlockingExecutor("scan", 1);
     return new CachedShardIndex(environment, engine, memory, reads, reads, executor, scheduler);
   }

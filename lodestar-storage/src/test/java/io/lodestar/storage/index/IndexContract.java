@@ -49,7 +49,9 @@ abstract class IndexContract {
       bucket.checkSnapshot(8192);
       List.copyOf(bucket.rows.keySet()).forEach(bucket::checkKey);
     }
-    harness.getEnvironment().runUntilIdle();
+    harness
+        .getEnvironment()
+        .runUntilIdle(() -> buckets.stream().allMatch(bucket -> bucket.pendingReadCount == 0));
     buckets.forEach(bucket -> assertThat(bucket.pendingReadCount).isZero());
   }
 

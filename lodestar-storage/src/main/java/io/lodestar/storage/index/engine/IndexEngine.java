@@ -1,5 +1,7 @@
 package io.lodestar.storage.index.engine;
 
+import io.lodestar.storage.disk.AsyncReader;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
@@ -106,6 +108,15 @@ public interface IndexEngine extends AutoCloseable {
    * {@code onOutcomes} receives the indexes of lookups as they are decided, on the calling thread.
    */
   void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes);
+
+  /** Returns whether the files bypass the page cache, which {@link #startRead} needs. */
+  boolean usesDirectIo();
+
+  /**
+   * Like {@link #readRows}, but does not block. {@code onEnd} receives false if the lookup has no
+   * outcome and needs the blocking call. It may run within this call.
+   */
+  void startRead(RowLookup lookup, AsyncReader reader, BooleanConsumer onEnd);
 
   /**
    * Returns the length of the puts that may be accepted per merged byte. It is infinite unless

@@ -118,8 +118,8 @@ final class BlockIndex {
             : page.getMaxSortKey(lastBlock));
   }
 
-  boolean isResident(int page) {
-    return pages[page] != null;
+  @Nullable BlockPage getResidentPage(int page) {
+    return pages[page];
   }
 
   /** Returns a page from memory or from the file, for a caller that has retained the run. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
+import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.index.engine.CorruptIndexException;
@@ -11,6 +12,7 @@ import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.IndexMemory;
 import io.lodestar.storage.index.engine.RowLookup;
 import io.lodestar.storage.index.engine.StagingArea;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,6 +154,16 @@ public final class RunEngine implements IndexEngine {
   @Override
   public void readRows(List<RowLookup> lookups, Consumer<IntList> onOutcomes) {
     blockReadCount.add(RunSearch.searchAll(runDisk, lookups, onOutcomes));
+  }
+
+  @Override
+  public boolean usesDirectIo() {
+    return !runDisk.equals(disk);
+  }
+
+  @Override
+  public void startRead(RowLookup lookup, AsyncReader reader, BooleanConsumer onEnd) {
+    RunSearch.startSearch(lookup, reader, blockReadCount, onEnd);
   }
 
   @Override

@@ -3,12 +3,15 @@ package io.lodestar.storage.index.runs;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.storage.disk.AsyncReader;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.FileRead;
 import io.lodestar.storage.index.engine.CorruptIndexException;
+import io.lodestar.storage.index.engine.IndexEngine;
 import io.lodestar.storage.index.engine.KeyRange;
 import io.lodestar.storage.index.engine.RowLayout;
 import io.lodestar.storage.index.engine.RowLookup;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -18,12 +21,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One lookup's walk through the runs of its bucket, newest first, one block read at a time. */
 final class RunSearch {
   private static final int BUFFER_LENGTH = 17 << 10;
+
+  private static final byte[] NO_BUFFER = new byte[0];
 
   /** Block buffers, in as many sets as batches were ever searched at once. */
   private static final Deque<List<byte[]>> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
@@ -46,6 +52,8 @@ final class RunSearch {
   private int blockLength;
   private int readCount;
   private byte[] buffer;
+  private boolean mayBlock = true;
+  private boolean needsBlockingRead;
 
   private RunSearch(int index, RowLookup lookup, byte[] sharedBuffer) {
     checkState(
@@ -88,7 +96,7 @@ final class RunSearch {
       searches.clear();
       for (int i = 0; i < reads.size(); i++) {
         RunSearch search = reading.get(i);
-        if (search.finishRead(reads.get(i))) {
+        if (search.finishRead(reads.get(i).getFailure())) {
           decidedIndexes.add(search.index);
         } else {
           searches.add(search);
@@ -107,19 +115,64 @@ final class RunSearch {
     return readCount;
   }
 
-  /** Returns the read of the next block that may have the key, or null if the lookup is decided. */
-  private @Nullable FileRead planRead() {
+  /** See {@link IndexEngine#startRead}. */
+  static void startSearch(
+      RowLookup lookup, AsyncReader reader, LongAdder readCount, BooleanConsumer onEnd) {
+    var search = new RunSearch(0, lookup, NO_BUFFER);
+    search.mayBlock = false;
+    search.readNextBlock(reader, readCount, onEnd);
+  }
+
+  private void readNextBlock(AsyncReader reader, LongAdder totalReadCount, BooleanConsumer onEnd) {
+    if (!findNextBlock()) {
+      onEnd.accept(!needsBlockingRead);
+      return;
+    }
+    totalReadCount.increment();
+    reader.addRead(
+        runs.get(runIndex).getFile().getDiskFile(),
+        blockStart,
+        blockLength + RunFile.CHECKSUM_LENGTH,
+        new AsyncReader.Callback() {
+          @Override
+          public void onRead(byte[] data) {
+            buffer = data;
+            if (finishRead(null)) {
+              onEnd.accept(true);
+            } else {
+              readNextBlock(reader, totalReadCount, onEnd);
+            }
+          }
+
+          @Override
+          public void onRefused() {
+            leaveRun();
+            onEnd.accept(false);
+          }
+        });
+  }
+
+  /** Returns false if the lookup is decided, or {@link #needsBlockingRead}. */
+  private boolean findNextBlock() {
     try {
       if (page == null && !enterNextRun()) {
-        return null;
+        return false;
       }
     } catch (CorruptIndexException e) {
       lookup.setFailure(e);
       leaveRun();
-      return null;
+      return false;
     }
     blockStart = requireNonNull(page).getBlockStart(block);
     blockLength = (int) (page.getBlockEnd(block) - blockStart) - RunFile.CHECKSUM_LENGTH;
+    return true;
+  }
+
+  /** Returns the read of the next block that may have the key, or null if the lookup is decided. */
+  private @Nullable FileRead planRead() {
+    if (!findNextBlock()) {
+      return null;
+    }
     int length = blockLength + RunFile.CHECKSUM_LENGTH;
     buffer = length <= BUFFER_LENGTH ? sharedBuffer : new byte[length];
     readCount++;
@@ -141,14 +194,19 @@ final class RunSearch {
       if (pageNumber == blocks.getPageCount()) {
         continue;
       }
+      BlockPage residentPage = blocks.getResidentPage(pageNumber);
+      if (residentPage == null && !mayBlock) {
+        needsBlockingRead = true;
+        return false;
+      }
       if (!run.tryRetain()) {
         // A merge has replaced the run, and its output is already in the partition.
         runs = partition.getRuns();
         runIndex = 0;
         return enterNextRun();
       }
-      readCount += blocks.isResident(pageNumber) ? 0 : BlockIndex.READS_PER_PAGE;
-      page = blocks.loadPage(pageNumber);
+      readCount += residentPage != null ? 0 : BlockIndex.READS_PER_PAGE;
+      page = residentPage != null ? residentPage : blocks.loadPage(pageNumber);
       block = page.findFirstBlock(lookup.getSortKey());
       lastBlock = page.findLastBlock(lookup.getSortKey());
       return true;
@@ -162,10 +220,9 @@ final class RunSearch {
   }
 
   /** Searches the block that was read, and returns whether that decides the lookup. */
-  private boolean finishRead(FileRead read) {
+  private boolean finishRead(@Nullable IOException failure) {
     RunFile file = runs.get(runIndex).getFile();
     try {
-      IOException failure = read.getFailure();
       if (failure != null) {
         throw new CorruptIndexException(
             "cannot read the block at position " + blockStart + " of " + file, failure);

@@ -1,0 +1,119 @@
+package io.lodestar.storage.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads {@link DirectFile}s from an event loop. The kernel wakes the loop, so a read involves no
+ * other thread. It refuses a request that would block the loop. Confined to that loop. See
+ * journal/index-latency.md.
+ */
+public final class AsyncReader {
+  /** Receives the outcome of one read. */
+  public interface Callback {
+    /** The data starts at offset 0, and is valid during the call. */
+    void onRead(byte[] data);
+
+    /** The read needs a blocking call, which also yields the exception if there is one. */
+    void onRefused();
+  }
+
+  /** The number of reads that may be in progress. */
+  public static final int MAX_READ_COUNT = AioContext.SLOT_COUNT;
+
+  private final AioContext context = new AioContext();
+  private final Runnable onCompletions;
+  private final byte[] data = new byte[AioContext.BUFFER_LENGTH];
+  private final @Nullable Callback[] callbacks = new Callback[MAX_READ_COUNT];
+  private long usedSlotMask;
+  private long unsubmittedSlotMask;
+  private boolean isClosed;
+
+  private AsyncReader(Runnable onCompletions) {
+    this.onCompletions = onCompletions;
+  }
+
+  /**
+   * Returns null if {@code loop} or the kernel lacks support. Blocks, and may run on any thread.
+   *
+   * @param onCompletions runs after each group of completions, and must call {@link #submitReads}
+   */
+  public static @Nullable AsyncReader tryOpen(EventLoop loop, Runnable onCompletions) {
+    if (!SystemCalls.IS_SUPPORTED) {
+      return null;
+    }
+    var reader = new AsyncReader(onCompletions);
+    int eventDescriptor =
+        reader.context.isAvailable() ? loop.openEventDescriptor(reader::completeReads) : -1;
+    if (eventDescriptor < 0) {
+      reader.close();
+      return null;
+    }
+    reader.context.enableNonBlockingReads(eventDescriptor);
+    return reader;
+  }
+
+  /** Returns the number of reads that are added and not complete. */
+  public int getPendingCount() {
+    return Long.bitCount(usedSlotMask);
+  }
+
+  /**
+   * Prepares a read, or refuses it at once. {@code file} must stay open until {@link #submitReads},
+   * from which on the kernel holds its own reference.
+   */
+  public void addRead(DiskFile file, long position, int length, Callback callback) {
+    int slot = Long.numberOfTrailingZeros(~usedSlotMask);
+    if (isClosed
+        || slot == MAX_READ_COUNT
+        || !context.tryPrepareRead(slot, file, position, length)) {
+      callback.onRefused();
+      return;
+    }
+    callbacks[slot] = callback;
+    usedSlotMask |= 1L << slot;
+    unsubmittedSlotMask |= 1L << slot;
+  }
+
+  /** Starts the added reads with one system call and one notification of the device. */
+  public void submitReads() {
+    long refusedMask = isClosed ? 0 : context.submitReads(unsubmittedSlotMask);
+    unsubmittedSlotMask = 0;
+    for (; refusedMask != 0; refusedMask &= refusedMask - 1) {
+      releaseSlot(Long.numberOfTrailingZeros(refusedMask)).onRefused();
+    }
+  }
+
+  /** Blocks until the kernel has released the buffers. The pending reads get no callback. */
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      context.close();
+    }
+  }
+
+  private void completeReads() {
+    int eventCount = isClosed ? 0 : context.takeEvents(/* minCount= */ 0);
+    for (int event = 0; event < eventCount && !isClosed; event++) {
+      boolean hasData = context.tryCopyData(event, data);
+      Callback callback = releaseSlot(context.getEventSlot(event));
+      if (hasData) {
+        callback.onRead(data);
+      } else {
+        callback.onRefused();
+      }
+    }
+    if (eventCount > 0) {
+      onCompletions.run();
+    }
+  }
+
+  private Callback releaseSlot(int slot) {
+    Callback callback = requireNonNull(callbacks[slot]);
+    callbacks[slot] = null;
+    usedSlotMask &= ~(1L << slot);
+    return callback;
+  }
+}

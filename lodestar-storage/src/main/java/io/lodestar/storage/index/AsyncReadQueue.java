@@ -1,0 +1,92 @@
+package io.lodestar.storage.index;
+
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.storage.disk.AsyncReader;
+import io.lodestar.storage.index.engine.IndexEngine;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a shard's reads on its event loop, with a bounded number at the device. Confined to that
+ * loop.
+ */
+final class AsyncReadQueue {
+  /**
+   * The depth rises once this many reads wait for each one in progress, as they do on a device with
+   * high latency.
+   */
+  private static final int BACKLOG_RATIO = 6;
+
+  private final IndexEngine engine;
+  private final int initialDepth;
+  private final int maxDepth;
+  private final Runnable onDiskUse;
+  private final Consumer<ReadQueue.Request> blockingReads;
+  private final ArrayDeque<ReadQueue.Request> waiting = new ArrayDeque<>();
+  private final ArrayDeque<ReadQueue.Request> decided = new ArrayDeque<>();
+  private final @Nullable AsyncReader reader;
+  private boolean isClosed;
+
+  /** {@code blockingReads} receives the requests that cannot run on the loop. */
+  AsyncReadQueue(
+      EventLoop loop,
+      IndexEngine engine,
+      int initialDepth,
+      int maxDepth,
+      Runnable onDiskUse,
+      Consumer<ReadQueue.Request> blockingReads) {
+    this.engine = engine;
+    this.initialDepth = initialDepth;
+    this.maxDepth = Math.min(maxDepth, AsyncReader.MAX_READ_COUNT);
+    this.onDiskUse = onDiskUse;
+    this.blockingReads = blockingReads;
+    reader = engine.usesDirectIo() ? AsyncReader.tryOpen(loop, this::advanceReads) : null;
+  }
+
+  /** Returns false, having done nothing, if asynchronous reads are unavailable. */
+  boolean trySubmitReads(List<ReadQueue.Request> requests) {
+    if (reader == null) {
+      return false;
+    }
+    waiting.addAll(requests);
+    advanceReads();
+    return true;
+  }
+
+  void close() {
+    isClosed = true;
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
+  /** Refills the device's queue first, so that it works while the callbacks run. */
+  private void advanceReads() {
+    if (reader == null || isClosed) {
+      return;
+    }
+    int depth = Math.clamp(waiting.size() / BACKLOG_RATIO, initialDepth, maxDepth);
+    // If the kernel refuses all reads, no completion follows that would start the others.
+    do {
+      while (reader.getPendingCount() < depth && !waiting.isEmpty()) {
+        ReadQueue.Request request = waiting.remove();
+        engine.startRead(request.getLookup(), reader, isDecided -> endRead(request, isDecided));
+      }
+      reader.submitReads();
+    } while (reader.getPendingCount() == 0 && !waiting.isEmpty());
+    onDiskUse.run();
+    while (!decided.isEmpty() && !isClosed) {
+      decided.remove().complete();
+    }
+  }
+
+  private void endRead(ReadQueue.Request request, boolean isDecided) {
+    if (isDecided) {
+      decided.add(request);
+    } else {
+      blockingReads.accept(request);
+    }
+  }
+}
