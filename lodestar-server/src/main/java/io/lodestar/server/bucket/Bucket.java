@@ -371,6 +371,7 @@ public final class Bucket implements StateMachine {
     if (stopped != null) {
       leader = null;
       stopped.stop();
+      rows.getIndex().setFollower(true);
       context.listener().onLeadershipChange(changelog);
     }
   }
@@ -505,6 +506,7 @@ public final class Bucket implements StateMachine {
     } else {
       epochStarter = null;
       leader = new BucketLeader(context, replica, state, rows, table, bucket);
+      rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       proposeMissingFence();
       context.listener().onLeadershipChange(changelog);

@@ -147,6 +147,7 @@ final class BucketRows {
       Runnable readinessListener) {
     this.context = context;
     this.index = index;
+    index.setFollower(true);
     this.changelog = changelog;
     this.readinessListener = readinessListener;
     indexedOffset = stored.indexedOffset();

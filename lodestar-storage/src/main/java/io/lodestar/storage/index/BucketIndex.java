@@ -76,6 +76,12 @@ public interface BucketIndex {
   /** Returns whether every row is in memory, so that no {@link #probe} needs a read. */
   boolean isResident();
 
+  /**
+   * Says whether the replica only applies changes; initially false. Unless it is resident, its
+   * flushed rows then leave the cache before those of the replicas that answer requests.
+   */
+  void setFollower(boolean isFollower);
+
   /** Inserts or replaces a row. Consecutive puts are batched across buckets, to overlap misses. */
   void put(
       byte[] key,

@@ -49,7 +49,10 @@ final class CacheWarmer implements IndexCursor.Callback {
     IndexRow row = new IndexRow();
     while (rows.readRow(row)) {
       cache.putCleanRowIfAbsent(
-          bucket.getOwner(), row.getArray(), row.getKeyOffset() - RowLayout.HEADER_LENGTH);
+          bucket.getOwner(),
+          row.getArray(),
+          row.getKeyOffset() - RowLayout.HEADER_LENGTH,
+          /* expectsPut= */ false);
       nextSortKey = row.getSortKey();
     }
     cache.evictIfNeeded();

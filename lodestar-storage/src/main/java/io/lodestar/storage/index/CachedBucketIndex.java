@@ -169,6 +169,11 @@ final class CachedBucketIndex implements BucketIndex {
   }
 
   @Override
+  public void setFollower(boolean isFollower) {
+    owner.isFollower = isFollower;
+  }
+
+  @Override
   public void delete(byte[] key, int keyOffset, int keyLength, long bucketKeyHash) {
     long sortKey = RowLayout.computeSortKey(key, keyOffset, keyLength, bucketKeyHash);
     addPut(sortKey, RowLayout.TOMBSTONE_VERSION, key, keyOffset, keyLength, NO_BYTES, 0, 0);
@@ -373,8 +378,7 @@ final class CachedBucketIndex implements BucketIndex {
         checkState(
             owner.dirtyRows.getCount() == 0, "groupId=%s had puts during an installation", groupId);
         // A preload may have cached the absence of a row that exists now.
-        cache.unregisterOwner(owner);
-        owner = cache.registerOwner(RecordOwner.Residency.LOADING);
+        replaceOwner(RecordOwner.Residency.LOADING);
         invalidateReads();
         shard.warmCache(this);
       }
@@ -423,6 +427,14 @@ final class CachedBucketIndex implements BucketIndex {
         "the index of bucket " + GroupIds.format(groupId) + " was cleared or is damaged");
   }
 
+  /** Abandons the cached rows. */
+  private void replaceOwner(RecordOwner.Residency residency) {
+    boolean isFollower = owner.isFollower;
+    cache.unregisterOwner(owner);
+    owner = cache.registerOwner(residency);
+    owner.isFollower = isFollower;
+  }
+
   private void invalidateReads() {
     invalidationCount++;
     preloads.clear();
@@ -430,8 +442,7 @@ final class CachedBucketIndex implements BucketIndex {
 
   private void discardRows(@Nullable Throwable newFailure) {
     batch.drain();
-    cache.unregisterOwner(owner);
-    owner = cache.registerOwner(RecordOwner.Residency.RESIDENT);
+    replaceOwner(RecordOwner.Residency.RESIDENT);
     partition = shard.replacePartition(groupId, partition);
     invalidateReads();
     if (sealedArea != null) {
@@ -544,7 +555,8 @@ final class CachedBucketIndex implements BucketIndex {
         }
         byte[] row = Objects.requireNonNullElseGet(lookup.getRow(), this::createTombstone);
         cache.evictIfNeeded();
-        cache.putCleanRowIfAbsent(owner, row, 0);
+        cache.putCleanRowIfAbsent(
+            owner, row, 0, queue.equals(shard.getReadQueue(ReadPurpose.WRITE)));
         scratchRow.wrap(row, 0);
       }
       receiver.onRow(scratchRow.isTombstone() ? null : scratchRow);

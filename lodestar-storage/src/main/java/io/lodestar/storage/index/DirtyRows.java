@@ -89,10 +89,10 @@ final class DirtyRows {
   private long length;
 
   /** The records before this position of the {@link RecordLog} are flushed or in a snapshot. */
-  private long mutableStartPosition;
+  private RecordLog.DirtyEnd mutableStart;
 
   DirtyRows(RecordLog log) {
-    mutableStartPosition = log.getDirtyEndPosition();
+    mutableStart = log.getDirtyEnd();
   }
 
   int getCount() {
@@ -117,11 +117,11 @@ final class DirtyRows {
 
   /** Returns whether this bucket's record at a position of the log may be updated in place. */
   boolean isMutable(long position) {
-    return position >= mutableStartPosition;
+    return mutableStart.precedes(position);
   }
 
   Snapshot freeze(RecordLog log) {
-    mutableStartPosition = log.getDirtyEndPosition();
+    mutableStart = log.getDirtyEnd();
     return new Snapshot(log.getMemory(), segments, count, length);
   }
 }

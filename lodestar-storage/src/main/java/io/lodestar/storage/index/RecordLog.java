@@ -6,6 +6,7 @@ import com.google.common.collect.TreeMultiset;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -15,26 +16,58 @@ import org.jspecify.annotations.Nullable;
  * Allocates cache records by appending to large chunks, which are freed oldest first. Dirty records
  * belong to a generation, the writes between two flushes. Their chunks become evictable once that
  * generation is durable.
+ *
+ * <p>Records that are unlikely to be read again are <em>transient</em>. They have chunks of their
+ * own, which are freed before all others.
  */
 final class RecordLog {
   /** A chunk and the length of its records. */
   static final class Chunk {
     final int id;
     final byte[] array;
+    final boolean isTransient;
     int length;
 
     /** The generation of the newest dirty record. */
     long generation = -1;
 
-    Chunk(int id, byte[] array) {
+    /** The next record that eviction examines. */
+    int scanOffset;
+
+    Chunk(int id, byte[] array, boolean isTransient) {
       this.id = id;
       this.array = array;
+      this.isTransient = isTransient;
     }
 
     boolean hasSpace(int recordLength) {
       return Math.max(recordLength, RecordMemory.TOUCHED_LENGTH + 1) <= array.length - length;
     }
   }
+
+  /** The chunks of the transient records, or those of all others. */
+  private static final class ChunkQueue {
+    final ArrayDeque<Chunk> dirtyChunks = new ArrayDeque<>();
+    final ArrayDeque<Chunk> evictableChunks = new ArrayDeque<>();
+    Chunk dirtyTail = NO_CHUNK;
+    Chunk cleanTail = NO_CHUNK;
+    long dirtyEndPosition;
+
+    ChunkQueue(long startPosition) {
+      dirtyEndPosition = startPosition;
+    }
+  }
+
+  /** The ends of the dirty records at one moment. */
+  record DirtyEnd(long position, long transientPosition) {
+    /** Returns whether the record at {@code dirtyPosition} is dirty and was appended later. */
+    boolean precedes(long dirtyPosition) {
+      return dirtyPosition
+          >= (dirtyPosition < TRANSIENT_START_POSITION ? position : transientPosition);
+    }
+  }
+
+  private static final long TRANSIENT_START_POSITION = 1L << 62;
 
   private static final int MIN_CHUNK_SIZE = 4 << 10;
   private static final int MAX_CHUNK_SIZE = 16 << 20;
@@ -49,6 +82,7 @@ final class RecordLog {
   private static final int MAX_PREALLOCATED_COUNT = 3;
 
   private static final byte[] NO_ARRAY = new byte[0];
+  private static final Chunk NO_CHUNK = new Chunk(0, NO_ARRAY, /* isTransient= */ false);
 
   private final Executor executor;
   private final int chunkLength;
@@ -57,8 +91,8 @@ final class RecordLog {
   private final long maxRecycledCount;
 
   private final BitSet usedChunkIds = new BitSet();
-  private final ArrayDeque<Chunk> dirtyChunks = new ArrayDeque<>();
-  private final ArrayDeque<Chunk> evictableChunks = new ArrayDeque<>();
+  private final ChunkQueue mainQueue = new ChunkQueue(0);
+  private final ChunkQueue transientQueue = new ChunkQueue(TRANSIENT_START_POSITION);
   private final ArrayDeque<byte[]> recycledArrays = new ArrayDeque<>();
   private final Queue<byte[]> preallocatedArrays = new ConcurrentLinkedQueue<>();
 
@@ -69,8 +103,6 @@ final class RecordLog {
   private long[] chunkPositions = new long[1];
 
   private RecordMemory memory;
-  private Chunk dirtyTail = new Chunk(0, NO_ARRAY);
-  private Chunk cleanTail = dirtyTail;
   private long usedBytes;
 
   /** The arrays that are in {@link #preallocatedArrays} or on their way there. */
@@ -79,7 +111,7 @@ final class RecordLog {
   private long activeGeneration = 1;
   private long durableGeneration;
 
-  /** No chunk holds a dirty record of this generation or an earlier one. */
+  /** Only transient chunks hold dirty records of this generation or an earlier one. */
   private long freedGeneration;
 
   private boolean hasNewCleanRecord;
@@ -117,9 +149,8 @@ final class RecordLog {
     return freedGeneration;
   }
 
-  /** Returns the length of all records that were ever appended as dirty. */
-  long getDirtyEndPosition() {
-    return chunkPositions[dirtyTail.id] + dirtyTail.length;
+  DirtyEnd getDirtyEnd() {
+    return new DirtyEnd(mainQueue.dirtyEndPosition, transientQueue.dirtyEndPosition);
   }
 
   /** Returns the end position before a record was appended, or a negative value for a clean one. */
@@ -127,29 +158,33 @@ final class RecordLog {
     return chunkPositions[memory.getChunkId(address)] + memory.getOffset(address);
   }
 
-  int allocateDirty(int length) {
-    if (!dirtyTail.hasSpace(length)) {
-      if (dirtyTail.length > 0) {
-        (dirtyTail.generation > durableGeneration ? dirtyChunks : evictableChunks).add(dirtyTail);
+  int allocateDirty(int length, boolean isTransient) {
+    ChunkQueue queue = getQueue(isTransient);
+    Chunk tail = queue.dirtyTail;
+    if (!tail.hasSpace(length)) {
+      if (tail.length > 0) {
+        (tail.generation > durableGeneration ? queue.dirtyChunks : queue.evictableChunks).add(tail);
       }
-      long position = getDirtyEndPosition();
-      dirtyTail = createChunk(length);
-      chunkPositions[dirtyTail.id] = position;
+      tail = createChunk(length, isTransient);
+      queue.dirtyTail = tail;
+      chunkPositions[tail.id] = queue.dirtyEndPosition;
     }
-    dirtyTail.generation = activeGeneration;
-    return allocate(dirtyTail, length);
+    tail.generation = activeGeneration;
+    queue.dirtyEndPosition += length;
+    return allocate(tail, length);
   }
 
-  int allocateClean(int length) {
-    if (!cleanTail.hasSpace(length)) {
-      if (cleanTail.length > 0) {
-        evictableChunks.add(cleanTail);
+  int allocateClean(int length, boolean isTransient) {
+    ChunkQueue queue = getQueue(isTransient);
+    if (!queue.cleanTail.hasSpace(length)) {
+      if (queue.cleanTail.length > 0) {
+        queue.evictableChunks.add(queue.cleanTail);
       }
-      cleanTail = createChunk(length);
-      chunkPositions[cleanTail.id] = Long.MIN_VALUE;
+      queue.cleanTail = createChunk(length, isTransient);
+      chunkPositions[queue.cleanTail.id] = Long.MIN_VALUE;
     }
-    hasNewCleanRecord = true;
-    return allocate(cleanTail, length);
+    hasNewCleanRecord |= !isTransient;
+    return allocate(queue.cleanTail, length);
   }
 
   /** Starts a new generation. The previous one must be durable. */
@@ -161,17 +196,20 @@ final class RecordLog {
         durableGeneration);
     activeGeneration++;
     // The last records of a warm-up would otherwise stay clean forever.
-    if (!hasNewCleanRecord && cleanTail.length > 0) {
-      evictableChunks.add(cleanTail);
-      cleanTail = new Chunk(0, NO_ARRAY);
+    if (!hasNewCleanRecord && mainQueue.cleanTail.length > 0) {
+      mainQueue.evictableChunks.add(mainQueue.cleanTail);
+      mainQueue.cleanTail = NO_CHUNK;
     }
     hasNewCleanRecord = false;
   }
 
   void markFrozenGenerationDurable() {
     durableGeneration = activeGeneration - 1;
-    while (!dirtyChunks.isEmpty() && dirtyChunks.getFirst().generation <= durableGeneration) {
-      evictableChunks.add(dirtyChunks.removeFirst());
+    for (ChunkQueue queue : List.of(mainQueue, transientQueue)) {
+      while (!queue.dirtyChunks.isEmpty()
+          && queue.dirtyChunks.getFirst().generation <= durableGeneration) {
+        queue.evictableChunks.add(queue.dirtyChunks.removeFirst());
+      }
     }
   }
 
@@ -185,13 +223,16 @@ final class RecordLog {
     pinnedGenerations.remove(generation);
   }
 
-  @Nullable Chunk getOldestEvictableChunk() {
-    return evictableChunks.peekFirst();
+  @Nullable Chunk getNextEvictableChunk() {
+    return getQueue(!transientQueue.evictableChunks.isEmpty()).evictableChunks.peekFirst();
   }
 
-  /** Frees the oldest evictable chunk, none of whose records may be in the address table. */
-  void freeOldestChunk() {
-    Chunk chunk = evictableChunks.removeFirst();
+  /** Frees an evictable chunk, none of whose records may be in the address table. */
+  void freeChunk(Chunk chunk) {
+    checkState(
+        chunk.equals(getQueue(chunk.isTransient).evictableChunks.removeFirst()),
+        "chunk %s is not the oldest of its queue",
+        chunk.id);
     checkState(
         chunk.generation <= durableGeneration,
         "a chunk of generation=%s is freed at durableGeneration=%s",
@@ -200,8 +241,10 @@ final class RecordLog {
     memory = memory.withChunk(chunk.id, NO_ARRAY);
     usedChunkIds.clear(chunk.id);
     usedBytes -= chunk.array.length;
-    // Dirty chunks are freed in order, and the next one may continue this one's last generation.
-    freedGeneration = Math.max(freedGeneration, chunk.generation - 1);
+    if (!chunk.isTransient) {
+      // Dirty chunks are freed in order, and the next one may continue this one's last generation.
+      freedGeneration = Math.max(freedGeneration, chunk.generation - 1);
+    }
 
     if (chunk.array.length == chunkLength
         && recycledArrays.size() < maxRecycledCount
@@ -217,7 +260,11 @@ final class RecordLog {
     return address;
   }
 
-  private Chunk createChunk(int recordLength) {
+  private ChunkQueue getQueue(boolean isTransient) {
+    return isTransient ? transientQueue : mainQueue;
+  }
+
+  private Chunk createChunk(int recordLength, boolean isTransient) {
     int id = usedChunkIds.nextClearBit(0);
     checkState(
         id < 1L << (Integer.SIZE - memory.offsetBitCount()),
@@ -225,7 +272,9 @@ final class RecordLog {
         usedBytes);
     usedChunkIds.set(id);
     chunkPositions = LongArrays.grow(chunkPositions, id + 1);
-    Chunk chunk = new Chunk(id, recordLength > chunkLength ? new byte[recordLength] : takeArray());
+    Chunk chunk =
+        new Chunk(
+            id, recordLength > chunkLength ? new byte[recordLength] : takeArray(), isTransient);
     memory = memory.withChunk(id, chunk.array);
     usedBytes += chunk.array.length;
     return chunk;

@@ -21,6 +21,9 @@ final class RecordOwner {
   Residency residency;
   DirtyRows dirtyRows;
 
+  /** Whether the replica answers no request, and so reads no row. */
+  boolean isFollower;
+
   /** The length of this owner's records in the address table. */
   long liveBytes;
 
@@ -35,6 +38,15 @@ final class RecordOwner {
 
   boolean isResident() {
     return residency == Residency.RESIDENT;
+  }
+
+  boolean isPartial() {
+    return residency == Residency.PARTIAL;
+  }
+
+  /** Returns whether the rows should leave the cache once they are flushed. */
+  boolean isWriteOnly() {
+    return isFollower && isPartial();
   }
 
   /** Ends {@link Residency#LOADING}. {@code isComplete} says whether every stored row was read. */

@@ -52,9 +52,6 @@ final class RowCache {
   /** The bytes that eviction may still scan. Negative after a batch that exceeded them. */
   private long scanCredit;
 
-  /** The next record to examine in the oldest evictable chunk. */
-  private int scanOffset;
-
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private long touchSum;
 
@@ -207,11 +204,16 @@ final class RowCache {
     }
   }
 
-  /** Caches an encoded row or tombstone that was read from disk, unless its key is cached. */
-  void putCleanRowIfAbsent(RecordOwner owner, byte[] row, int rowOffset) {
+  /**
+   * Caches an encoded row or tombstone that was read from disk, unless its key is cached.
+   *
+   * @param expectsPut whether a put will probably replace the row soon
+   */
+  void putCleanRowIfAbsent(RecordOwner owner, byte[] row, int rowOffset, boolean expectsPut) {
     int hash = RecordLayout.computeHash(owner.id, RowLayout.getSortKey(row, rowOffset));
     if (findSlotOfRow(hash, owner.id, row, rowOffset) == AddressTable.NOT_FOUND) {
-      table.addEntry(hash, appendCleanRecord(owner, row, rowOffset));
+      table.addEntry(
+          hash, appendCleanRecord(owner, row, rowOffset, expectsPut && owner.isPartial()));
       appendedBytesSinceEviction += RowLayout.getLength(row, rowOffset);
     }
   }
@@ -233,15 +235,14 @@ final class RowCache {
     scanCredit = scanRatio > 0 ? scanCredit + (long) (scanRatio * appendedBytesSinceEviction) : 0;
     appendedBytesSinceEviction = 0;
     while (scanCredit > 0) {
-      RecordLog.Chunk chunk = log.getOldestEvictableChunk();
+      RecordLog.Chunk chunk = log.getNextEvictableChunk();
       if (chunk == null) {
         scanCredit = 0;
         break;
       }
       scanCredit -= scanBatch(chunk);
-      if (scanOffset == chunk.length) {
-        log.freeOldestChunk();
-        scanOffset = 0;
+      if (chunk.scanOffset == chunk.length) {
+        log.freeChunk(chunk);
       }
     }
     limits.reportCacheUsage(getMemoryBytes());
@@ -250,7 +251,7 @@ final class RowCache {
 
   /** Takes one step toward a limit that has fallen, and returns whether another one is due. */
   boolean evictExcess() {
-    if (getMemoryBytes() <= limits.getCacheBytes() || log.getOldestEvictableChunk() == null) {
+    if (getMemoryBytes() <= limits.getCacheBytes() || log.getNextEvictableChunk() == null) {
       return false;
     }
     appendedBytesSinceEviction += EVICTION_BATCH_LENGTH / 4;
@@ -261,7 +262,8 @@ final class RowCache {
   /** Moves or evicts the next live records of {@code chunk}, and returns the length scanned. */
   private int scanBatch(RecordLog.Chunk chunk) {
     byte[] array = chunk.array;
-    int startOffset = scanOffset;
+    int startOffset = chunk.scanOffset;
+    int scanOffset = startOffset;
     int count = 0;
     int endOffset = Math.min(startOffset + EVICTION_BATCH_LENGTH, chunk.length);
     // Each record's header locates the next one, so the scan alone would miss one line at a time.
@@ -273,6 +275,7 @@ final class RowCache {
       }
       scanOffset += RecordLayout.getLength(array, scanOffset);
     }
+    chunk.scanOffset = scanOffset;
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += table.touchSlot(evictionHashes[i]);
@@ -294,11 +297,14 @@ final class RowCache {
       int rowOffset = offset + RecordLayout.ROW_OFFSET;
       boolean isRow = !RowLayout.isTombstone(array, rowOffset);
       boolean isReferenced = RecordLayout.getStatus(array, offset) == RecordLayout.REFERENCED;
-      if (isRow && keepsAll && owner.isResident()) {
+      if (owner.isWriteOnly()) {
+        table.removeSlot(hash, slot);
+      } else if (isRow && keepsAll && owner.isResident()) {
         table.setAddress(hash, slot, appendDirtyRecord(owner, RecordLayout.LIVE, array, rowOffset));
       } else if ((isRow && keepsAll)
           || (isReferenced && !isOverCapacity && (isRow || !owner.isResident()))) {
-        table.setAddress(hash, slot, appendCleanRecord(owner, array, rowOffset));
+        table.setAddress(
+            hash, slot, appendCleanRecord(owner, array, rowOffset, /* isTransient= */ false));
       } else {
         table.removeSlot(hash, slot);
         if (isRow) {
@@ -325,16 +331,17 @@ final class RowCache {
 
   private int appendDirtyRecord(RecordOwner owner, byte status, byte[] row, int rowOffset) {
     int length = RecordLayout.computeLength(RowLayout.getLength(row, rowOffset));
-    int address = log.allocateDirty(length);
+    int address = log.allocateDirty(length, owner.isWriteOnly());
     writeRecord(address, owner, status, row, rowOffset);
     owner.dirtyRows.addRecord(RowLayout.getSortKey(row, rowOffset), address, length);
     activeDirtyBytes += length;
     return address;
   }
 
-  private int appendCleanRecord(RecordOwner owner, byte[] row, int rowOffset) {
+  private int appendCleanRecord(RecordOwner owner, byte[] row, int rowOffset, boolean isTransient) {
     int address =
-        log.allocateClean(RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)));
+        log.allocateClean(
+            RecordLayout.computeLength(RowLayout.getLength(row, rowOffset)), isTransient);
     writeRecord(address, owner, RecordLayout.LIVE, row, rowOffset);
     owner.cleanRecordCount++;
     return address;

@@ -69,6 +69,8 @@ abstract class IndexContract {
       bucket.deleteRow(key);
     } else if (choice < 6400) {
       bucket.index.preload(key.encode(), key.hashBucketKey());
+    } else if (choice < 6420) {
+      bucket.index.setFollower(random.nextBoolean());
     } else if (choice < 9500) {
       bucket.checkKey(key);
     } else if (choice < 9900) {

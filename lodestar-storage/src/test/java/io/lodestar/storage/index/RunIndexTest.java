@@ -250,6 +250,42 @@ final class RunIndexTest extends IndexContract {
   }
 
   @Test
+  void evictsRowsOfFollowerBeforeThoseOfLeader() throws IOException {
+    IndexHarness harness = openHarness(8 << 20, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 2);
+    fillBuckets(harness, buckets, 30_000);
+    buckets.getLast().index.setFollower(true);
+    fillBuckets(harness, buckets.subList(1, 2), 30_000);
+    int hotRowCount = 2000;
+    fillBuckets(harness, buckets.subList(0, 1), hotRowCount);
+
+    fillBuckets(harness, buckets.subList(1, 2), 100_000);
+    for (int id = 0; id < hotRowCount; id++) {
+      buckets.getFirst().checkKey(new RowKey(id, id));
+    }
+    assertThat(harness.getIndex().getStatistics().missCount()).isZero();
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
+  void evictionOfFollowerDeletesNoRunOfResidentBucket() throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    IndexHarness harness = openHarness(2 << 20, random);
+    var follower = new ModelBucket(1, harness.getIndex());
+    follower.index.setFollower(true);
+    fillBuckets(harness, List.of(follower), 20_000);
+    var resident = new ModelBucket(2, harness.getIndex());
+    fillBuckets(harness, List.of(resident), 300);
+
+    fillBuckets(harness, List.of(follower), 20_000);
+    fillBuckets(harness, List.of(resident), 1);
+    assertThat(resident.index.isResident()).isTrue();
+    harness.open();
+    resident.recover(harness.getIndex(), false);
+    checkAllRows(harness, List.of(resident));
+  }
+
+  @Test
   void flushesThousandsOfBucketsIntoFewFiles() throws IOException {
     IndexHarness harness = openHarness(16 << 20, new SplittableRandom(1));
     List<ModelBucket> buckets = openBuckets(harness, 4000);
