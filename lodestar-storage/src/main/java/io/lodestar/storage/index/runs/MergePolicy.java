@@ -13,9 +13,6 @@ import java.util.List;
 final class MergePolicy {
   private static final int TIER_RUN_COUNT = 8;
 
-  /** A bucket that merges into its base before it has this many runs saves the merges of tiers. */
-  private static final int MIN_TIER_MERGE_DEPTH = 48;
-
   /** All runs below this length are in one tier. */
   private static final long MIN_TIER_LENGTH = 64 << 10;
 
@@ -68,7 +65,7 @@ final class MergePolicy {
     }
     // Tiny runs cost more in the manifest than in a merge.
     boolean mergesTiers =
-        (coverage.isPartial() && depth >= MIN_TIER_MERGE_DEPTH)
+        coverage.isPartial()
             || depth > Math.min(MAX_CACHED_RUN_COUNT, dataLength / MIN_TIER_LENGTH);
     List<Run> idleRuns = newestFirst.subList(0, idleCount);
     for (int start = 0; mergesTiers && start + TIER_RUN_COUNT <= idleCount; start++) {
