@@ -52,10 +52,13 @@ final class RandomReads {
         endpoint::scanRows);
   }
 
+  /** Waits before it scans, because a cluster whose clocks are slightly behind refuses the time. */
   void scanAsOfNow(Endpoint endpoint) {
+    long timeMicros = getWallClockMicros();
+    sleepUninterruptibly(Duration.ofSeconds(1));
     client.scanRows(
         endpoint.getName(),
-        new ScanParameters(getWallClockMicros(), null, null, List.of(), null),
+        new ScanParameters(timeMicros, null, null, List.of(), null),
         endpoint::scanRows);
   }
 
