@@ -167,15 +167,47 @@ The first run with TLS on separate machines had 40 `HISTORY_LAG` violations, and
 30 to 60 s and the controller was nearly leaderless for five minutes, while two plaintext clusters on the same machines recovered in 10 to 15 s.
 
 A caller closes a connection after a second without an answer, and did so during the handshake too. The node's one acceptor thread then worked through handshakes that nobody
-waited for. A direct comparison confirmed it: with and without the fix on the same five machines, 90 s after a restart, the accept queues held 0 to 2 and 281 to 1,120 connections.
-Without the fix no node reached the controller from the first power loss of all nodes until the load had ended, 5 min 20 s later.
+waited for. A direct comparison confirmed it: with and without the fix on the same five machines, 110 s after a restart, the accept queues held 0 to 2 and 281 to 1,120 connections.
+Without the fix no node reached the controller from the first power loss of all nodes until the load had ended, five minutes later; with it, the first did after 65 s.
 
-| Change | Purpose |
+| Change | Result |
 |---|---|
-| A new connection continues the pending handshake of a closed one. | One handshake per caller and 10 s, instead of one per second. |
-| A link that is already down starts its second when the handshake ends. | A handshake that ended late in a second, or between two attempts, was discarded. |
+| A new connection continues the pending handshake of a closed one. | Chosen: the figures above. |
+| Also, a link that is already down starts its second when the handshake ends. | Kept, but its gain is not established. Side by side on 2 cores, the highest lag was 387 s with it and 396 s without, and nodes were ready no sooner. In two runs on 4 cores they were ready after 40 to 62 s with it and 46 to 75 s without, but plaintext nodes differed as much. |
+
+Each run had three clusters of five nodes with four shards on the same five machines, and 340 to 400 s of load. One machine lost power, and then all did three times; in the fourth run, all did twice.
+
+| Cores per machine | Clusters | `HISTORY_LAG` violations | Highest lag, s |
+|---|---|---|---|
+| 2 | TLS with the transfer; TLS without; plaintext | 100; 78; 1 | 337; 362; 360 |
+| 2 | TLS with the transfer; two plaintext | 3; 6 and 0 | 302; 314 and 298 |
+| 2 | TLS with both changes; two plaintext | 87; 1 and 194 | 351; 315 and 348 |
+| 2 | TLS with both changes; with the transfer; plaintext | 7; 20; 0 | 387; 396; 272 |
+| 4 | TLS with both changes; two plaintext | None | 122; 98 and 101 |
+| 4 | TLS with the transfer; two plaintext | None | 135; 83 and 103 |
+
+**Two cores for three nodes remain too few, with or without TLS.** The load average was above 30, a thread got about a fifteenth of a core, and a restart took up to 90 s. Links
+miss their 1 s timeout, the controller's leader changes about every 10 s, and each new one must read a table's history before it accepts files. TLS nodes took 134 to 218 s to be ready, and plaintext ones 34 to 135 s.
+In the first two runs, the plaintext lags of 360 and 314 s are the false offset of 0 described below. Part of each other lag is time without a controller majority, which the promise excludes and the rule does not. No run lost a write or gave a wrong answer. An election timeout that adapts to the machine was not tried.
+
+The first run also had 17 unexpected failures. The ten that were printed came from a certificate without `127.0.0.1`, which the proxy for late calls needs.
 
 The first test of the transfer slept in the acceptor, so its result depended on the machine's speed. It now holds the handshake in a proxy.
 
 **`table buckets` printed a tiered offset of 0 between two of 14,001,** which the check reported as a lag of six minutes. A restarted leader knows only the start of its hot log until it
 has polled history. The command now takes such an offset from history, or prints null. A flag in the leader's answer would be exact, but changes the protocol for one column.
+
+**The final scan by time failed for five minutes in two runs, which was the checker's mistake.** Each of about 570 attempts asked for the recorder's current time, and was refused as in the future, as documented; the machines' clocks
+differed by tens of milliseconds. It now takes the time, waits the second within which reads by time are promised to be right, and scans. The reference and the timeout are unchanged.
+
+## The upgrade from 0.2.0
+
+Three nodes of `ee12a0a` took about 5,000 upserts, increments and deletes per second, writes with idempotency keys over HTTP, and a named reader. A column was added and a table dropped. A fourth node joined, in some runs
+the first was drained, and all were killed with 230,000 to 300,000 acknowledged writes, some untiered. `557c213` with the handshake transfer then started on that data, took more writes, and was killed and started again.
+
+After each start, every acknowledged write was at its offset, no write was there twice, lookups and a scan equaled the replay, every key returned its original result, the reader skipped nothing, and `audit` passed.
+That held in all seven runs, and in two more on `19a832c`. Seven were killed during moves, which then completed; with default WAL sizes, the moves had ended before the kill.
+
+- A rebuild that resumes before the blob store has the cluster's identity warns that it "is not the blob store of this cluster", and succeeds on a retry.
+- `cluster start` keeps its settings, so it refuses a directory that has a removed one, and names it.
+- Of 0.2.0's examples, the checkout, the Spark query and the PyIceberg scan of a changelog ran unchanged. The Python stream reader and a scan of `NAME_snapshot` fail, as the changelog says.
