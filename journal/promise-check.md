@@ -199,6 +199,7 @@ has polled history. The command now takes such an offset from history, or prints
 
 **The final scan by time failed for five minutes in two runs, which was the checker's mistake.** Each of about 570 attempts asked for the recorder's current time, and was refused as in the future, as documented; the machines' clocks
 differed by tens of milliseconds. It now takes the time, waits the second within which reads by time are promised to be right, and scans. The reference and the timeout are unchanged.
+Those runs, of `997ad91` with partitions and power losses, had no other violation. Repeated with the same seeds and faults, they had none.
 
 ## The upgrade from 0.2.0
 
