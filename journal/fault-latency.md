@@ -86,6 +86,15 @@ in the interpreter, in linking and in deoptimization, and the rest on the backlo
 
 One trial with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` stalled requests for 203 ms and readers for 307, against 312 and 450 without. The host was quiet only in the first, so this shows nothing, and the options were not adopted.
 
+Commit `557c213` halved the compiler's inlining limits, so that a failover would invalidate less code. It gained nothing, and `6f2bf3a` removes it. Three alternating runs each at the full size, with `--warmup 45s --duration 170s`:
+
+| Commit | Stolen | Stall of requests, ms | Of readers | Windows within the limits, of 33 | Worst write p99 after the restart, ms |
+|---|---|---|---|---|---|
+| `0d80469` | 0.1%, 5.0%, 0.6% | 166, 352, 290 | 291, 403, 371 | 21, 0, 9 | 160, 1,040, 163 |
+| `557c213` | 6.2%, 4.7%, 0.1% | 400, 265, 263 | 463, 308, 412 | 10, 0, 22 | 3,719, 533, 159 |
+
+So none of these changes removed the spike 15 to 25 s after the restart began, and the readers' stall is no shorter.
+
 ## The leadership ramp is needed
 
 Run 2 had none. Each restarted node's two shared cores were then saturated for 20 s, mostly by the compiler and the warming of the row cache. Write p99 was 20 to 98 ms per 5 s, and lookup p99 up to 9 ms.

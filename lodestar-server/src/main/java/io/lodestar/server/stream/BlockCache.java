@@ -22,6 +22,9 @@ final class BlockCache {
     final long sequence;
     final long creationNanos;
 
+    /** The block that the same channel published after this one. */
+    @Nullable Entry nextPublished;
+
     /** Null once evicted, which spares eviction a visit to the index of each bucket. */
     private @Nullable SharedBlock block;
 
@@ -97,6 +100,7 @@ final class BlockCache {
       byteCount -= entry.getBlock().byteCount;
       memory.release(entry.getBlock().byteCount);
       entry.block = null;
+      entry.nextPublished = null;
     }
     if (entries.isEmpty() || nowNanos - lastPurgeNanos > PURGE_INTERVAL_NANOS) {
       lastPurgeNanos = nowNanos;

@@ -55,6 +55,10 @@ final class CachedRanges {
     while (firstIndex < ranges.size() && ranges.get(firstIndex).entry.isEvicted()) {
       firstIndex++;
     }
+    if (firstIndex < ranges.size() && offset < ranges.get(firstIndex).endOffset) {
+      IndexedRange first = ranges.get(firstIndex);
+      return first.startOffset <= offset ? first.entry : null;
+    }
     int index =
         Collections.binarySearch(
             ranges, new IndexedRange(offset, offset + 1, newestEntry), BY_END_OFFSET);

@@ -4,6 +4,7 @@ import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +47,15 @@ final class CatchUpCache {
     return logBlocks;
   }
 
-  /** Returns whether a block was sent. {@code readers} are the subscriber's lagging ones. */
-  boolean offerNextBlock(Subscriber subscriber, Collection<BucketReader> readers) {
+  /**
+   * Returns whether any block was sent. {@code readers} are the subscriber's lagging ones. A call
+   * visits all of them, so it sends as many blocks as {@code canContinue} allows.
+   */
+  boolean offerBlocks(
+      Subscriber subscriber, Collection<BucketReader> readers, BooleanSupplier canContinue) {
     // A log block in the middle of a replay would make the next published ones partly useless.
-    return offerPublishedBlock(subscriber, readers) || offerLogBlock(subscriber, readers);
+    return offerPublishedBlocks(subscriber, readers, canContinue)
+        || offerLogBlocks(subscriber, readers, canContinue);
   }
 
   /** Returns the readers that no log block continues, or all if there are none. */
@@ -58,7 +64,8 @@ final class CatchUpCache {
     return uncached.isEmpty() ? readers : uncached;
   }
 
-  private boolean offerLogBlock(Subscriber subscriber, Collection<BucketReader> readers) {
+  private boolean offerLogBlocks(
+      Subscriber subscriber, Collection<BucketReader> readers, BooleanSupplier canContinue) {
     if (logBlocks.isEmpty()) {
       return false;
     }
@@ -66,16 +73,21 @@ final class CatchUpCache {
     for (BucketReader reader : readers) {
       minTimestampMicros = Math.min(minTimestampMicros, reader.getTimestampMicros());
     }
-    for (BucketReader reader : readers) {
-      if (reader.getTimestampMicros() - minTimestampMicros <= MAX_BUCKET_LEAD_MICROS) {
+    boolean hasSent = false;
+    for (BucketReader reader : List.copyOf(readers)) {
+      if (reader.isLagging()
+          && reader.getTimestampMicros() - minTimestampMicros <= MAX_BUCKET_LEAD_MICROS) {
         BlockCache.Entry entry = logBlocks.findBlock(reader);
         // Even if only a part is needed, it aligns the reader with the blocks that follow.
         if (entry != null && subscriber.offerBlock(entry.getBlock(), 1)) {
-          return true;
+          hasSent = true;
+          if (!canContinue.getAsBoolean()) {
+            break;
+          }
         }
       }
     }
-    return false;
+    return hasSent;
   }
 
   private boolean hasLogBlock(BucketReader reader) {
@@ -83,21 +95,28 @@ final class CatchUpCache {
     return entry != null && entry.getBlock().hasColumns(reader.getSubscriber().getProjection());
   }
 
-  private boolean offerPublishedBlock(Subscriber subscriber, Collection<BucketReader> readers) {
+  private boolean offerPublishedBlocks(
+      Subscriber subscriber, Collection<BucketReader> readers, BooleanSupplier canContinue) {
     Coverage coverage = findCoverage(readers);
-    if (coverage == null
-        || coverage.oldest().getBlock().timestampMicros - MAX_BUCKET_LEAD_MICROS
-            > coverage.minUncoveredTimestampMicros()) {
+    if (coverage == null) {
       return false;
     }
     // After a log read the buckets have reached different blocks, and the oldest continues only
     // one of them, so the replay is evaluated as a whole. Nearly all of it must be needed: each
     // subscriber is sent the excess, whereas they share the cost of a log read.
-    SharedBlock block = coverage.oldest().getBlock();
     boolean shouldReplay =
-        8 * coverage.lag() >= 7 * subscriber.getChannel().countChangesFrom(block);
-    return subscriber.offerBlock(
-        block, shouldReplay ? 1 : block.changeCount - block.changeCount / 8);
+        8 * coverage.lag()
+            >= 7 * subscriber.getChannel().countChangesFrom(coverage.oldest().getBlock());
+    BlockCache.Entry entry = coverage.oldest();
+    for (; entry != null && canContinue.getAsBoolean(); entry = entry.nextPublished) {
+      SharedBlock block = entry.getBlock();
+      if (block.timestampMicros - MAX_BUCKET_LEAD_MICROS > coverage.minUncoveredTimestampMicros()
+          || !subscriber.offerBlock(
+              block, shouldReplay ? 1 : block.changeCount - block.changeCount / 8)) {
+        break;
+      }
+    }
+    return entry != coverage.oldest();
   }
 
   boolean isEmpty() {

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of the same buckets of a table, which share blocks whatever their projections.
@@ -25,6 +26,7 @@ final class Channel {
   private final LinkedHashSet<Subscriber> waitingSubscribers = new LinkedHashSet<>();
 
   private long publishedChangeCount;
+  private BlockCache.@Nullable Entry lastPublished;
 
   Channel(Key key) {
     this.key = key;
@@ -40,7 +42,11 @@ final class Channel {
     return key;
   }
 
-  void recordPublication(SharedBlock block) {
+  void recordPublication(SharedBlock block, BlockCache.Entry entry) {
+    if (lastPublished != null && !lastPublished.isEvicted()) {
+      lastPublished.nextPublished = entry;
+    }
+    lastPublished = entry;
     block.precedingChangeCount = publishedChangeCount;
     publishedChangeCount += block.changeCount;
   }

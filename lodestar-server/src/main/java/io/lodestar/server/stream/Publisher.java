@@ -195,8 +195,7 @@ final class Publisher {
         batchesByFeed,
         channel.getSubscribers(),
         block -> {
-          channel.recordPublication(block);
-          cache.getPublishedBlocks().addBlock(channel, block);
+          channel.recordPublication(block, cache.getPublishedBlocks().addBlock(channel, block));
           for (Subscriber subscriber : channel.getSubscribers()) {
             subscriber.offerBlock(block, (block.changeCount + 1) / 2);
           }

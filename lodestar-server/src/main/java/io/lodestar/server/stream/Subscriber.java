@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The subscription of one stream reader. It holds offsets and credit, and never any changes. */
@@ -51,6 +52,7 @@ final class Subscriber implements ConnectionListener {
   private long creditBytes;
 
   private long joiningBytes;
+  private long sentBlockCount;
   private int announcedColumnCount;
   private boolean catchUpPending;
   private boolean sentSinceHeartbeat;
@@ -236,11 +238,12 @@ final class Subscriber implements ConnectionListener {
 
   private void catchUp() {
     long minCreditBytes = creditBytes - MAX_BYTES_PER_TURN;
+    long maxBlockCount = sentBlockCount + MAX_BLOCKS_PER_TURN;
+    BooleanSupplier canContinue =
+        () -> sentBlockCount < maxBlockCount && creditBytes > minCreditBytes && canCatchUp();
     boolean hasSent = true;
-    for (int blockCount = 0;
-        hasSent && blockCount < MAX_BLOCKS_PER_TURN && creditBytes > minCreditBytes && canCatchUp();
-        blockCount++) {
-      hasSent = endpoint.getCache().offerNextBlock(this, laggingReaders.values());
+    while (hasSent && canContinue.getAsBoolean()) {
+      hasSent = endpoint.getCache().offerBlocks(this, laggingReaders.values(), canContinue);
     }
     catchUpPending = false;
     if (hasSent) {
@@ -285,6 +288,7 @@ final class Subscriber implements ConnectionListener {
     SharedFrame frame =
         endpoint.getFrameAssembler().assembleFrame(block, getProjection(), connection);
     creditBytes -= frame.getLength();
+    sentBlockCount++;
     flow.startSampling();
     sentSinceHeartbeat = true;
     sender.selectSubscription().send(frame);
