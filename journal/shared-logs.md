@@ -74,5 +74,5 @@ Keep A. On 200 buckets B's median gain is 0.5 µs, or 2%, which is within the ra
 On 4,000 buckets B fails over faster in every run, and its median CPU time is 15% lower, with overlapping ranges. That does not pay for an estimated 5,000 further lines,
 a hand-over protocol that exactly-once writes depend on, and blocking between buckets.
 
-Sharing logs does not bring a write on 4,000 buckets near the cost of one on 200. The late delivery points at the streams' work per bucket, which both designs keep,
-but no profile was taken. Compare the designs again once readers keep up at that density.
+Sharing logs does not bring a write on 4,000 buckets near the cost of one on 200. The late delivery was [a fault of the catch-up](stream-catch-up.md#thousands-of-buckets-on-a-node), which both designs had.
+They were not compared again after its fix.

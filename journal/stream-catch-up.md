@@ -82,6 +82,18 @@ Runs on an overloaded machine could not tell a stall from a lack of CPU, and fiv
 new code within minutes: a cached block that was refused for ever kept its bucket from being read, and a replay took the pacer's whole allowance. Its 12 readers, 19 to 30 s behind,
 now catch up in 4 s, are sent 1.08 times what they need, and read each change from the log about once.
 
+## Thousands of buckets on a node
+
+With 4,000 buckets on three nodes at 100,000 writes/s, readers fell behind while the JVMs were cold, and never recovered. Each block that a subscriber was sent cost a search of the cache for each of its 1,333 lagging buckets,
+which took 1.2 of the stream loops' 1.85 cores. A turn now visits them once, and then follows the channel's chain of published blocks, or sweeps the buckets' log blocks.
+
+| `workloads/memory.yaml --buckets 4000 --keys 500000 --rate 100000`, from 30 s after the warm-up's start | Delivery p99 per 5 s | Write p99 |
+|---|---|---|
+| Before, two runs on a quiet host (one with 1 million keys) | 19 s, rising to 52 | 0.1 to 2.4 s |
+| After, one run on a noisy host | 30 to 100 ms above the write p99 | 0.3 to 5.7 s |
+
+The shards are saturated in both, at 57 µs per write. Publishing to current readers still costs 5 µs per write there, because each has an object per bucket.
+
 ## Left open
 
 - **Pacing is slow when the CPU is short.** The one-node trial above was repeated twice with the final code, but at a load average of 16 to 108 on 12 usable cores, against 12 to 25 before.
