@@ -67,9 +67,50 @@ start as in production, and a collector with short pauses in the benchmark's own
 
 The pacers were later replaced by [the disk scheduler](disk-scheduler.md), which also has gradual backpressure.
 
+## Second attempt: fewer reads, fewer bytes, no handover
+
+The VM's device served only 44,500 random reads/s at a depth of 128 (three trials; 38,000 in a fourth), and 11,000 one at a time. The host stole up to half of the servers' time
+for minutes. Latencies therefore decide nothing below; counts and saturated throughput do. All runs are scaled down, with the index and the cache in the profile's ratio.
+
+### Counts
+
+Eight clusters ran side by side at 1/32 of the size: 1.75 million keys, one shard, `index.memory=44MiB`, no readers, and a new hot set every 225,000 writes. Each figure is one cluster's mean over 1.8 million writes.
+
+| Version | Block reads per write | Merged bytes per write and replica | Result |
+|---|---|---|---|
+| Before | 0.794, 0.796 | 281, 285 | |
+| Followers' rows are evicted first | 0.756, 0.740 | 325, 310 | Kept: 6% fewer reads. I have no explanation for the 12% more merged bytes, except the phase of the base merges. |
+| That, and tiers merge only from 24 runs on | 0.745, 0.746 | 254, 247 | |
+| That, and from 48 runs on | 0.740, 0.740 | 195, 224 | Removed; commit `bb840d97` has it |
+
+Flushes wrote 180 to 191 B in all versions. The cache gains less than the computed tenth, probably because up to two thirds of it are write buffers, which hold every replica's rows.
+Its cost is a colder cache after a failover, which was not measured.
+
+Later tier merges save a fifth of the index's writes, and the filters keep lookups at one read. But no filter helps a scan of a bucket key, which would read two to three times as many runs (computed),
+and the ablation below bounds the gain at about 2%.
+
+### Throughput of a saturated device
+
+14 million keys with `index.memory=350MiB`, all readers, 6,000 writes in flight and 10,000 lookups/s. A temporary switch rotated through the versions in windows of 5 s, in one run. Stolen time was 0.5 to 9%.
+
+| Version | Thousands of writes/s, by round | Mean | Lookup p99, ms |
+|---|---|---|---|
+| Reads on worker threads | 46.5, 40.1, 48.2, 51.5, 57.4, 39.4, 45.0, 50.3 | 47.3 | 11 to 15 |
+| Reads from the shard's loop (kept) | 51.5, 50.8, 55.7, 57.5, 53.3, 41.4, 48.7, 56.0 | 51.9 | 15 to 24 |
+| That, with all merges paused (an ablation) | 42.9, 59.1, 60.5, 64.1, 43.5, 49.7, 58.6, 64.8 | 55.4 | 14 to 23 |
+
+- The loop gains 10%, in seven of eight rounds. It has 16 reads of writes in progress where the threads had 8, and the two effects were not separated. That depth is also the likely reason for its worse lookups at saturation.
+- At 33,000 writes/s the read threads had taken 0.96 cores of three nodes, and the shards took about 0.25 more without them (the two quiet periods of one run). Lookup p99 was 4.0 ms with threads and 3.7 to 5.2 without.
+- A first version allowed 64 reads of writes per shard. Six shards then exceeded the 256 requests of the device's queue, and about half of the reads were refused and repeated by threads, apparently with `EAGAIN`.
+  Under overload it was slower than the threads. With 32, up to a quarter are still refused at saturation, and the threads then add their own depth.
+- **Merging once and shipping the files** was not built. Followers would still write the merged files, so it saves less than the ablation's 7%. That bound is for this device, whose reads are slow; merges took 30% of a faster one.
+  Replicas would also have to flush at equal offsets.
+- **Compressed runs** were not built either. On a run file of this workload, blocks of 4 KiB shrink by 1.18 with LZ4 and by 1.54 with zstd level 1, which takes 6.4 ns per byte and 10 µs per block read.
+  A miss stays one read, so zstd would save a third of the ablation's 7% and of the flushes, for about 10 µs of CPU per write to compress and 7 to read (computed).
+
+Gradual backpressure exists since the disk scheduler. The device's reads remain the limit: a write needs its before-image, and three in four miss the cache.
+
 ## Not tried
 
-- Keeping only the rows of led buckets in the cache. Two thirds of the probes are a key's first since the hot set changed, so it would save about a tenth of the reads (computed).
-- Gradual backpressure on writes. Merges speed up gradually instead, and no run came near the limit of 96 runs.
-- Submitting a lookup's read from the shard's loop, which would save the wait for a read thread (p99 0.8 ms).
+- Counting the refused reads against the loop's depth, and a depth that follows the device's latency.
 - Pacing the merges that follow a bulk load. They still run at full speed.
