@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 interface RangeSink {
   /** Stores one snapshot. Each call must complete before the next. */
   interface Writer {
-    /** Appends rows that follow the earlier ones. The next call may report their failure. */
+    /** Appends rows that follow the earlier ones. */
     CompletableFuture<Empty> appendRows(RowBatch rows);
 
     /** Ends the snapshot, as all rows of {@code range}. Null abandons it. */

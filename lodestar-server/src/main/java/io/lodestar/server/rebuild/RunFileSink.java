@@ -78,29 +78,13 @@ final class RunFileSink implements RangeSink {
     private final StagingArea.RangeWriter output;
     private final Executor writeQueue = context.transfers().acquireWriteQueue();
 
-    /** The caller does not wait for it, so that the queue has the next rows when it ends. */
-    private CompletableFuture<Empty> lastAppend = CompletableFuture.completedFuture(Empty.INSTANCE);
-
-    /** Confined to the write queue. */
-    private boolean hasFailedAppend;
-
     RunFileWriter(StagingArea.RangeWriter output) {
       this.output = output;
     }
 
     @Override
     public CompletableFuture<Empty> appendRows(RowBatch rows) {
-      CompletableFuture<Empty> previousAppend = lastAppend;
-      lastAppend =
-          submitRequest(
-              () -> {
-                if (!hasFailedAppend) {
-                  hasFailedAppend = true;
-                  output.appendRows(rows.iterateRows());
-                  hasFailedAppend = false;
-                }
-              });
-      return previousAppend;
+      return submitRequest(() -> output.appendRows(rows.iterateRows()));
     }
 
     @Override
@@ -108,12 +92,11 @@ final class RunFileSink implements RangeSink {
       return submitRequest(
               () -> {
                 try (output) {
-                  if (range != null && !hasFailedAppend) {
+                  if (range != null) {
                     output.commit(range.range(), range.tag());
                   }
                 }
               })
-          .thenCompose(_ -> lastAppend)
           .whenComplete(
               (_, _) -> {
                 context.transfers().releaseWriteQueue(writeQueue);

@@ -74,14 +74,15 @@ final class TransferFrames {
    * All rows from the end of the previous frame up to {@code nextSortKey}, as of {@code endOffset}.
    */
   record Rows(long endOffset, boolean isLast, long nextSortKey, RowBatch rows) {
-    /** {@code frame} is empty. */
-    void write(ByteWriter frame) {
+    ByteWriter encode() {
+      ByteWriter frame = new ByteWriter(rows.getLength() + 32);
       frame.writeByte(FrameType.TRANSFER_ROWS);
       frame.writeVarLong(endOffset);
       frame.writeBoolean(isLast);
       frame.writeLong(nextSortKey);
       frame.writeBytes(rows.getArray(), rows.getOffset(), rows.getLength());
       frame.writeInt(Checksums.computeCrc32c(frame.getArray(), 0, frame.getLength()));
+      return frame;
     }
   }
 

@@ -111,7 +111,6 @@ final class TransferServer implements FrameHandler {
   private final class Transfer implements IndexCursor.Callback {
     private final Connection connection;
     private final PacedFlow flow;
-    private final ByteWriter frameBuffer = new ByteWriter();
     private EventLoop.Timer idleTimer = () -> {};
     private boolean hasRequest;
     private @Nullable IndexCursor cursor;
@@ -195,23 +194,20 @@ final class TransferServer implements FrameHandler {
         // Rows follow a batch that is not the last, so this overflows only where it is unused.
         nextSortKey = row.getSortKey() + 1;
       }
-      var message = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows);
+      ByteWriter frame = new TransferFrames.Rows(endOffset, isLast, nextSortKey, rows).encode();
       service
           .getSendThrottle()
-          .acquireBytes(shard.getLoop(), rows.getLength())
+          .acquireBytes(shard.getLoop(), frame.getLength())
           .thenRun(
               () -> {
                 isReading = false;
-                // The next read overlaps the encoding and sending of this frame.
+                flow.startSampling();
+                connection.send(frame);
                 if (isLast) {
                   closeCursor();
                 } else {
                   readNextBatch();
                 }
-                frameBuffer.clear();
-                message.write(frameBuffer);
-                flow.startSampling();
-                connection.send(frameBuffer);
               });
     }
 
