@@ -61,9 +61,27 @@ One trial each on 2.1 GB, from the first request to the last range, on a quiet V
 The receiver's cold JVM dominates such short copies, so the shares show only later. With 0.5; 0.7, three copies of 5.8 GB took 18 to 19 s each, at a steady 330 to 470 MB/s of reads that the senders' share bounded;
 the disk then copied 640 MB/s. With 0.7 on both sides, the end of a copy read 550 to 650 MB/s, but 4.2 GB still took 13.5 and 15.4 s. The host's speed varied by half between these runs, so they prove no gain.
 
+## Copies of 10 GB
+
+Four runs of `index-copy.yaml` wiped one node repeatedly. Each rate is one copy of 10.5 GB, from the node's start until it is ready. Merges into a base above 3 GB were disabled, because three of them would not have fitted the disk.
+
+| Version | MB/s | Lookup p99 by window, ms | The device |
+|---|---|---|---|
+| Backlog 0.7 | 301 | 1.8 to 2.4 | Fast: the first run |
+| That, with three changes: only I/O time is charged, threads of normal priority, a second append in the receiver's queue | 348 | 1.7 to 2.7 | The same |
+| Those, with 30% of the idle time, which is a backlog of 0.84 | 499; up to 760 in 5 s | 1.7 to 1.9 | The same |
+| Backlog 0.9 (chosen), and of the three changes only the second append | 263 | 3.9 to 5.4; 3.6 to 4.6 before the first copy | Slow: the fourth run. `dd` copied 291 and 312 MB/s. |
+
+- The idle time mattered most. At 0.9 it is a tenth of the time, so charging only I/O has little left to save, and it was dropped with the threads' priority before any commit. The chosen version was never measured on a fast device.
+- Overlapping the stages (`92f2a8f0`) was removed. In the fourth run the device read 313 to 358 MB/s with the second append and 328 to 352 without. The sender's overlap was in all four runs, and the first row is no faster than the earlier 273 and 313.
+- `dd` in two streams is no reliable bound: it copied 406 MB/s minutes before the copy reached 760.
+- I scheduled the wipes by the first run's times. The device then slowed, the host stole up to a sixth of the time, and all copies but the last of each later run were wiped before their end.
+- In the third run the receiver was killed 9 s into a copy, and a second node was stopped for 10 s. The copy resumed at 6%, no request failed, and the checker found no violation.
+
 ## Not done
 
-- The required 500 MB/s on 10 GB. The next step is to charge a queue only for its I/O.
+- 500 MB/s on 10 GB with the committed code, and the latency limits during a copy on a slow device.
+- A peer that fails during a copy is not used again while another one works, so the rest of that copy has one source.
 - History does not repair a single range.
 - Damage in a filter, a block index or a state section still costs the replica. Those are about 1% of the bytes (computed).
 - A running copy is not preempted for a bucket with fewer indexes.
