@@ -108,6 +108,12 @@ and the ablation below bounds the gain at about 2%.
 - **Compressed runs** were not built either. On a run file of this workload, blocks of 4 KiB shrink by 1.18 with LZ4 and by 1.54 with zstd level 1, which takes 6.4 ns per byte and 10 µs per block read.
   A miss stays one read, so zstd would save a third of the ablation's 7% and of the flushes, for about 10 µs of CPU per write to compress and 7 to read (computed).
 
+### Half of the full size
+
+28 million keys in heaps of 1.25 GiB sustained 37,000 writes/s for three minutes, with every check passed (one run, 0.6% stolen). I chose that rate as 60% of the bound, but the device had slowed to 38,000 reads/s
+and a write took 0.8 reads, so it was 78%. Lookup p99 was 6.8 to 8.3 ms and write p99 51 to 80 ms. The true 60%, 28,500 writes/s, was not run. In the smaller run, 14,000 to 30,000 writes/s already had a lookup p99
+of 3.7 to 4.7 ms and a write p99 of 22 ms, during the warm-up. The old and the new commit were not run alternately.
+
 Gradual backpressure exists since the disk scheduler. The device's reads remain the limit: a write needs its before-image, and three in four miss the cache.
 
 ## Not tried
