@@ -33,6 +33,12 @@ final class DiskMonitor {
   /** A sync in progress counts from this many ticks on; a shorter wait may be the loop's. */
   private static final int MIN_PENDING_TICKS = 4;
 
+  /** A shard that is busier than this cannot lead more buckets within the latency limits. */
+  private static final double MAX_CPU_RATIO = 0.7;
+
+  /** What such a shard reports, so that its peers hand over only at syncs of about 50 ms. */
+  private static final long BUSY_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
   private record PeerReport(long syncNanos, long tickCount) {}
 
   private final Wal wal;
@@ -45,6 +51,7 @@ final class DiskMonitor {
   private double syncNanosSum;
   private double squaredSyncNanosSum;
 
+  private double cpuRatio;
   private long slowSyncNanos = Long.MAX_VALUE;
   private int syncTicks;
 
@@ -80,13 +87,23 @@ final class DiskMonitor {
     return wal.hasReserveFor(byteCount);
   }
 
+  /** Returns what peers compare their syncs with. See journal/disk-scheduler.md. */
+  long getReportedSyncNanos() {
+    return Math.max(getSyncNanos(), cpuRatio > MAX_CPU_RATIO ? BUSY_SYNC_NANOS : 0);
+  }
+
+  /** Records the share of the last tick in which the shard ran or waited for a core. */
+  void recordCpuRatio(double ratio) {
+    cpuRatio = DECAY_FACTOR * cpuRatio + (1 - DECAY_FACTOR) * Math.min(ratio, 1);
+  }
+
   /** Returns the recent time of a sync, or 0 if there has been none for a stall timeout. */
-  long getSyncNanos() {
+  private long getSyncNanos() {
     boolean isIdle = tickCount - lastSyncTickCount > stallTicks;
     return Math.max(getPendingNanos(), isIdle ? 0 : (long) (squaredSyncNanosSum / syncNanosSum));
   }
 
-  /** Records the {@link #getSyncNanos} of a peer's shard. */
+  /** Records the {@link #getReportedSyncNanos} of a peer's shard. */
   void onPeerReport(int nodeId, long syncNanos) {
     if (syncNanos > 0) {
       peerReports.put(nodeId, new PeerReport(syncNanos, tickCount));
@@ -116,8 +133,12 @@ final class DiskMonitor {
     // A WAL above its maximum size is no reason to hand over: the followers hold the same entries.
     boolean isDiskFull = wal.getSpacePressure().isAtLeast(SpacePressure.DISK_FULL);
     healthy = penaltyTicks == 0 && !isDiskFull;
-    if (wasHealthy && !healthy) {
-      logger.warn("The WAL's disk is {}; handing over leadership", isDiskFull ? "full" : "slow");
+    if (wasHealthy && isDiskFull) {
+      logger.warn("The WAL's disk is full; handing over leadership");
+    } else if (wasHealthy && !healthy) {
+      logger.warn(
+          "The WAL's disk is slow, at {} ms per sync; handing over leadership",
+          TimeUnit.NANOSECONDS.toMillis(getSyncNanos()));
     }
     return stalled != wasStalled || healthy != wasHealthy;
   }

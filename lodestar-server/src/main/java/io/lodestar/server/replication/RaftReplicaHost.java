@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final ApplyQueue followerApplyQueue;
   private final ApplyDelay applyDelay;
   private final BacklogReads backlogReads;
+  private final LongSupplier cpuDemandNanos;
   private final RoundRunner rounds;
   private final PacedTask readTask;
   private final List<Runnable> handoverCallbacks = new ArrayList<>();
@@ -98,6 +100,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     storedGroups.markRecoveringIfStale();
     peers =
         new Peers(environment.getNetwork(), loop, identity, directory, options, new PeerEvents());
+    cpuDemandNanos = environment::takeCpuDemandNanos;
     disk = new DiskMonitor(wal, options.stallTicks());
     processTask = new PacedTask(loop, 0, 1, () -> processQueue.drain(HostedReplica::process));
     slices = new SliceScheduler(loop);
@@ -359,6 +362,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private void tick() {
     tickTimer = loop.schedule(options.tickNanos(), this::tick);
     peers.tick();
+    disk.recordCpuRatio((double) cpuDemandNanos.getAsLong() / (double) options.tickNanos());
     if (disk.tick(syncing)) {
       replicas.values().forEach(HostedReplica::wake);
     }
@@ -478,7 +482,7 @@ public final class RaftReplicaHost implements ReplicaHost {
 
     @Override
     public long getSyncNanos() {
-      return disk.getSyncNanos();
+      return disk.getReportedSyncNanos();
     }
 
     @Override
