@@ -38,6 +38,11 @@ blob outage until writes were refused, other files took the remaining space, all
 
 The three servers of the last run also started with 0 bytes free, from their spare files, and had free space again within 3 s. A start that needs the reserve has run only on simulated disks.
 
+## A leader that could not apply its first entry
+
+In seed 9406381, one of 24,000, all three disks were full. The only electable replica had a full write buffer and a failing flush, so it applied nothing, not even its term's first entry. It therefore never served or tiered,
+and no follower was ready to take over. Such a leader now applies up to 256 KiB per bucket beyond the buffer. With a longer backlog it would still need an operator. Handing over to a follower that lives on its reserve was not built.
+
 ## What remains
 
 A new leader tiers nothing until its term's first entry commits, so its followers must first take its predecessor's uncommitted entries. If a majority's disks are full

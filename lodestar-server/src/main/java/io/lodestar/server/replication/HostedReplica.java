@@ -39,6 +39,10 @@ final class HostedReplica implements Replica {
   /** One bit for each {@link ReplicaQueue} that holds this replica. */
   int queueFlags;
 
+  // What a new leader may apply beyond the memory of a state machine that is out of space.
+  private static final int MAX_TAKEOVER_ENTRY_COUNT = 1024;
+  private static final int MAX_TAKEOVER_BYTES = 256 << 10;
+
   private final RaftReplicaHost host;
   private final GroupLog log;
   private final WalRaftLog raftLog;
@@ -430,7 +434,20 @@ final class HostedReplica implements Replica {
   }
 
   private boolean canApply() {
-    return !closed && getStateMachine().canApply();
+    return !closed && (getStateMachine().canApply() || canFinishTakeoverWithoutSpace());
+  }
+
+  /** On a full disk, only a serving leader's tiering frees the space that applying waits for. */
+  private boolean canFinishTakeoverWithoutSpace() {
+    StateMachine machine = getStateMachine();
+    long fromIndex = raft.getAppliedIndex() + 1;
+    return servingTerm == 0
+        && raft.isLeader()
+        && machine.isOutOfSpace()
+        && machine.isReady()
+        && log.getLastIndex() - fromIndex < MAX_TAKEOVER_ENTRY_COUNT
+        && log.countReadBytes(fromIndex, log.getLastIndex(), Integer.MAX_VALUE)
+            <= MAX_TAKEOVER_BYTES;
   }
 
   private void applyCommand(long index, byte[] payload) {

@@ -21,7 +21,10 @@ public interface StateMachine {
    */
   void apply(long index, byte[] payload);
 
-  /** Returns false to pause {@link #apply} until {@link Replica#onStateMachineChanged}. */
+  /**
+   * Returns false to pause {@link #apply} until {@link Replica#onStateMachineChanged}. A new leader
+   * that {@link #isOutOfSpace} still applies the few entries that keep it from serving.
+   */
   default boolean canApply() {
     return true;
   }
