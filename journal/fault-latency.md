@@ -84,6 +84,9 @@ A restarted node needs about 20 s to touch its heap of 16 GiB, and its optimizin
 The sockets of a killed JVM close after about 90 ms for a heap of 16 GiB in huge pages, and 0.1 ms more per MB of other memory (226 MB). Elections end 40 to 165 ms after that. Meanwhile the shards spend a quarter of their time
 in the interpreter, in linking and in deoptimization, and the rest on the backlog and on refusing retries. Since `0d80469` a replica holds requests during an election, and publications follow each other faster after it.
 
+At first the bucket held them, after the dispatcher's checks. In 2 of 48,000 seeds (9513345 and 9523243), the table was dropped meanwhile, and the new leader logged a held write behind its fence, which halts every replica that applies it.
+A held lookup likewise skipped the check of its schema. Held requests are now dispatched again from the start.
+
 One trial with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` stalled requests for 203 ms and readers for 307, against 312 and 450 without. The host was quiet only in the first, so this shows nothing, and the options were not adopted.
 
 Commit `557c213` halved the compiler's inlining limits, so that a failover would invalidate less code. It gained nothing, and `6f2bf3a` removes it. Three alternating runs each at the full size, with `--warmup 45s --duration 170s`:

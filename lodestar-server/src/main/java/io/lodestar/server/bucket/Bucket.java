@@ -179,9 +179,7 @@ public final class Bucket implements StateMachine {
   }
 
   public void submitWrites(Responder responder, WriteRun run) {
-    if (isElecting()) {
-      electionQueue.addRequest(() -> submitWrites(responder, run));
-    } else if (leader == null) {
+    if (leader == null) {
       responder.refuseRun(
           run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
     } else if (!isReady()
@@ -203,12 +201,8 @@ public final class Bucket implements StateMachine {
   /** Looks up a key or, if {@code page} is not null, a page of the rows of a bucket key. */
   public void submitLookup(
       Responder responder, long tag, byte[] key, @Nullable PageRange page, int cost) {
-    if (isElecting()) {
-      electionQueue.addRequest(() -> submitLookup(responder, tag, key, page, cost));
-    } else {
-      lookupCount++;
-      lookups.submit(responder, tag, key, page, cost);
-    }
+    lookupCount++;
+    lookups.submit(responder, tag, key, page, cost);
   }
 
   /** Returns a counter of the bucket's changes and of this replica's lookups. */
@@ -467,16 +461,15 @@ public final class Bucket implements StateMachine {
     return leader;
   }
 
-  /** See {@link Changelog#deferDuringElection}. */
-  boolean deferDuringElection(Runnable request) {
-    boolean isDeferred = isElecting();
-    if (isDeferred) {
-      electionQueue.addRequest(request);
-    }
-    return isDeferred;
+  /**
+   * Runs {@code request} after the election or a short timeout. It must repeat all its checks,
+   * since the table may be dropped or altered meanwhile. Requires {@link #isElecting}.
+   */
+  public void runAfterElection(Runnable request) {
+    electionQueue.addRequest(request);
   }
 
-  private boolean isElecting() {
+  public boolean isElecting() {
     return leader == null && !hasRemoteLeader() && electionQueue.isAccepting();
   }
 

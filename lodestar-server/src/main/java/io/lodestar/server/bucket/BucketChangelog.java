@@ -48,7 +48,11 @@ final class BucketChangelog implements Changelog {
 
   @Override
   public boolean deferDuringElection(Runnable request) {
-    return bucket.deferDuringElection(request);
+    boolean isDeferred = bucket.isElecting();
+    if (isDeferred) {
+      bucket.runAfterElection(request);
+    }
+    return isDeferred;
   }
 
   @Override

@@ -133,6 +133,8 @@ final class RequestDispatcher {
             Refusal.PERMISSION_DENIED,
             0,
             caller.formatDenial(Permission.WRITE, bucket.getTable().name()));
+      } else if (bucket.isElecting()) {
+        bucket.runAfterElection(() -> submitRuns(client, List.of(run)));
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
         client.refuseRun(run, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
@@ -153,7 +155,6 @@ final class RequestDispatcher {
   }
 
   void dispatchLookups(ClientEndpoint client, byte[] frame) {
-    Caller caller = client.getCaller();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
       int kind = input.readByte();
@@ -182,25 +183,40 @@ final class RequestDispatcher {
             client.describeCreditLimit(RequestKind.LOOKUP));
         continue;
       }
-      Bucket bucket = buckets.apply(groupId);
-      if (bucket == null) {
-        Responses.writeLookupRefusal(
-            client.getFrame(), tag, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
-      } else if (!caller.hasPermission(Permission.READ, bucket.getTable().name())) {
-        Responses.writeLookupRefusal(
-            client.getFrame(),
-            tag,
-            Refusal.PERMISSION_DENIED,
-            0,
-            caller.formatDenial(Permission.READ, bucket.getTable().name()));
-      } else if (schemaId != bucket.getTable().schema().getId()) {
-        refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
-      } else {
-        bucket.submitLookup(client, tag, key, page, cost);
-        continue;
-      }
-      client.finishLookup(groupId, cost);
+      submitLookup(client, tag, groupId, schemaId, key, page, cost);
     }
+  }
+
+  private void submitLookup(
+      ClientEndpoint client,
+      long tag,
+      long groupId,
+      int schemaId,
+      byte[] key,
+      @Nullable PageRange page,
+      int cost) {
+    Caller caller = client.getCaller();
+    Bucket bucket = buckets.apply(groupId);
+    if (bucket == null) {
+      Responses.writeLookupRefusal(
+          client.getFrame(), tag, Refusal.UNKNOWN_BUCKET, 0, UNKNOWN_BUCKET_MESSAGE);
+    } else if (!caller.hasPermission(Permission.READ, bucket.getTable().name())) {
+      Responses.writeLookupRefusal(
+          client.getFrame(),
+          tag,
+          Refusal.PERMISSION_DENIED,
+          0,
+          caller.formatDenial(Permission.READ, bucket.getTable().name()));
+    } else if (bucket.isElecting()) {
+      bucket.runAfterElection(() -> submitLookup(client, tag, groupId, schemaId, key, page, cost));
+      return;
+    } else if (schemaId != bucket.getTable().schema().getId()) {
+      refuseSchema(client, tag, bucket.getTable().schema(), schemaId);
+    } else {
+      bucket.submitLookup(client, tag, key, page, cost);
+      return;
+    }
+    client.finishLookup(groupId, cost);
   }
 
   /**
