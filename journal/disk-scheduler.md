@@ -63,3 +63,18 @@ The scheduler's own thread takes 0.2 µs per write.
 | `SCHED_IDLE`, nice 19 or slices of 0.5 ms for background threads; slices of 0.1 ms for WAL threads | In a model of a node's two shared cores, in C, an fsync's three wake-ups had a p99 of 1.4 to 2.0 ms under every policy (three rounds, busy machine). Not built. |
 | Two zero-filled spares | Removed before the commit: one suffices once its refill starts at the roll, and takes less space. |
 | Fewer bytes per write | Not built. The index writes about a third of them, partly rows that the cache copies forward. Storing those only every few passes would save at most a quarter of that third (estimated), and double the index's files. |
+
+## Handovers under saturation
+
+In two minutes of `write-only`, the rate was 437,000/s with a write p99 of 7 s. One shard was 96% busy and did nine times the leader's work of another, which suggested that buckets had been handed over. Later runs logged that:
+a shard whose syncs were slow for a second gave its buckets to peers that had no CPU time left, and they return only over a minute. Since `47c411c`, a shard that is over 70% busy reports syncs of at least 12 ms, so its peers hand over only from 48 ms on.
+
+Runs of 40 s from the warm-up's start, on 5 million keys, in this order:
+
+| Build | 0.2.0 | Before | 0.2.0 | Before | After | 0.2.0 | After |
+|---|---|---|---|---|---|---|---|
+| Upserts/s | 614,000 | 465,000 | 472,000 | 434,000 | 667,000 | 600,000 | 457,000 |
+| Handovers | 3 | 2 | 4 | 3 | 2 | 4 | 1 |
+| Stolen, per 5 s | | 2 to 16% | | 3 to 12% | 0% | | 3 to 14% |
+
+**They show no gain.** The remaining handovers followed syncs of 173 to 366 ms, so this VM's device really stalls, and the rate of every build fell as the run went on. The one better run had a quiet host.

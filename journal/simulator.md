@@ -222,3 +222,6 @@ Of 20,000 new seeds on `fa7775a`, one failed: in 8104476, a learner of an idle g
 travel on the append's connection and other messages on the follower's own, so they can overtake each other. A leader now polls each follower that it does not know to be ready.
 
 The next 20,000 seeds had one failure too, [in the release of metadata](partial-placement.md). With both fixes, 20,000 further seeds passed.
+
+Of 24,000 on `47c411c`, one left [a leader on a full disk](full-disks.md#a-leader-that-could-not-apply-its-first-entry) unable to serve. Two of the next 24,000 logged [a write behind a fence](fault-latency.md#where-a-kills-stall-goes). The first batch had
+that bug too, and missed it.
