@@ -225,3 +225,11 @@ The next 20,000 seeds had one failure too, [in the release of metadata](partial-
 
 Of 24,000 on `47c411c`, one left [a leader on a full disk](full-disks.md#a-leader-that-could-not-apply-its-first-entry) unable to serve. Two of the next 24,000 logged [a write behind a fence](fault-latency.md#where-a-kills-stall-goes). The first batch had
 that bug too, and missed it.
+
+With both fixed, 3 of 50,000 further seeds failed on `0317dd5`. **They are open, and not in the regression list.** None lost a write or returned a wrong row.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 9604890 | A bucket stays without a leader after two of three nodes are declared lost | The forced recovery revived a dropped table. The survivor has no log of that bucket, crashed four times between the declarations, and starts no new one. `LogReplacement` refuses that to a replica that counts as having lost data; whether this one does was not checked. |
+| 9629358 | After two of four nodes are declared lost, an idempotency key is unknown, although it was acknowledged long before | Its write had failed its guard, so history does not have it. One survivor had been wiped, and the other had lost key blocks to a damaged file. Product or checker may be wrong. |
+| 9601052 | A bucket with one replica answers no request for 10 s, starting 6 s after its slow disk has recovered | Its node's tiering is stalled too. Tasks that were queued with the slow latency may explain it; that was not confirmed. |
