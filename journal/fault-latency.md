@@ -96,7 +96,7 @@ Commit `557c213` halved the compiler's inlining limits, so that a failover would
 | `0d80469` | 0.1%, 5.0%, 0.6% | 166, 352, 290 | 291, 403, 371 | 21, 0, 9 | 160, 1,040, 163 |
 | `557c213` | 6.2%, 4.7%, 0.1% | 400, 265, 263 | 463, 308, 412 | 10, 0, 22 | 3,719, 533, 159 |
 
-So none of these changes removed the spike 15 to 25 s after the restart began, and the readers' stall is no shorter.
+The changes of `8f1588d`, `3932095` and `0d80469` were not timed one by one. None of them removed the spike 15 to 25 s after the restart began, and the readers' stall is no shorter.
 
 ## The leadership ramp is needed
 

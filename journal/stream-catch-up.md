@@ -85,7 +85,7 @@ now catch up in 4 s, are sent 1.08 times what they need, and read each change fr
 ## Thousands of buckets on a node
 
 With 4,000 buckets on three nodes at 100,000 writes/s, readers fell behind while the JVMs were cold, and never recovered. Each block that a subscriber was sent cost a search of the cache for each of its 1,333 lagging buckets,
-which took 1.2 of the stream loops' 1.85 cores. A turn now visits them once, and then follows the channel's chain of published blocks, or sweeps the buckets' log blocks.
+which took 1.2 of the stream loops' 1.85 cores. A turn now visits them once, and then follows the channel's chain of published blocks, or sweeps the buckets' log blocks (`86668d5`). The same commit skips the binary search for a reader at or before the oldest cached range; the parts were not measured apart.
 
 | `workloads/memory.yaml --buckets 4000 --keys 500000 --rate 100000`, from 30 s after the warm-up's start | Delivery p99 per 5 s | Write p99 |
 |---|---|---|

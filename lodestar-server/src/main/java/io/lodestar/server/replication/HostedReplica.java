@@ -36,12 +36,12 @@ final class HostedReplica implements Replica {
   /** A follower that is further behind is catching up, or its entries would leave the cache. */
   private static final int MAX_DELAYED_ENTRY_COUNT = 12;
 
-  /** One bit for each {@link ReplicaQueue} that holds this replica. */
-  int queueFlags;
-
   // What a new leader may apply beyond the memory of a state machine that is out of space.
   private static final int MAX_TAKEOVER_ENTRY_COUNT = 1024;
   private static final int MAX_TAKEOVER_BYTES = 256 << 10;
+
+  /** One bit for each {@link ReplicaQueue} that holds this replica. */
+  int queueFlags;
 
   private final RaftReplicaHost host;
   private final GroupLog log;

@@ -22,7 +22,7 @@ interface PeerListener {
 
   void onPeerWritable();
 
-  /** Returns the recent time of this shard's WAL syncs, or 0, for its heartbeats. */
+  /** Returns {@link DiskMonitor#getReportedSyncNanos}, for this shard's heartbeats. */
   long getSyncNanos();
 
   void onSyncTimeReported(int senderId, long syncNanos);
