@@ -19,7 +19,7 @@ import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
-import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.TimeSearch;
 import java.io.IOException;
@@ -89,10 +89,12 @@ public record FindRestorePointTask(
     List<UUID> uuids = sourceUuid != null ? List.of(sourceUuid) : store.findTables(source);
     List<Commit> candidates = new ArrayList<>();
     for (UUID uuid : uuids) {
-      Marker marker = reader.findMarker(uuid);
-      // The reader remembers the last marker of a table that has been purged since.
-      if (marker != null && store.getTable(uuid).findLatestSequence() > 0) {
-        candidates.add(new Commit(marker.head(), store.getTable(uuid).readHead(marker.head())));
+      // The reader's cached marker may precede a purge, or markers that another cluster collected.
+      TableStore table = store.getTable(uuid);
+      long sequence = table.findLatestSequence();
+      if (sequence > 0) {
+        String headName = table.readMarker(sequence).head();
+        candidates.add(new Commit(headName, table.readHead(headName)));
       }
     }
     checkArgument(

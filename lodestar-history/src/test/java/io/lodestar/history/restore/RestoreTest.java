@@ -13,7 +13,10 @@ import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.history.metadata.Frontier;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.MarkerTracker;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -124,6 +127,22 @@ class RestoreTest {
     purgeTable(source, firstTable);
 
     source.verifyHistory(second.openIndex());
+  }
+
+  @Test
+  void secondRestoreIgnoresTheMarkerThatTheFirstHasCached() throws IOException {
+    var source = new TestTable(io.openStore(), 2, 11, Map.of());
+    source.tierChanges();
+    HistoryStore store = source.reader.getStore();
+    var reader = new HistoryReader(store, new MarkerTracker(store, () -> 0, Duration.ofHours(1)));
+    var task = new FindRestorePointTask(source.info.uuid().toString(), Long.MAX_VALUE, null, 0);
+    task.run(reader, 1);
+
+    // A source with a shorter plan lifetime collects the markers that follow the cached one.
+    runLaterDays(source);
+
+    assertThat(task.run(reader, 2).restorePoint().endOffsets())
+        .isEqualTo(source.getHead().tiered().offsets());
   }
 
   @Test
