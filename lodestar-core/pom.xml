@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-core</artifactId>
   <description>Types, schemas, row and change encodings, and the wire protocol.</description>
@@ -69,6 +69,7 @@
             <configuration>
               <includes>
                 <include>**/DiscardingConnection*</include>
+                <include>**/ExpectedFailure*</include>
                 <include>**/ManualEventLoop*</include>
               </includes>
               <!-- A build that skips the tests must still resolve this jar. -->

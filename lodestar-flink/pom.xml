@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-flink</artifactId>
   <description>The connector for Flink SQL and DataStream.</description>
@@ -58,6 +58,11 @@
       <artifactId>flink-table-planner-loader</artifactId>
       <version>${flink.version}</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-history</artifactId>
   <description>Iceberg metadata, read planning, compaction and file collection.</description>
@@ -75,6 +75,11 @@
       <groupId>org.gaul</groupId>
       <artifactId>s3proxy</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-model-test</artifactId>
   <description>Compares every interface with an independent model, on random tables.</description>
@@ -84,6 +84,11 @@
       <artifactId>hadoop-client-runtime</artifactId>
       <version>${hadoop.version}</version>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-parquet</artifactId>
   <description>Changelog and base files: writer, reader and as-of evaluation.</description>
@@ -31,6 +31,11 @@
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lodestar</groupId>
     <artifactId>lodestar</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lodestar-testkit</artifactId>
   <description>The deterministic simulator and other tools of the tests.</description>
@@ -36,6 +36,11 @@
       <groupId>io.lodestar</groupId>
       <artifactId>lodestar-history</artifactId>
       <classifier>test-doubles</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.lodestar</groupId>
+      <artifactId>lodestar-core</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 </project>
