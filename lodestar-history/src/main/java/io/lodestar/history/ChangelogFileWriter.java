@@ -29,6 +29,7 @@ import java.util.List;
 public final class ChangelogFileWriter implements AutoCloseable {
   public static final long NO_RATE_LIMIT = 0;
 
+  private final TableStore store;
   private final String name;
   private final OutputStream output;
   private final ChangelogWriter writer;
@@ -39,6 +40,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
 
   private ChangelogFileWriter(
       TableStore store, Schema schema, String name, long maxBytesPerSecond) {
+    this.store = store;
     this.name = name;
     output = createOutput(store, name, maxBytesPerSecond);
     writer = new ChangelogWriter(schema, output);
@@ -91,7 +93,10 @@ public final class ChangelogFileWriter implements AutoCloseable {
     writer.append(changes);
   }
 
-  /** Makes the file durable and describes it. */
+  /**
+   * Makes the file durable and describes it. It is read back, because it replaces WAL or other
+   * files.
+   */
   public ChangelogFile finish() throws IOException {
     FileSummary summary = writer.finish();
     output.close();
@@ -112,6 +117,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
         name,
         summary.rowCount(),
         file.countChanges());
+    store.verifyFile(file);
     return file;
   }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.maintenance.BaseTask;
@@ -15,11 +17,13 @@ import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.CorruptFileException;
 import io.lodestar.parquet.FileSlice;
 import io.lodestar.parquet.FileVerifier;
+import io.lodestar.parquet.UnreadableFileException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.io.DelegateFileIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +95,63 @@ class DamagedHistoryTest {
         .hasMessageContaining(table.store.getLocation(name));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void damagedUploadsFailTheirWriters(Damage damage) throws IOException {
+    tierChanges();
+    io.setFaultInjector(
+        (operation, location) -> {
+          if (operation == MemoryFileIO.Operation.WRITE_RESPONSE && location.endsWith(".parquet")) {
+            damageFile(location.substring(table.store.getLocation("").length()), damage);
+          }
+          return false;
+        });
+
+    assertThatThrownBy(this::prepareCompaction).isInstanceOf(UnreadableFileException.class);
+    assertThat(addBases()).isEmpty();
+    assertThatThrownBy(table::writeFile).isInstanceOf(UnreadableFileException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatedTaskRewritesDamagedResult(Damage damage) throws IOException {
+    damageFile(prepareCompaction().files().getFirst().name(), damage);
+    table.commitUpdate(table.runCompaction(table.getHead().compactions().getFirst()));
+
+    table.verifyHistory(table.openIndex());
+  }
+
+  @Test
+  void collectionKeepsInputsOfLostCompactedFile() throws IOException {
+    String input =
+        table.store.readIndex(table.getHead().segments().getFirst()).getFileNames().getFirst();
+    HistoryUpdate.ReplaceSegments compaction = prepareCompaction();
+    table.commitUpdate(compaction);
+    String outputLocation = table.store.getLocation(compaction.files().getFirst().name());
+    byte[] output = io.getObjects().remove(outputLocation);
+    table.collectGarbage();
+    assertThat(table.store.listAll()).contains(input);
+
+    io.getObjects().put(outputLocation, output);
+    table.collectGarbage();
+    assertThat(table.store.listAll()).doesNotContain(input);
+  }
+
+  @Test
+  void emptyListingHidesNoCommitAfterCollection() throws IOException {
+    table.collectGarbage();
+    table.tierChanges();
+    DelegateFileIO unlisted =
+        Reflection.newProxy(
+            DelegateFileIO.class,
+            (_, method, arguments) ->
+                method.getName().equals("listPrefix") ? List.of() : method.invoke(io, arguments));
+    var blobs = new BlobStore(unlisted, MemoryFileIO.ROOT, BlobStore.Signer.NONE);
+
+    assertThat(TestTable.createReader(blobs).openIndex(table.info).getHead().sequence())
+        .isEqualTo(table.getHead().sequence());
+  }
+
   @Test
   void restoreWithoutOldHistoryNeedsNoFileBelowTheNewestBases() throws IOException {
     damageFile(
@@ -156,6 +217,11 @@ class DamagedHistoryTest {
           .isInstanceOf(CorruptFileException.class);
       content[position] ^= 1;
     }
+  }
+
+  private HistoryUpdate.ReplaceSegments prepareCompaction() throws IOException {
+    table.nowMicros += TimeUnit.HOURS.toMicros(2);
+    return table.prepareCompaction();
   }
 
   private void tierChanges() throws IOException {

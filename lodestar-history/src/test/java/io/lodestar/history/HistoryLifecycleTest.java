@@ -127,7 +127,13 @@ class HistoryLifecycleTest {
       table.tierChanges();
     }
     HistoryUpdate.ReplaceSegments first = table.prepareCompaction();
-    io.setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    List<String> outputs =
+        first.files().stream().map(file -> table.store.getLocation(file.name())).toList();
+    // The repetition may only read its outputs back.
+    io.setFaultInjector(
+        (operation, location) ->
+            location.endsWith(".parquet")
+                && !(operation == MemoryFileIO.Operation.READ && outputs.contains(location)));
 
     assertThat(table.runCompaction(table.openIndex().getHead().compactions().getFirst()))
         .isEqualTo(first);
@@ -160,10 +166,13 @@ class HistoryLifecycleTest {
     for (int round = 0; round < 62; round++) {
       table.tierChanges();
     }
+    Set<String> inputs = Set.copyOf(io.getObjects().keySet());
     var readCount = new AtomicInteger();
     io.setFaultInjector(
         (operation, location) -> {
-          if (operation == MemoryFileIO.Operation.READ && location.endsWith(".parquet")) {
+          if (operation == MemoryFileIO.Operation.READ
+              && location.endsWith(".parquet")
+              && inputs.contains(location)) {
             readCount.incrementAndGet();
           }
           return false;

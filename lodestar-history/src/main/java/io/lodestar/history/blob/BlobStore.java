@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.RangeReadable;
@@ -128,12 +129,18 @@ public final class BlobStore implements AutoCloseable {
 
   /**
    * Returns a view of this store that is down while it lacks the {@link StoreIdentity} of {@code
-   * clusterId}: every write, deletion, listing and lookup of a missing object then fails. A read
-   * that succeeds needs no check, because names are unique and objects immutable.
+   * clusterId} or the required {@link StoreGeneration}: every write, deletion, listing and lookup
+   * of a missing object then fails. A read that succeeds needs no check, because names are unique
+   * and objects immutable.
    */
   public BlobStore requireIdentity(UUID clusterId) {
     return new BlobStore(
         io, root, signer, readExecutor, metadataExecutor, new StoreIdentity(this, clusterId));
+  }
+
+  /** Returns the generations of a result of {@link #requireIdentity}. */
+  public StoreGenerations getGenerations() {
+    return requireNonNull(identity).getGenerations();
   }
 
   /** Throws if this view requires an identity, and the store is unreachable or lacks it. */
@@ -228,6 +235,17 @@ public final class BlobStore implements AutoCloseable {
       checkIdentity();
     }
     return exists;
+  }
+
+  /** Returns whether {@code name} exists and has exactly {@code length} bytes. */
+  public boolean hasObject(String name, long length) {
+    checkIdentityBeforeRequest();
+    InputFile file = io.newInputFile(getLocation(name));
+    if (file.exists() && file.getLength() == length) {
+      return true;
+    }
+    checkIdentity();
+    return false;
   }
 
   /**

@@ -16,6 +16,8 @@ import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.services.s3.DelegatingS3Client;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadBucketRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
@@ -81,6 +83,23 @@ final class HedgingS3Client extends DelegatingS3Client {
     }
     return hedger.sendRequest(
         endpoint -> client.putObject(routeRequest(request, endpoint), copy), _ -> {});
+  }
+
+  /**
+   * S3 sends status 200 before it knows the outcome. If the body then stays empty, the SDK returns
+   * a response without fields.
+   */
+  @Override
+  public CompleteMultipartUploadResponse completeMultipartUpload(
+      CompleteMultipartUploadRequest request) {
+    CompleteMultipartUploadResponse response = super.completeMultipartUpload(request);
+    if (response.eTag() == null) {
+      throw SdkClientException.create(
+          "the multipart upload of "
+              + request.key()
+              + " was not confirmed: the response has no ETag");
+    }
+    return response;
   }
 
   /** Iceberg takes a download as a stream, so only the wait for its headers is hedged. */

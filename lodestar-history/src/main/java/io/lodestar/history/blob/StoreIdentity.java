@@ -18,12 +18,18 @@ import org.jspecify.annotations.Nullable;
 public final class StoreIdentity {
   private final BlobStore blobs;
   private final UUID clusterId;
+  private final StoreGenerations generations;
   private volatile @Nullable UUID verifiedStoreId;
 
   /** {@code blobs} must not be a result of {@link BlobStore#requireIdentity}. */
   public StoreIdentity(BlobStore blobs, UUID clusterId) {
     this.blobs = blobs;
     this.clusterId = clusterId;
+    generations = new StoreGenerations(blobs, clusterId);
+  }
+
+  StoreGenerations getGenerations() {
+    return generations;
   }
 
   public void writeClaim(UUID storeId) {
@@ -55,9 +61,12 @@ public final class StoreIdentity {
     return verifiedStoreId != null;
   }
 
-  /** Throws unless the store is the cluster's. It normally makes one request. */
+  /** Throws unless the store is the cluster's, and current. It normally makes one request. */
   void verifyStore() {
     UUID storeId = verifiedStoreId;
+    if (storeId != null && generations.hasKnownGeneration()) {
+      return;
+    }
     if (storeId == null) {
       storeId = findStoreId();
     } else if (!blobs.exists(getClaimName(storeId))) {
@@ -67,6 +76,7 @@ public final class StoreIdentity {
     if (storeId == null) {
       throw newWrongStoreException();
     }
+    generations.verifyStore();
   }
 
   /** Throws {@link UncheckedIOException} if the store lacks the claim of {@code storeId}. */

@@ -1,6 +1,5 @@
 package io.lodestar.history.commit;
 
-import com.google.common.collect.Lists;
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.history.metadata.Base;
 import io.lodestar.history.metadata.ChangelogFile;
@@ -8,26 +7,30 @@ import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.Segment;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /** What one commit changes. */
 public sealed interface HistoryUpdate {
   /** Returns the lowest stamp of the new data files, or {@link Long#MAX_VALUE}. */
   default long getMinStamp() {
-    List<String> fileNames =
-        switch (this) {
-          case AppendFiles append -> Lists.transform(append.files(), ChangelogFile::name);
-          case AppendSegment append -> Lists.transform(append.files(), ChangelogFile::name);
-          case ReplaceSegments replace ->
-              replace.files().stream()
-                  .filter(file -> file.sequence() == 0)
-                  .map(ChangelogFile::name)
-                  .toList();
-          case AddBases add -> listFileNames(add.bases());
-          case ReplaceBases replace -> listFileNames(replace.bases());
-          case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> List.of();
-        };
-    return fileNames.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
+    return getNewFileLengths().keySet().stream()
+        .mapToLong(ObjectNames::parseStamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the length of each new data file, by its name. */
+  default Map<String, Long> getNewFileLengths() {
+    return switch (this) {
+      case AppendFiles append -> getFileLengths(append.files());
+      case AppendSegment append -> getFileLengths(append.files());
+      case ReplaceSegments replace -> getFileLengths(replace.files());
+      case AddBases add -> getBaseFileLengths(add.bases());
+      case ReplaceBases replace -> getBaseFileLengths(replace.bases());
+      case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> Map.of();
+    };
   }
 
   /**
@@ -72,7 +75,15 @@ public sealed interface HistoryUpdate {
    */
   record ExpireHistory(SortedMap<Integer, Long> endOffsets) implements HistoryUpdate {}
 
-  private static List<String> listFileNames(List<Base> bases) {
-    return bases.stream().flatMap(base -> base.files().stream().map(Base.BaseFile::name)).toList();
+  private static Map<String, Long> getFileLengths(List<ChangelogFile> files) {
+    return files.stream()
+        .filter(file -> file.sequence() == 0)
+        .collect(Collectors.toMap(ChangelogFile::name, ChangelogFile::length));
+  }
+
+  private static Map<String, Long> getBaseFileLengths(List<Base> bases) {
+    return bases.stream()
+        .flatMap(base -> base.files().stream())
+        .collect(Collectors.toMap(Base.BaseFile::name, Base.BaseFile::length));
   }
 }

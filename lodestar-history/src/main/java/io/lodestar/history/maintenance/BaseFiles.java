@@ -26,7 +26,9 @@ final class BaseFiles {
   /** Where new files go, and the length at which one ends. */
   record Output(TableStore store, ObjectNames names, long targetFileBytes) {}
 
-  /** Writes {@code rows}, which are those of {@code bucket} as of {@code endOffset}. */
+  /**
+   * Writes and reads back {@code rows}, which are those of {@code bucket} as of {@code endOffset}.
+   */
   static List<Base.BaseFile> writeFiles(
       Schema schema, int bucket, long endOffset, RowCursor rows, Output target) throws IOException {
     TableStore store = target.store();
@@ -49,6 +51,7 @@ final class BaseFiles {
                 name, summary.length(), summary.rowCount(), startOffset, fileEndOffset));
       }
     }
+    verifyFiles(store, bucket, files);
     return files;
   }
 
@@ -88,7 +91,7 @@ final class BaseFiles {
           base.endOffset(),
           rowCount,
           base.countRows());
-      verifyFiles(target, base.bucket(), files);
+
       return files;
     }
   }

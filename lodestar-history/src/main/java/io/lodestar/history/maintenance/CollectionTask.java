@@ -3,14 +3,20 @@ package io.lodestar.history.maintenance;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the objects that are stamped below {@code fence} and reachable neither from {@code head}
@@ -23,6 +29,7 @@ import java.util.UUID;
  */
 public record CollectionTask(UUID tableUuid, String head, long fence, List<String> pinnedHeads)
     implements MaintenanceTask {
+  private static final Logger LOG = LoggerFactory.getLogger(CollectionTask.class);
   private static final int DELETE_BATCH_SIZE = 1000;
 
   @Override
@@ -43,8 +50,40 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
                   && stamp < fence
                   && !reachable.contains(hashName(name));
             });
-    Iterables.partition(garbage, DELETE_BATCH_SIZE).forEach(store::delete);
+    store.writeCollectionFence(fence);
+    List<String> changelogFiles = new ArrayList<>();
+    for (List<String> batch : Iterables.partition(garbage, DELETE_BATCH_SIZE)) {
+      batch.stream().filter(ObjectNames::isChangelogFile).forEach(changelogFiles::add);
+      store.delete(batch.stream().filter(name -> !ObjectNames.isChangelogFile(name)).toList());
+    }
+    long minStamp = findMinDeletableStamp(store, changelogFiles);
+    changelogFiles.removeIf(name -> ObjectNames.parseStamp(name) < minStamp);
+    Lists.partition(changelogFiles, DELETE_BATCH_SIZE).forEach(store::delete);
     return Result.EMPTY;
+  }
+
+  /**
+   * Looks for the compacted files that may have replaced {@code garbageFiles}. If the store has
+   * lost one, its inputs, which have lower stamps, are the only copy of its changes.
+   */
+  private long findMinDeletableStamp(TableStore store, List<String> garbageFiles) {
+    long minGarbageStamp =
+        garbageFiles.stream().mapToLong(ObjectNames::parseStamp).min().orElse(Long.MAX_VALUE);
+    Map<String, Long> lengthsByName = new TreeMap<>();
+    TableStore uncachedStore = store.withPrivateCache(0);
+    store.readHead(head).segments().stream()
+        .filter(segment -> segment.compacted() && segment.manifest().sequence() > minGarbageStamp)
+        .flatMap(segment -> uncachedStore.readIndex(segment).getFiles().stream())
+        .filter(file -> ObjectNames.parseStamp(file.name()) > minGarbageStamp)
+        .forEach(file -> lengthsByName.put(file.name(), file.length()));
+    long minStamp = 0;
+    for (String name : store.findMissingFiles(lengthsByName)) {
+      LOG.error(
+          "{} is missing or truncated; keeping the files that it replaced",
+          store.getLocation(name));
+      minStamp = Math.max(minStamp, ObjectNames.parseStamp(name));
+    }
+    return minStamp;
   }
 
   /**

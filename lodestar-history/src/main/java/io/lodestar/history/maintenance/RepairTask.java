@@ -1,5 +1,7 @@
 package io.lodestar.history.maintenance;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
@@ -27,6 +29,13 @@ public record RepairTask(TableInfo table, long stamp, SortedMap<Integer, Long> e
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
     RangeIndex index = reader.openIndex(table);
+    // A base that an older head lacks would pass for pruned, and retention would then rely on it.
+    checkState(
+        index.getHead().sequence() >= stamp,
+        "the newest commit of table '%s' is %s; expected at least %s",
+        table.name(),
+        index.getHead().sequence(),
+        stamp);
     var names = new ObjectNames(stamp, seed);
     List<Base> repaired = new ArrayList<>();
     for (Map.Entry<Integer, Long> entry : endOffsets.entrySet()) {

@@ -2,6 +2,7 @@ package io.lodestar.history.metadata;
 
 import io.lodestar.core.history.EpochHistory;
 import io.lodestar.core.metadata.TableInfo;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,33 @@ public record Head(
   public long countBorrowedBytes() {
     return segments.stream().mapToLong(Segment::borrowedByteCount).sum()
         + basePages.values().stream().mapToLong(BasePage.Reference::borrowedByteCount).sum();
+  }
+
+  /** Returns the names of the metadata objects that this head needs. */
+  public List<String> listMetadataNames() {
+    List<String> names = new ArrayList<>();
+    for (IcebergState state : List.of(changelogTable, snapshotTable, basesTable)) {
+      if (state.metadataFile() != null) {
+        names.add(state.metadataFile());
+      }
+      if (!state.snapshots().isEmpty()) {
+        names.add(state.snapshots().getLast().manifestList());
+      }
+    }
+    for (Segment segment : segments) {
+      names.add(segment.index());
+      names.add(segment.manifest().name());
+    }
+    for (BasePage.Reference page : basePages.values()) {
+      names.add(page.name());
+      if (page.manifest() != null) {
+        names.add(page.manifest().name());
+      }
+      if (page.allBasesManifest() != null) {
+        names.add(page.allBasesManifest().name());
+      }
+    }
+    return names;
   }
 
   /** Returns {@link #epochs}, or none. */

@@ -57,6 +57,10 @@ public final class MarkerTracker {
           table.probeLatestSequence(
               knownSequence,
               Math.ceilDiv(now - previous.probedAtNanos(), EXPECTED_COMMIT_INTERVAL_NANOS));
+      // A leader with a shorter plan lifetime may have collected the next marker, and this one.
+      if (sequence == knownSequence && (sequence == 0 || !table.hasMarker(sequence))) {
+        sequence = table.findLatestSequence();
+      }
     }
     if (sequence > knownSequence) {
       Marker newer = table.readMarker(sequence);

@@ -72,6 +72,10 @@ public final class ObjectNames {
     return UUID.fromString(borrowedName.substring(start, borrowedName.indexOf('/', start)));
   }
 
+  public static boolean isChangelogFile(String name) {
+    return name.startsWith("changelog/");
+  }
+
   public static long parseStamp(String name) {
     Matcher matcher = NAME_SYNTAX.matcher(name);
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : NO_STAMP;

@@ -13,12 +13,16 @@ import io.lodestar.core.rpc.Json;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.parquet.FileOpener;
 import io.lodestar.parquet.FileSlice;
+import io.lodestar.parquet.FileVerifier;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +45,7 @@ public final class TableStore {
 
   private static final int FORMAT_VERSION = 3;
   private static final String TABLE_DIRECTORY = "tables";
+  private static final String FENCE_NAME = "fence";
 
   private final BlobStore blobs;
   private final Cache<String, CachedObject> cache;
@@ -102,6 +107,39 @@ public final class TableStore {
                     bucket,
                     file.startOffset(),
                     file.endOffset()))
+        .toList();
+  }
+
+  /** Returns the first range of {@code file} as a slice, for {@link #createOpener}. */
+  public FileSlice getFirstSlice(ChangelogFile file) {
+    FileRange first = file.ranges().getFirst();
+    return new FileSlice(
+        getLocation(file.name()),
+        file.length(),
+        first.bucket(),
+        first.startOffset(),
+        first.endOffset());
+  }
+
+  /** Reads all of {@code file}, and throws {@code UnreadableFileException} unless it is intact. */
+  public void verifyFile(ChangelogFile file) throws IOException {
+    FileVerifier.verifyFile(createOpener(), getFirstSlice(file));
+  }
+
+  /** Returns the keys of {@code lengthsByName} that the store lacks, or has with another length. */
+  public List<String> findMissingFiles(Map<String, Long> lengthsByName) {
+    List<Supplier<Optional<String>>> calls = new ArrayList<>();
+    lengthsByName.forEach(
+        (name, length) ->
+            calls.add(
+                () ->
+                    blobs.hasObject(getBlobName(name), length)
+                        ? Optional.empty()
+                        : Optional.of(name)));
+    // Plans share the executor, and must not queue behind thousands of requests.
+    return Lists.partition(calls, blobs.getMaxConcurrentCalls()).stream()
+        .flatMap(part -> blobs.callAll(part).stream())
+        .flatMap(Optional::stream)
         .toList();
   }
 
@@ -211,6 +249,32 @@ public final class TableStore {
 
   /** Returns the sequence of the newest marker, or 0. */
   public long findLatestSequence() {
+    List<Long> sequences =
+        blobs.callAll(
+            List.<Supplier<Long>>of(this::findNewestListedSequence, this::readCollectionFence));
+    long listedSequence = sequences.getFirst();
+    long fence = sequences.getLast();
+    // The listing may lack any marker, and a probe from below the fence stops at a collected one.
+    // A backup or a purged table can have a fence without its marker.
+    return probeLatestSequence(
+        fence > listedSequence && hasMarker(fence) ? fence : listedSequence, 1);
+  }
+
+  /** Records that the markers below {@code fence} are about to be deleted. */
+  public void writeCollectionFence(long fence) {
+    if (fence > readCollectionFence()) {
+      writeDocument(FENCE_NAME, fence);
+    }
+  }
+
+  private long readCollectionFence() {
+    // The listing or the deletion that accompanies this request checks the store's identity.
+    return blobs.getFileIO().newInputFile(getLocation(FENCE_NAME)).exists()
+        ? readDocument(FENCE_NAME, Long.class)
+        : 0;
+  }
+
+  private long findNewestListedSequence() {
     long listedSequence = 0;
     for (String name : list(ObjectNames.MARKER_DIRECTORY)) {
       long stamp = ObjectNames.parseStamp(name);
@@ -218,8 +282,7 @@ public final class TableStore {
         listedSequence = stamp;
       }
     }
-    // The listing may lack recent markers.
-    return probeLatestSequence(listedSequence, 1);
+    return listedSequence;
   }
 
   /**
@@ -264,40 +327,22 @@ public final class TableStore {
   public void forEachReachable(String headName, Consumer<String> visitor) {
     Head head = readHead(headName);
     visitor.accept(headName);
-    for (IcebergState table :
-        List.of(head.changelogTable(), head.snapshotTable(), head.basesTable())) {
-      if (table.metadataFile() != null) {
-        visitor.accept(table.metadataFile());
-      }
-      if (!table.snapshots().isEmpty()) {
-        visitor.accept(table.snapshots().getLast().manifestList());
-      }
-    }
+    head.listMetadataNames().forEach(visitor);
+    // Bypasses the cache, whose entries serve plans.
     for (Segment segment : head.segments()) {
-      visitor.accept(segment.index());
-      visitor.accept(segment.manifest().name());
-      // Bypasses the cache, whose entries serve plans.
       loadIndex(segment).getFileNames().forEach(visitor);
     }
-    head.basePages()
-        .forEach(
-            (number, page) -> {
-              visitor.accept(page.name());
-              if (page.manifest() != null) {
-                visitor.accept(page.manifest().name());
-              }
-              if (page.allBasesManifest() != null) {
-                visitor.accept(page.allBasesManifest().name());
-              }
-              for (Base base : readDocument(page.name(), BasePage.class).bases()) {
-                base.files().forEach(file -> visitor.accept(file.name()));
-              }
-            });
+    for (BasePage.Reference page : head.basePages().values()) {
+      for (Base base : readDocument(page.name(), BasePage.class).bases()) {
+        base.files().forEach(file -> visitor.accept(file.name()));
+      }
+    }
   }
 
-  /** Returns the names of all objects of the table. */
+  /** Returns the names of all objects of the table but its collection fence. */
   public Iterable<String> listAll() {
-    return toRelativeNames(blobs.list(directory));
+    return Iterables.filter(
+        toRelativeNames(blobs.list(directory)), name -> !name.equals(FENCE_NAME));
   }
 
   public void delete(List<String> names) {

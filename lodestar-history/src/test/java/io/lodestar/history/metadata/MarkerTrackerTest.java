@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.history.blob.MemoryFileIO;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,15 @@ class MarkerTrackerTest {
     assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(1);
     writeMarkers(50, 60);
     nowNanos += LIFETIME.toNanos() / 2;
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(60);
+  }
+
+  @Test
+  void listsAgainIfTheKnownMarkerWasCollected() {
+    writeMarkers(1, 1);
+    assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(1);
+    writeMarkers(50, 60);
+    table.delete(List.of(ObjectNames.getMarkerName(1)));
     assertThat(tracker.findMarker(TABLE).sequence()).isEqualTo(60);
   }
 

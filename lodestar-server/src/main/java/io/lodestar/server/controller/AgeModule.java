@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class AgeModule implements ControllerModule {
   private static final int FORMAT_VERSION = 1;
-  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int ENTRIES_PER_PLAN_LIFETIME = 20;
+  private static final long MIN_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Allows for a monotonic clock that runs 0.1% fast. */
   private static final long NANOS_PER_AGE_MICRO = 1001;
 
+  private final long logIntervalNanos;
   private @Nullable ControllerContext context;
   private long loggedAgeMicros;
   private long termStartAgeMicros;
@@ -28,6 +32,18 @@ final class AgeModule implements ControllerModule {
 
   /** Null unless this node leads. */
   private EventLoop.@Nullable Timer timer;
+
+  /**
+   * An election loses the time since the last entry, which must be a small part of a collection's
+   * wait of one {@code planLifetime}.
+   */
+  AgeModule(Duration planLifetime) {
+    logIntervalNanos =
+        Math.clamp(
+            planLifetime.toNanos() / ENTRIES_PER_PLAN_LIFETIME,
+            MIN_LOG_INTERVAL_NANOS,
+            MAX_LOG_INTERVAL_NANOS);
+  }
 
   /** See {@link ControllerContext#getAgeMicros}. */
   long getAgeMicros() {
@@ -72,7 +88,7 @@ final class AgeModule implements ControllerModule {
   public void onLeadershipGained() {
     termStartAgeMicros = loggedAgeMicros;
     termStartNanos = getLoop().getNanoTime();
-    timer = getLoop().schedule(LOG_INTERVAL_NANOS, this::logAge);
+    timer = getLoop().schedule(logIntervalNanos, this::logAge);
   }
 
   @Override
@@ -82,7 +98,7 @@ final class AgeModule implements ControllerModule {
   }
 
   private void logAge() {
-    timer = getLoop().schedule(LOG_INTERVAL_NANOS, this::logAge);
+    timer = getLoop().schedule(logIntervalNanos, this::logAge);
     requireNonNull(context).propose(encodeAge(getAgeMicros()), Empty.class);
   }
 

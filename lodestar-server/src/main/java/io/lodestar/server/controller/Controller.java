@@ -46,7 +46,7 @@ public final class Controller {
   private final NodeContext node;
   private final LeaderClient client;
   private final ControllerState state = new ControllerState();
-  private final AgeModule age = new AgeModule();
+  private final AgeModule age;
   private final ControllerReplica replica;
   private final Executor planningExecutor;
   private @Nullable Leader leader;
@@ -56,6 +56,7 @@ public final class Controller {
     this.client = client;
     planningExecutor = node.environment().newBlockingExecutor("planner", 1);
     replica = new ControllerReplica(node, host, state, new RoleListener());
+    age = new AgeModule(node.config().get(Settings.HISTORY_PLAN_LIFETIME));
     addModule(age);
     client.setLocalLeaderId(() -> findReplica().map(Replica::getLeaderId).orElse(NodeInfo.NO_NODE));
     registerRpc(ControllerRpcs.PING, (_, request) -> completedFuture(request));

@@ -1,12 +1,17 @@
 package io.lodestar.server.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.maintenance.CollectionTask;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.server.concurrent.Backoff;
+import io.lodestar.server.history.CollectionProgress.Phase;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one table's unreferenced objects can be deleted.
@@ -21,28 +26,20 @@ import java.util.concurrent.CompletableFuture;
  * </ol>
  *
  * Only the waits depend on a clock, and a wait that is too short fails a read or a job, which is
- * then repeated.
+ * then repeated. They are measured in the controller's age, so a new leader continues them.
  */
 final class CollectionCycle {
-  private sealed interface Phase {}
-
-  private record Idle(long collectedSequence, List<String> pinnedHeads) implements Phase {}
-
-  private record AwaitingWriters(long fence, long sinceNanos) implements Phase {}
-
-  private record AwaitingPublication(long fence) implements Phase {}
-
-  private record AwaitingReaders(long fence, String head, long sequence, long sinceNanos)
-      implements Phase {}
-
-  private record Working() implements Phase {}
+  /**
+   * A collection that still fails after this many plan lifetimes starts again, from a newer head.
+   */
+  private static final int MAX_LIFETIME_COUNT = 4;
 
   private final LeaderContext context;
   private final TablePublisher publisher;
   private final TableMaintenance maintenance;
   private final TaskDispatcher dispatcher;
   private final Backoff backoff;
-  private Phase phase = new Idle(1, List.of());
+  private boolean busy;
 
   CollectionCycle(
       LeaderContext context,
@@ -62,46 +59,74 @@ final class CollectionCycle {
 
   void poll() {
     Commit commit = publisher.findMarkedCommit();
-    if (commit == null || backoff.isWaiting()) {
+    if (commit == null || busy || backoff.isWaiting()) {
       return;
     }
     long sequence = commit.head().sequence();
-    long now = context.getLoop().getNanoTime();
-    long lifetimeNanos = context.getOptions().planLifetime().toNanos();
-    UUID tableUuid = publisher.getTable().uuid();
-    List<String> pinnedHeads = context.getState().getRestores().listPinnedHeads(tableUuid);
-    switch (phase) {
-      case Idle idle
-          when sequence > idle.collectedSequence()
-              || !pinnedHeads.containsAll(idle.pinnedHeads()) ->
-          phase = new AwaitingWriters(sequence, now);
-      case AwaitingWriters waiting
-          when now - waiting.sinceNanos() >= lifetimeNanos / 4
-              && !maintenance.hasJobBefore(waiting.fence()) ->
+    CollectionProgress progress = publisher.getState().getCollection();
+    long fence = progress.fence();
+    List<String> pinnedHeads =
+        context.getState().getRestores().listPinnedHeads(publisher.getTable().uuid());
+    switch (progress.phase()) {
+      case IDLE -> {
+        if (sequence > fence || !pinnedHeads.containsAll(progress.pinnedHeads())) {
+          runStep(enterPhase(Phase.AWAITING_WRITERS, sequence, null, List.of()));
+        }
+      }
+      case AWAITING_WRITERS -> {
+        if (countElapsedLifetimes(progress) < 0.25 || maintenance.hasJobBefore(fence)) {
+          return;
+        }
+        if (publisher.getState().getFence() < fence) {
+          runStep(context.propose(new HistoryCommand.RaiseFence(publisher.getTable().id(), fence)));
+        } else if (!hasAcceptedFileBefore(fence)) {
+          runStep(enterPhase(Phase.AWAITING_READERS, fence, commit.headName(), List.of()));
+        }
+      }
+      case AWAITING_READERS -> {
+        String head = requireNonNull(progress.head());
+        if (countElapsedLifetimes(progress) >= 1
+            && !maintenance.hasJobBefore(ObjectNames.parseStamp(head))) {
           runStep(
-              context.propose(
-                  new HistoryCommand.RaiseFence(publisher.getTable().id(), waiting.fence())),
-              new AwaitingPublication(waiting.fence()));
-      case AwaitingPublication waiting when !hasAcceptedFileBefore(waiting.fence()) ->
-          phase = new AwaitingReaders(waiting.fence(), commit.headName(), sequence, now);
-      case AwaitingReaders waiting
-          when now - waiting.sinceNanos() >= lifetimeNanos
-              && !maintenance.hasJobBefore(waiting.sequence()) ->
-          runStep(
-              dispatcher.submitTask(
-                  new CollectionTask(tableUuid, waiting.head(), waiting.fence(), pinnedHeads)),
-              new Idle(waiting.fence(), pinnedHeads));
-      default -> {}
+              collectGarbage(
+                  progress,
+                  new CollectionTask(publisher.getTable().uuid(), head, fence, pinnedHeads)));
+        }
+      }
     }
   }
 
-  /** Enters {@code next} when {@code step} succeeds, and repeats the current phase if it fails. */
-  private void runStep(CompletableFuture<?> step, Phase next) {
-    Phase previous = phase;
-    phase = new Working();
+  private CompletableFuture<Empty> collectGarbage(
+      CollectionProgress progress, CollectionTask task) {
+    return dispatcher
+        .submitTask(task)
+        .thenCompose(_ -> enterPhase(Phase.IDLE, task.fence(), null, task.pinnedHeads()))
+        .exceptionallyCompose(
+            failure ->
+                countElapsedLifetimes(progress) < MAX_LIFETIME_COUNT
+                    ? CompletableFuture.failedFuture(failure)
+                    : enterPhase(Phase.AWAITING_WRITERS, task.fence(), null, List.of()));
+  }
+
+  private double countElapsedLifetimes(CollectionProgress progress) {
+    return (double) (context.getController().getAgeMicros() - progress.startAgeMicros())
+        / (double) TimeUnit.MICROSECONDS.convert(context.getOptions().planLifetime());
+  }
+
+  private CompletableFuture<Empty> enterPhase(
+      Phase phase, long fence, @Nullable String head, List<String> pinnedHeads) {
+    var progress =
+        new CollectionProgress(
+            phase, fence, head, context.getController().getAgeMicros(), pinnedHeads);
+    return context.propose(
+        new HistoryCommand.AdvanceCollection(publisher.getTable().id(), progress));
+  }
+
+  private void runStep(CompletableFuture<?> step) {
+    busy = true;
     step.whenComplete(
         (_, failure) -> {
-          phase = failure == null ? next : previous;
+          busy = false;
           backoff.recordOutcome(failure);
         });
   }

@@ -50,6 +50,7 @@ final class ControllerHandover {
     busy = true;
     Futures.withTimeout(context.getLoop(), StoreProbe.TIMEOUT_NANOS, context.claimStore().copy())
         .thenCompose(_ -> context.getService().getStoreProbe().checkWritable())
+        .thenCompose(_ -> context.getGenerations().checkNotOutvoted())
         .thenRun(this::postponeProbe)
         .exceptionallyCompose(
             _ ->
@@ -67,23 +68,17 @@ final class ControllerHandover {
 
   private CompletableFuture<List<Integer>> listCapableReplicas() {
     ClusterMetadata metadata = context.getController().getMetadata();
-    int selfId = node.self().id();
+
     UUID storeId = context.getState().findStoreId();
     var request =
         new ProbeStore(
             storeId, storeId == null ? StoreRequirements.of(metadata, context.getState()) : null);
     return Futures.collectSuccessful(
-        metadata.controller().getHosts().stream()
-            .filter(nodeId -> nodeId != selfId)
-            .map(
-                nodeId ->
-                    node.rpcClient()
-                        .call(
-                            metadata.getNode(nodeId).address(),
-                            PROBE_STORE,
-                            request,
-                            StoreProbe.TIMEOUT_NANOS)
-                        .thenApply(_ -> nodeId))
+        context
+            .callOtherReplicas(PROBE_STORE, request, StoreProbe.TIMEOUT_NANOS)
+            .entrySet()
+            .stream()
+            .map(call -> call.getValue().thenApply(_ -> call.getKey()))
             .toList());
   }
 

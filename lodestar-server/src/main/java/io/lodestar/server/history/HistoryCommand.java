@@ -2,6 +2,7 @@ package io.lodestar.server.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Marker;
 import java.util.UUID;
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = HistoryCommand.ChooseStore.class, name = "chooseStore"),
+  @JsonSubTypes.Type(value = HistoryCommand.AdvanceGeneration.class, name = "generation"),
   @JsonSubTypes.Type(value = HistoryCommand.AcceptFile.class, name = "accept"),
   @JsonSubTypes.Type(value = HistoryCommand.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
+  @JsonSubTypes.Type(value = HistoryCommand.AdvanceCollection.class, name = "collection"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseEpoch.class, name = "epoch"),
   @JsonSubTypes.Type(value = HistoryCommand.RetainTable.class, name = "retain"),
   @JsonSubTypes.Type(value = HistoryCommand.PurgeTable.class, name = "purge"),
@@ -29,6 +32,9 @@ sealed interface HistoryCommand {
   /** Binds the cluster to the blob store with the claim {@code storeId}, unless it is bound. */
   record ChooseStore(UUID storeId) implements HistoryCommand {}
 
+  /** Makes every copy of the blob store that lacks {@code generation} count as down. */
+  record AdvanceGeneration(StoreGeneration generation) implements HistoryCommand {}
+
   /** Queues a file for publication, if it continues the accepted ranges. */
   record AcceptFile(int tableId, ChangelogFile file, int[] epochs) implements HistoryCommand {}
 
@@ -41,11 +47,16 @@ sealed interface HistoryCommand {
   record Publish(int tableId, long sequence, String head, int fileCount, long minStamp)
       implements HistoryCommand {}
 
-  /** Continues from a marker that is ahead of the state, after a restore or a forced recovery. */
+  /**
+   * Continues from a marker that is ahead of the state, after a restore or a forced recovery. With
+   * the published marker, it only discards the accepted files and raises the fence.
+   */
   record AdoptMarker(int tableId, Marker marker) implements HistoryCommand {}
 
   /** Refuses objects stamped below {@code fence} from now on. */
   record RaiseFence(int tableId, long fence) implements HistoryCommand {}
+
+  record AdvanceCollection(int tableId, CollectionProgress progress) implements HistoryCommand {}
 
   record RaiseEpoch(int tableId, int bucket, int epoch) implements HistoryCommand {}
 

@@ -17,6 +17,7 @@ import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ final class HistoryModule implements ControllerModule {
   @Override
   public void start(ControllerContext context) {
     controller = context;
+    context.registerLeaderRpc(
+        GenerationAdvancer.GET_GENERATION,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new GenerationAdvancer.CurrentGeneration(state.findGeneration())));
     context.registerLeaderRpc(
         BaseRepairer.REPORT_BASES, (report, _) -> getLeader().addDamageReport(report));
     context.registerLeaderRpc(
@@ -72,6 +78,7 @@ final class HistoryModule implements ControllerModule {
   @Override
   public Object applyCommand(byte[] command) {
     state.applyCommand(Json.decode(command, HistoryCommand.class));
+    service.requireGeneration(state.findGeneration());
     return Empty.INSTANCE;
   }
 
@@ -91,6 +98,7 @@ final class HistoryModule implements ControllerModule {
   @Override
   public void installSnapshot(byte[] snapshot) {
     state.installSnapshot(snapshot);
+    service.requireGeneration(state.findGeneration());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.S3Options;
+import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.MarkerTracker;
 import io.lodestar.server.concurrent.Futures;
@@ -20,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's access to cold history: it answers plan calls, runs maintenance tasks, and provides the
@@ -63,9 +65,10 @@ public final class HistoryService {
         Math.clamp(
             config.get(Settings.TIERING_INTERVAL).toNanos() / 6, MIN_TICK_NANOS, MAX_TICK_NANOS);
     uncheckedBlobs = blobs;
+    BlobStore checkedBlobs = blobs.requireIdentity(node.metadata().get().clusterId());
     var store =
         new HistoryStore(
-            blobs.requireIdentity(node.metadata().get().clusterId()),
+            checkedBlobs,
             HistoryStore.computeCacheBytes(node.config().getMachine().heapBytes()),
             this::reportUnreadableBases);
     reader =
@@ -77,14 +80,23 @@ public final class HistoryService {
         node.environment().newBackgroundExecutor("history-commit", COMMIT_THREAD_COUNT);
     offerExecutor = node.environment().newBlockingExecutor("history-offer", OFFER_THREAD_COUNT);
     new PlanHandler(this).registerRpcs(node.rpcServer());
-    storeProbe = new StoreProbe(node, blobs);
-    storeMonitor = new StoreMonitor(node, blobs);
+    storeProbe = new StoreProbe(node, blobs, checkedBlobs);
+    storeMonitor = new StoreMonitor(node, checkedBlobs);
+    var voter = new GenerationVoter(node, checkedBlobs);
+    node.rpcServer()
+        .register(GenerationVoter.REQUEST_VOTE, (request, _) -> voter.castVote(request));
     node.rpcServer()
         .register(
             ControllerHandover.PROBE_STORE,
             (request, _) -> storeProbe.checkUsableByController(request));
     worker = new TaskWorker(node, reader);
-    node.rpcServer().register(TaskWorker.RUN_TASK, (task, _) -> worker.runTask(task));
+    node.rpcServer()
+        .register(
+            TaskWorker.RUN_TASK,
+            (request, _) -> {
+              requireGeneration(request.generation());
+              return worker.runTask(request.task());
+            });
   }
 
   /** Opens the blob store that {@code config} names. Blocks. */
@@ -113,6 +125,11 @@ public final class HistoryService {
   /** May be called on any thread. */
   public MaintenanceTotals getMaintenanceTotals() {
     return worker.getTotals();
+  }
+
+  /** Makes this node's store count as down while it lacks the controller's {@code generation}. */
+  public void requireGeneration(@Nullable StoreGeneration generation) {
+    reader.getStore().getBlobStore().getGenerations().requireGeneration(generation);
   }
 
   public StoreProbe getStoreProbe() {

@@ -9,6 +9,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.blob.StoreGeneration;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The history part of the controller's replicated state. Deterministic, and free of I/O. */
 final class HistoryState {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private record Snapshot(
       int formatVersion,
       @Nullable UUID storeId,
+      @Nullable StoreGeneration generation,
       SortedMap<Integer, TableHistory.Snapshot> tables,
       SortedMap<UUID, String> droppedTables,
       @Nullable SortedMap<UUID, RetainedTable> retainedTables,
@@ -34,6 +36,12 @@ final class HistoryState {
 
   private final RestoreState restores = new RestoreState();
   private @Nullable UUID storeId;
+  private @Nullable StoreGeneration generation;
+
+  /** Returns the blob store's generation, or null before the first commit in format version 4. */
+  @Nullable StoreGeneration findGeneration() {
+    return generation;
+  }
 
   /** Returns the id of the cluster's blob store, or null before one is chosen. */
   @Nullable UUID findStoreId() {
@@ -66,19 +74,26 @@ final class HistoryState {
     switch (command) {
       case HistoryCommand.ChooseStore choose ->
           storeId = Objects.requireNonNullElse(storeId, choose.storeId());
+      case HistoryCommand.AdvanceGeneration advance -> generation = advance.generation();
       case HistoryCommand.AcceptFile accept ->
           getTable(accept.tableId()).acceptFile(accept.file(), accept.epochs());
       case HistoryCommand.Publish publish -> getTable(publish.tableId()).publish(publish);
       case HistoryCommand.AdoptMarker adopt ->
           getTable(adopt.tableId()).adoptMarker(adopt.marker());
       case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());
+      case HistoryCommand.AdvanceCollection advance ->
+          getTable(advance.tableId()).setCollection(advance.progress());
       case HistoryCommand.RaiseEpoch raise ->
           getTable(raise.tableId()).raiseEpoch(raise.bucket(), raise.epoch());
       case HistoryCommand.RetainTable retain ->
           retainedTables.computeIfPresent(
               retain.tableUuid(),
               (_, table) ->
-                  new RetainedTable(table.name(), table.droppedAtMicros(), retain.ageMicros()));
+                  new RetainedTable(
+                      table.name(),
+                      table.droppedAtMicros(),
+                      retain.ageMicros(),
+                      table.changeCount()));
       case HistoryCommand.PurgeTable purge -> {
         RetainedTable table = retainedTables.remove(purge.tableUuid());
         if (table != null) {
@@ -129,8 +144,7 @@ final class HistoryState {
               // A forced recovery can replace an uncommitted table with another of the same id.
               TableMetadata currentTable = current.tables().get(id);
               if (currentTable == null || !currentTable.info().uuid().equals(table.info().uuid())) {
-                tables.remove(id);
-                recordRemoval(table, current.version() > previous.version() + 1);
+                recordRemoval(table, tables.remove(id), current.version() > previous.version() + 1);
               }
             });
     current
@@ -147,12 +161,17 @@ final class HistoryState {
    * forced recovery has {@code skippedVersions}, which hides whether it did. An unfenced drop is
    * treated like a missing one, because its {@code purge} flag may never have been committed.
    */
-  private void recordRemoval(TableMetadata table, boolean skippedVersions) {
+  private void recordRemoval(
+      TableMetadata table, @Nullable TableHistory history, boolean skippedVersions) {
     TableInfo info = table.info();
     TableDrop drop = table.drop();
     if ((drop == null || !drop.fenced()) ? skippedVersions : !drop.purge()) {
+      // After a forced recovery, the last commit in the log may never have been published.
+      long changeCount =
+          history == null || skippedVersions ? 0 : history.getPublished().countChanges();
       retainedTables.put(
-          info.uuid(), new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null));
+          info.uuid(),
+          new RetainedTable(info.name(), drop == null ? 0 : drop.timeMicros(), null, changeCount));
     } else {
       droppedTables.put(info.uuid(), info.name());
     }
@@ -165,6 +184,7 @@ final class HistoryState {
         new Snapshot(
             FORMAT_VERSION,
             storeId,
+            generation,
             snapshots,
             droppedTables,
             retainedTables,
@@ -179,6 +199,7 @@ final class HistoryState {
         snapshot.formatVersion(),
         FORMAT_VERSION);
     storeId = snapshot.storeId();
+    generation = snapshot.generation();
     tables.clear();
     snapshot.tables().forEach((id, table) -> tables.put(id, new TableHistory(table)));
     retainedTables.clear();

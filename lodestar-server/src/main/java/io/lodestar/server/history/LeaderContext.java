@@ -1,17 +1,25 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.CommitVerifier;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerContext;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +35,7 @@ final class LeaderContext {
   private final ControllerContext controller;
   private final HistoryState state;
   private final StoreClaimer claimer;
+  private final GenerationAdvancer generations;
   private boolean closed;
 
   LeaderContext(HistoryService service, ControllerContext controller, HistoryState state) {
@@ -34,6 +43,11 @@ final class LeaderContext {
     this.controller = controller;
     this.state = state;
     claimer = new StoreClaimer(this, service.getUncheckedBlobStore());
+    generations = new GenerationAdvancer(this, service.getReader().getStore().getBlobStore());
+  }
+
+  GenerationAdvancer getGenerations() {
+    return generations;
   }
 
   /** See {@link StoreClaimer#claimStore}. */
@@ -107,8 +121,43 @@ final class LeaderContext {
     return table == null ? null : table.info().id();
   }
 
-  /** Returns the inputs of a commit of {@code table}, for {@link Commit#write}. */
-  Commit.Context createCommitContext(TableStore store, TableInfo table) {
+  /** Calls the other nodes of the controller, and returns the responses by node id. */
+  <Q, R> Map<Integer, CompletableFuture<R>> callOtherReplicas(
+      RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+    ClusterMetadata metadata = controller.getMetadata();
+    NodeContext node = service.getNode();
+    Map<Integer, CompletableFuture<R>> responses = new LinkedHashMap<>();
+    for (int nodeId : metadata.controller().getHosts()) {
+      if (nodeId != node.self().id()) {
+        responses.put(
+            nodeId,
+            node.rpcClient()
+                .call(metadata.getNode(nodeId).address(), method, request, timeoutNanos));
+      }
+    }
+    return responses;
+  }
+
+  /**
+   * Writes a commit that may be published: its objects are in the store that has the newest
+   * generation, and every earlier copy of that store is outdated.
+   */
+  CompletableFuture<Commit> writeCommit(
+      TableStore store, TableInfo table, Head parent, HistoryUpdate update) {
+    Commit.Context commitContext = createCommitContext(store, table);
+    return runBlocking(() -> Commit.write(parent, update, commitContext))
+        .thenCompose(commit -> generations.advanceGeneration().thenApply(_ -> commit))
+        .thenCompose(
+            commit ->
+                runBlocking(
+                    () -> {
+                      CommitVerifier.verifyFiles(store, update);
+                      CommitVerifier.verifyMetadata(store, commit);
+                      return commit;
+                    }));
+  }
+
+  private Commit.Context createCommitContext(TableStore store, TableInfo table) {
     return new Commit.Context(
         store,
         getOptions().baseMinChanges(),

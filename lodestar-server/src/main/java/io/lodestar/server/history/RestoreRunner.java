@@ -169,9 +169,9 @@ final class RestoreRunner {
   }
 
   private CompletableFuture<Position> commitUpdate(Position parent, HistoryUpdate update) {
-    Commit.Context commitContext = context.createCommitContext(store, parent.head().table());
+
     return context
-        .runBlocking(() -> Commit.write(parent.head(), update, commitContext))
+        .writeCommit(store, parent.head().table(), parent.head(), update)
         .thenCompose(commit -> publishCommit(commit, parent.linker()));
   }
 

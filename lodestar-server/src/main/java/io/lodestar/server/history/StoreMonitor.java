@@ -29,6 +29,7 @@ public final class StoreMonitor {
   private final Executor executor;
   private final BlobStore blobs;
   private long nextRequestNanos;
+  private long nextGenerationRequestNanos;
   private boolean isRequestPending;
 
   /** When the first request after the last successful one was sent. */
@@ -37,11 +38,12 @@ public final class StoreMonitor {
   private @Nullable String lastError;
   private boolean isOutageLogged;
 
-  StoreMonitor(NodeContext node, BlobStore uncheckedBlobs) {
+  StoreMonitor(NodeContext node, BlobStore blobs) {
     this.node = node;
     loop = node.controlLoop();
     executor = node.environment().newBlockingExecutor("history-monitor", 1);
-    blobs = uncheckedBlobs.requireIdentity(node.metadata().get().clusterId());
+    this.blobs = blobs;
+    nextGenerationRequestNanos = loop.getNanoTime();
     nextRequestNanos = loop.getNanoTime() + INTERVAL_NANOS;
   }
 
@@ -53,6 +55,10 @@ public final class StoreMonitor {
       return false;
     }
     long nowNanos = loop.getNanoTime();
+    if (nowNanos - nextGenerationRequestNanos >= 0) {
+      nextGenerationRequestNanos = nowNanos + INTERVAL_NANOS;
+      fetchGeneration();
+    }
     if (!isRequestPending && nowNanos - nextRequestNanos >= 0) {
       readIdentity(nowNanos);
     }
@@ -68,6 +74,13 @@ public final class StoreMonitor {
     }
     isOutageLogged = isOutage;
     return isOutage;
+  }
+
+  /** A node that neither tiers nor has a replica of the controller learns it in no other way. */
+  private void fetchGeneration() {
+    node.controller()
+        .callLeader(GenerationAdvancer.GET_GENERATION, Empty.INSTANCE, INTERVAL_NANOS)
+        .thenAccept(current -> blobs.getGenerations().requireGeneration(current.generation()));
   }
 
   private void readIdentity(long nowNanos) {

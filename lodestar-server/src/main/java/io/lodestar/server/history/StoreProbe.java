@@ -31,12 +31,12 @@ public final class StoreProbe {
   private final String objectName;
   private CompletableFuture<Empty> request = CompletableFuture.completedFuture(Empty.INSTANCE);
 
-  StoreProbe(NodeContext node, BlobStore uncheckedBlobs) {
+  StoreProbe(NodeContext node, BlobStore uncheckedBlobs, BlobStore blobs) {
     UUID clusterId = node.metadata().get().clusterId();
     loop = node.controlLoop();
     executor = node.environment().newBlockingExecutor("history-probe", 1);
     this.uncheckedBlobs = uncheckedBlobs;
-    blobs = uncheckedBlobs.requireIdentity(clusterId);
+    this.blobs = blobs;
     identity = new StoreIdentity(uncheckedBlobs, clusterId);
     objectName = "clusters/" + clusterId + "/probes/" + node.self().id();
   }

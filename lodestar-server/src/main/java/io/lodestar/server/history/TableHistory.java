@@ -10,6 +10,8 @@ import io.lodestar.history.metadata.ObjectNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated history state of one table. Its size depends on the bucket count and the files
@@ -17,8 +19,13 @@ import java.util.List;
  * {@link RpcException} and changes nothing.
  */
 final class TableHistory {
-  /** The stored form. */
-  record Snapshot(Marker published, List<ChangelogFile> acceptedFiles, int[] epochs, long fence) {}
+  /** The stored form. {@code collection} is null before format version 4. */
+  record Snapshot(
+      Marker published,
+      List<ChangelogFile> acceptedFiles,
+      int[] epochs,
+      long fence,
+      @Nullable CollectionProgress collection) {}
 
   /** Bounds the state while the blob store takes uploads but commits fail. */
   private static final int MAX_ACCEPTED_RANGE_COUNT = 200_000;
@@ -37,9 +44,12 @@ final class TableHistory {
   /** Invariant: {@code fence <= published.sequence()}, so a fresh stamp is never refused. */
   private long fence;
 
+  private CollectionProgress collection;
+
   TableHistory(int bucketCount) {
     this(
-        new Snapshot(new Marker(0, "", new long[bucketCount]), List.of(), new int[bucketCount], 0));
+        new Snapshot(
+            new Marker(0, "", new long[bucketCount]), List.of(), new int[bucketCount], 0, null));
   }
 
   TableHistory(Snapshot snapshot) {
@@ -47,11 +57,24 @@ final class TableHistory {
     acceptedOffsets = published.tieredOffsets().clone();
     epochs = snapshot.epochs();
     fence = snapshot.fence();
+    collection = Objects.requireNonNullElse(snapshot.collection(), CollectionProgress.INITIAL);
     snapshot.acceptedFiles().forEach(this::addFile);
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(published, acceptedFiles, epochs, fence);
+    return new Snapshot(published, acceptedFiles, epochs, fence, collection);
+  }
+
+  long getFence() {
+    return fence;
+  }
+
+  CollectionProgress getCollection() {
+    return collection;
+  }
+
+  void setCollection(CollectionProgress progress) {
+    collection = progress;
   }
 
   Marker getPublished() {
@@ -127,6 +150,10 @@ final class TableHistory {
         marker.sequence(),
         marker.tieredOffsets().length,
         published.sequence());
+    if (!marker.head().equals(published.head())) {
+      // The lost majority may have collected the head that this collection keeps.
+      collection = CollectionProgress.INITIAL;
+    }
     published = marker;
     acceptedFiles.clear();
     acceptedRangeCount = 0;

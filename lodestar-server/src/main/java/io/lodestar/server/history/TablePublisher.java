@@ -4,13 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.CommitConflictException;
+import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.commit.MissingFileException;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
@@ -116,10 +120,7 @@ final class TablePublisher {
         || parent.head().sequence() == 0
         || parent.head().needsIcebergUpgrade()
         || !parent.head().table().equals(table)) {
-      List<ChangelogFile> files = List.copyOf(state.getAcceptedFiles());
-      runStep(
-          commitUpdate(new HistoryUpdate.AppendFiles(files), files.size(), Long.MAX_VALUE)
-              .thenCompose(_ -> commitQueuedUpdates(queue.size())));
+      runStep(commitAcceptedFiles().thenCompose(_ -> commitQueuedUpdates(queue.size())));
     } else if (!queue.isEmpty()) {
       runStep(commitQueuedUpdates(queue.size()));
     }
@@ -133,18 +134,14 @@ final class TablePublisher {
               return new TieringRpcs.FileTerms(
                   state.getPublished().sequence(),
                   request.buckets().stream().mapToLong(state::getAcceptedOffset).toArray(),
-                  request.buckets().stream().mapToInt(state::getEpoch).toArray());
+                  request.buckets().stream().mapToInt(state::getEpoch).toArray(),
+                  context.getState().findGeneration());
             });
   }
 
   CompletableFuture<Empty> offerFile(TieringRpcs.OfferFile request) {
     return checkRecovered()
-        .thenCompose(
-            _ ->
-                Futures.callBlocking(
-                    context.getService().getOfferExecutor(),
-                    context.getLoop(),
-                    () -> checkVisible(request.file())))
+        .thenCompose(_ -> checkVisible(request.file()))
         .thenCompose(
             _ ->
                 context.propose(
@@ -207,15 +204,40 @@ final class TablePublisher {
   }
 
   /** Publishing a file that only its writer can see would let the other replicas delete its WAL. */
-  private Empty checkVisible(ChangelogFile file) {
-    if (!store.getBlobStore().exists(store.getBlobName(file.name()))) {
-      throw new RpcException(
-          RpcError.INVALID_ARGUMENT,
-          "the controller cannot see "
-              + store.getLocation(file.name())
-              + "; all nodes must share one blob.location");
-    }
-    return Empty.INSTANCE;
+  private CompletableFuture<Empty> checkVisible(ChangelogFile file) {
+    return Futures.callBlocking(
+            context.getService().getOfferExecutor(),
+            context.getLoop(),
+            () -> {
+              CommitVerifier.verifyFiles(store, new HistoryUpdate.AppendFiles(List.of(file)));
+              return Empty.INSTANCE;
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (RpcException.from(failure).getCause() instanceof MissingFileException missing) {
+                // The writer or this node may have a copy of the store that is not outdated yet.
+                context.getGenerations().advanceGeneration();
+                throw new RpcException(
+                    RpcError.INVALID_ARGUMENT, requireNonNull(missing.getMessage()));
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** If an accepted file has vanished, all are discarded, and the nodes tier their WAL again. */
+  private CompletableFuture<Empty> commitAcceptedFiles() {
+    List<ChangelogFile> files = List.copyOf(state.getAcceptedFiles());
+    return commitUpdate(new HistoryUpdate.AppendFiles(files), files.size(), Long.MAX_VALUE)
+        .exceptionallyCompose(
+            failure -> {
+              if (!(RpcException.from(failure).getCause() instanceof MissingFileException)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              var discard = new HistoryCommand.AdoptMarker(table.id(), state.getPublished());
+              return context
+                  .retryInTerm(() -> context.propose(discard))
+                  .thenCompose(_ -> CompletableFuture.failedFuture(failure));
+            });
   }
 
   private void runStep(CompletableFuture<?> step) {
@@ -305,11 +327,31 @@ final class TablePublisher {
 
   private CompletableFuture<Empty> commitUpdate(
       HistoryUpdate update, int fileCount, long minStamp) {
-    Head parent = requireNonNull(marked).head();
-    Commit.Context commitContext = context.createCommitContext(store, table);
+    Commit parent = requireNonNull(marked);
     return context
-        .runBlocking(() -> Commit.write(parent, update, commitContext))
-        .thenCompose(commit -> publishCommit(commit, fileCount, minStamp));
+        .runBlocking(
+            () -> {
+              CommitVerifier.verifyParent(store, parent);
+              return Empty.INSTANCE;
+            })
+        .thenCompose(_ -> context.writeCommit(store, table, parent.head(), update))
+        .thenCompose(
+            commit -> {
+              if (update instanceof HistoryUpdate.ExpireHistory) {
+                checkRetentionCurrent(commit.head().table());
+              }
+              return publishCommit(commit, fileCount, minStamp);
+            });
+  }
+
+  /** The retention may have been extended since the last tick, or while the commit was written. */
+  private void checkRetentionCurrent(TableInfo applied) {
+    TableMetadata current = context.findTable(applied.uuid());
+    if (current == null || !Retention.of(current.info()).equals(Retention.of(applied))) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "the retention of table '" + applied.name() + "' changed during an expiry");
+    }
   }
 
   private CompletableFuture<Empty> publishCommit(Commit commit, int fileCount, long minStamp) {
@@ -346,6 +388,7 @@ final class TablePublisher {
     RpcException exception = RpcException.from(failure);
     return exception.getError() == RpcError.FAILED_PRECONDITION
         || exception.getError() == RpcError.INVALID_ARGUMENT
-        || exception.getCause() instanceof CommitConflictException;
+        || exception.getCause() instanceof CommitConflictException
+        || exception.getCause() instanceof MissingFileException;
   }
 }

@@ -159,9 +159,14 @@ final class TableRestorer {
     return tiered
         .thenCompose(
             _ ->
-                dispatcher.submitTask(
-                    new FindRestorePointTask(
-                        source, request.maxTimestampMicros(), endOffsets, context.getTimeMicros())))
+                dispatcher
+                    .submitTask(
+                        new FindRestorePointTask(
+                            source,
+                            request.maxTimestampMicros(),
+                            endOffsets,
+                            context.getTimeMicros()))
+                    .thenCompose(new RestorePointChecker(context)::checkCurrent))
         .thenApply(result -> checkComplete(request, requireNonNull(result.restorePoint())))
         .thenCompose(
             point ->

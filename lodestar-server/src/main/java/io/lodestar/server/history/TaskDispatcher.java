@@ -180,7 +180,11 @@ final class TaskDispatcher {
             .getService()
             .getNode()
             .rpcClient()
-            .call(node.address(), TaskWorker.RUN_TASK, job.task(), TASK_TIMEOUT_NANOS)
+            .call(
+                node.address(),
+                TaskWorker.RUN_TASK,
+                new TaskWorker.RunTask(job.task(), context.getState().findGeneration()),
+                TASK_TIMEOUT_NANOS)
             .whenComplete((result, failure) -> finishJob(node.id(), job, result, failure));
         scheduleLinkCheck(node, job);
       }

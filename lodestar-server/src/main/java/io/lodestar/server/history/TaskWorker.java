@@ -6,6 +6,7 @@ import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
@@ -16,16 +17,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the controller's maintenance tasks on this node, one at a time, on one thread. */
 final class TaskWorker {
+  /** A {@code task} that may only run on a store with {@code generation}. */
+  record RunTask(MaintenanceTask task, @Nullable StoreGeneration generation) {}
+
   /**
    * Fails with {@code UNAVAILABLE} while the node runs another task, and with {@code
    * FAILED_PRECONDITION} if it cannot reach the cluster's blob store.
    */
-  static final RpcMethod<MaintenanceTask, MaintenanceTask.Result> RUN_TASK =
-      RpcMethod.of(
-          "history.runTask", MaintenanceTask.class, MaintenanceTask.Result.class, Permission.NODE);
+  static final RpcMethod<RunTask, MaintenanceTask.Result> RUN_TASK =
+      RpcMethod.of("history.runTask", RunTask.class, MaintenanceTask.Result.class, Permission.NODE);
 
   /** A worker that has had no pause of the first length for the second is not keeping up. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -76,6 +80,7 @@ final class TaskWorker {
   }
 
   private MaintenanceTask.Result runBlocking(MaintenanceTask task, long seed) {
+    checkStoreReachable();
     try {
       MaintenanceTask.Result result = task.run(reader, seed);
       compactedFileCount.add(result.files().size());

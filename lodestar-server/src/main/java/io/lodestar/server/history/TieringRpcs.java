@@ -3,10 +3,12 @@ package io.lodestar.server.history;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
+import io.lodestar.history.blob.StoreGeneration;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.server.bucket.HistoryFence;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which a bucket's leader hands its changes to the controller's leader. */
 public final class TieringRpcs {
@@ -19,8 +21,10 @@ public final class TieringRpcs {
    * @param stamp the stamp for the file's name
    * @param acceptedOffsets where each range must start
    * @param epochs the oldest bucket epoch from which each range may come
+   * @param generation what the writer's blob store must have
    */
-  public record FileTerms(long stamp, long[] acceptedOffsets, int[] epochs) {}
+  public record FileTerms(
+      long stamp, long[] acceptedOffsets, int[] epochs, @Nullable StoreGeneration generation) {}
 
   /** Offers a durable file. {@code epochs} has the bucket epoch of each of its ranges. */
   public record OfferFile(int tableId, ChangelogFile file, int[] epochs) {}

@@ -137,6 +137,7 @@ final class TableTiering {
 
   private CompletableFuture<FileJob.Result> startFile(
       List<Backlog> backlogs, TieringRpcs.FileTerms terms) {
+    history.requireGeneration(terms.generation());
     List<FileJob.Input> inputs = new ArrayList<>();
     for (int index = 0; index < backlogs.size(); index++) {
       Backlog backlog = backlogs.get(index);

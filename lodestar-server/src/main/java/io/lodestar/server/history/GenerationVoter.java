@@ -1,0 +1,63 @@
+package io.lodestar.server.history;
+
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.runtime.EventLoop;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.StoreGeneration;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.NodeContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a {@link GenerationAdvancer} whether this node shares its store. It has its own thread,
+ * because a late vote does not count. Used on the control loop.
+ */
+final class GenerationVoter {
+  /** Asks whether a store that has {@code previous} also has {@code successor}. */
+  record VoteRequest(@Nullable StoreGeneration previous, StoreGeneration successor) {}
+
+  record Vote(boolean hasSuccessor) {}
+
+  /** Fails if the node's store is down or outdated. */
+  static final RpcMethod<VoteRequest, Vote> REQUEST_VOTE =
+      RpcMethod.of("history.findGeneration", VoteRequest.class, Vote.class, Permission.NODE);
+
+  /** Bounds the queue while the store hangs, and spares the leader its timeouts. */
+  private static final int MAX_PENDING_COUNT = 4;
+
+  private final EventLoop loop;
+  private final Executor executor;
+  private final BlobStore blobs;
+  private int pendingCount;
+
+  GenerationVoter(NodeContext node, BlobStore blobs) {
+    this.blobs = blobs;
+    loop = node.controlLoop();
+    executor = node.environment().newBlockingExecutor("history-vote", 1);
+  }
+
+  CompletableFuture<Vote> castVote(VoteRequest request) {
+    if (pendingCount == MAX_PENDING_COUNT) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE, pendingCount + " requests to " + blobs + " have no response yet");
+    }
+    pendingCount++;
+    blobs.getGenerations().requireGeneration(request.previous());
+    return Futures.callBlocking(
+            executor,
+            loop,
+            () -> {
+              boolean hasSuccessor = blobs.getGenerations().hasGeneration(request.successor());
+              if (!hasSuccessor) {
+                blobs.checkIdentity();
+              }
+              return new Vote(hasSuccessor);
+            })
+        .whenComplete((_, _) -> pendingCount--);
+  }
+}

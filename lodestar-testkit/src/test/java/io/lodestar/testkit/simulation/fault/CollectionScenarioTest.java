@@ -1,0 +1,82 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.Admin;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Collection and expiry while the controller's leader or the table's retention changes. */
+class CollectionScenarioTest {
+  @Test
+  void oneElectionPerPlanLifetimeDoesNotStopCollection() {
+    var scenario = new Scenario(1, 3, Map.of("history.plan-lifetime", "10s"));
+    scenario.stopLoad();
+    String firstMarker = scenario.workload.getTable().uuid() + "/" + ObjectNames.getMarkerName(1);
+    Set<String> locations = scenario.cluster.getBlobs().getObjects().keySet();
+    assertThat(locations).anyMatch(location -> location.endsWith(firstMarker));
+
+    for (int count = 0; count < 3; count++) {
+      scenario.runMillis(7000);
+      SimulatedNode leader = scenario.cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+      leader.kill();
+      leader.start();
+    }
+
+    assertThat(locations).noneMatch(location -> location.endsWith(firstMarker));
+    scenario.verify();
+  }
+
+  @Test
+  void retentionThatIsExtendedDuringCommitExpiresNothing() {
+    var scenario =
+        new Scenario(
+            1, 3, Map.of("history.base-interval", "1s", "history.compaction-interval", "1s"));
+    scenario.stopLoad();
+    scenario.runMillis(15_000);
+    TableInfo table = scenario.workload.getTable();
+    Admin admin = scenario.workload.getAdminClient().getAdmin();
+    var extension = new CompletableFuture<Empty>();
+    scenario
+        .cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) -> {
+              if (operation == MemoryFileIO.Operation.WRITE && location.endsWith(".bases")) {
+                scenario.simulation.schedule(
+                    Duration.ZERO, () -> extension.complete(Empty.INSTANCE));
+              }
+              return false;
+            });
+    // Late votes on the store's generation hold the commit between its upload and its publication.
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      node.getHost()
+          .setFrameDelay(
+              frame ->
+                  new String(frame, StandardCharsets.ISO_8859_1).contains("hasSuccessor")
+                      ? 200_000_000
+                      : 0);
+    }
+    CompletableFuture<?> extended =
+        extension.thenCompose(
+            _ -> admin.setTableOptionsAsync(table.name(), Map.of("retention", "forever")));
+    scenario.await(
+        admin.setTableOptionsAndExpireHistoryAsync(table.name(), Map.of("retention", "1s")));
+    scenario.await(extended);
+    scenario.runMillis(3000);
+
+    assertThat(new BlobChecker(scenario.cluster, table).getHead().earliestOffsets())
+        .containsOnly(0);
+  }
+}
