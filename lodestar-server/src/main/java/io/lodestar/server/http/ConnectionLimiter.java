@@ -3,43 +3,68 @@ package io.lodestar.server.http;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Bounds the number of connections without refusing a new one, which may be a health check: at the
- * limit, it closes the connection that has waited longest for its client. Thread-safe.
+ * limit, it closes the connection that has waited longest for its client. Large request heads share
+ * a budget of memory by the same rule. Thread-safe.
  */
 final class ConnectionLimiter {
+  /** The limit on connections bounds this much memory for the heads of each. */
+  private static final int FREE_HEAD_BYTES = 32 << 10;
+
+  private static final int SHARED_HEAD_BYTES_PER_CONNECTION = 96 << 10;
+
   private final int maxConnectionCount;
-  private final Set<Channel> channels = new HashSet<>();
+  private final long maxSharedHeadBytes;
+
+  /** The open channels, each with the memory of its heads. */
+  private final Map<Channel, Long> channels = new HashMap<>();
 
   /** The channels that wait for their client to send or to read. The others are in a handler. */
   private final Map<Channel, Long> waitStartNanos = new HashMap<>();
 
+  private long sharedHeadBytes;
+
   ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
+    maxSharedHeadBytes = (long) maxConnectionCount * SHARED_HEAD_BYTES_PER_CONNECTION;
   }
 
   synchronized void addChannel(Channel channel) {
     while (channels.size() >= maxConnectionCount && !waitStartNanos.isEmpty()) {
-      Channel evicted =
-          Collections.min(waitStartNanos.entrySet(), Map.Entry.comparingByValue()).getKey();
-      removeChannel(evicted);
-      var unused = evicted.close();
+      evictChannel(
+          Collections.min(waitStartNanos.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    channels.add(channel);
+    channels.put(channel, 0L);
     startWait(channel, System.nanoTime());
   }
 
   synchronized void removeChannel(Channel channel) {
+    sharedHeadBytes -= getSharedHeadBytes(channel);
     channels.remove(channel);
     waitStartNanos.remove(channel);
   }
 
+  /** Charges memory to {@code channel}, or releases it if {@code byteCount} is negative. */
+  synchronized void addHeadBytes(Channel channel, long byteCount) {
+    sharedHeadBytes -= getSharedHeadBytes(channel);
+    channels.computeIfPresent(channel, (_, heldBytes) -> heldBytes + byteCount);
+    sharedHeadBytes += getSharedHeadBytes(channel);
+    while (sharedHeadBytes > maxSharedHeadBytes) {
+      // If none waits, the excess is that of requests that the channel sends ahead.
+      evictChannel(
+          waitStartNanos.entrySet().stream()
+              .filter(entry -> getSharedHeadBytes(entry.getKey()) > 0)
+              .min(Map.Entry.comparingByValue())
+              .map(Map.Entry::getKey)
+              .orElse(channel));
+    }
+  }
+
   synchronized void startWait(Channel channel, long startNanos) {
-    if (channels.contains(channel)) {
+    if (channels.containsKey(channel)) {
       waitStartNanos.put(channel, startNanos);
     }
   }
@@ -55,5 +80,29 @@ final class ConnectionLimiter {
       throw new HttpException(
           503, "the node is at its limit of " + maxRequestCount + " concurrent requests");
     }
+  }
+
+  /** Throws status 503 for a large head if those of requests in progress exceed half the budget. */
+  synchronized void checkHeadBytes(Channel channel) {
+    if (getSharedHeadBytes(channel) == 0) {
+      return;
+    }
+    long waitingBytes = waitStartNanos.keySet().stream().mapToLong(this::getSharedHeadBytes).sum();
+    if (sharedHeadBytes - waitingBytes > maxSharedHeadBytes / 2) {
+      throw new HttpException(
+          503,
+          "the node is at its limit of "
+              + maxSharedHeadBytes / 2
+              + " bytes of memory for long URLs and headers");
+    }
+  }
+
+  private long getSharedHeadBytes(Channel channel) {
+    return Math.max(0, channels.getOrDefault(channel, 0L) - FREE_HEAD_BYTES);
+  }
+
+  private void evictChannel(Channel channel) {
+    removeChannel(channel);
+    var unused = channel.close();
   }
 }

@@ -22,6 +22,9 @@ import java.util.Optional;
 
 /** One HTTP request and its response. */
 public final class HttpCall {
+  /** Far more than any resource has. A short part takes many times its length in memory. */
+  private static final int MAX_URL_PART_COUNT = 100;
+
   private final HttpExchange exchange;
   private final String rawPath;
   private final Caller caller;
@@ -58,9 +61,7 @@ public final class HttpCall {
 
   /** Returns the decoded, non-empty segments of the path after the handler's prefix. */
   public List<String> getPathSegments() {
-    return Splitter.on('/')
-        .omitEmptyStrings()
-        .splitToStream(rawPath)
+    return splitUrl(rawPath, '/', "path segments").stream()
         .map(segment -> decodeComponent(segment.replace("+", "%2B")))
         .toList();
   }
@@ -139,7 +140,7 @@ public final class HttpCall {
   private Map<String, String> parseQuery() {
     String query = Objects.requireNonNullElse(exchange.getUri().getRawQuery(), "");
     Map<String, String> parameters = new LinkedHashMap<>();
-    for (String pair : Splitter.on('&').omitEmptyStrings().split(query)) {
+    for (String pair : splitUrl(query, '&', "parameters")) {
       String[] parts = pair.split("=", 2);
       String name = decodeComponent(parts[0]);
       if (parameters.put(name, parts.length == 2 ? decodeComponent(parts[1]) : "") != null) {
@@ -147,6 +148,16 @@ public final class HttpCall {
       }
     }
     return parameters;
+  }
+
+  private static List<String> splitUrl(String text, char separator, String description) {
+    List<String> parts =
+        Splitter.on(separator).omitEmptyStrings().limit(MAX_URL_PART_COUNT + 1).splitToList(text);
+    if (parts.size() > MAX_URL_PART_COUNT) {
+      throw new HttpException(
+          400, "the URL has more than " + MAX_URL_PART_COUNT + " " + description);
+    }
+    return parts;
   }
 
   /** Each character of a raw URL is one byte, as is each escape. Together they must be UTF-8. */

@@ -50,6 +50,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
     limiter.addChannel(channel);
   }
 
+  /** See {@link ConnectionLimiter#checkHeadBytes}. */
+  void checkHeadBytes() {
+    limiter.checkHeadBytes(channel);
+  }
+
   SSLSession getTlsSession() {
     return channel.pipeline().get(SslHandler.class).engine().getSession();
   }

@@ -63,9 +63,12 @@ final class HttpExchange {
     return new HttpExchange(connection, request);
   }
 
-  /** Throws status 400 if the request's head is malformed or too long. */
+  /**
+   * Throws status 400 if the request's head is malformed or too long, and 503 if it lacks memory.
+   */
   void checkHead() {
     checkSyntax(request);
+    connection.checkHeadBytes();
   }
 
   String getMethod() {

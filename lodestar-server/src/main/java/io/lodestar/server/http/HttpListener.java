@@ -11,7 +11,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -106,25 +105,31 @@ final class HttpListener implements AutoCloseable {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
     var decoder =
-        new HttpRequestDecoder(
+        new MeteredRequestDecoder(
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_READ_BYTES));
+                .setMaxChunkSize(MAX_READ_BYTES),
+            byteCount -> limiter.addHeadBytes(channel, byteCount));
     var connection = new HttpConnection(channel, limiter, clientTimeout);
     channel.pipeline().addLast(decoder, new HttpResponseEncoder(), connection);
-    executor.execute(() -> serveConnection(connection));
+    executor.execute(() -> serveConnection(connection, decoder));
   }
 
-  private void serveConnection(HttpConnection connection) {
+  private void serveConnection(HttpConnection connection, MeteredRequestDecoder decoder) {
     try (connection) {
-      HttpExchange exchange;
-      do {
-        exchange = HttpExchange.readRequest(connection);
-        handler.serveExchange(exchange);
-      } while (exchange.finish());
+      while (serveRequest(connection)) {
+        decoder.releaseRequest();
+      }
     } catch (IOException | HttpException e) {
       LOG.debug("An HTTP connection ended", e);
     }
+  }
+
+  /** Returns whether the connection can serve another request. */
+  private boolean serveRequest(HttpConnection connection) throws IOException {
+    HttpExchange exchange = HttpExchange.readRequest(connection);
+    handler.serveExchange(exchange);
+    return exchange.finish();
   }
 }

@@ -7,8 +7,10 @@ import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -97,12 +100,7 @@ class ConnectionLimitTest {
   void keepsRequestsInProgressAndStillAnswersHealthChecks() throws Exception {
     var startedRequests = new Semaphore(0);
     var result = new CompletableFuture<String>();
-    endpoint.addHandler(
-        "/wait",
-        call -> {
-          startedRequests.release();
-          call.sendText(200, result.join());
-        });
+    addWaitingHandler(startedRequests, result);
     List<Socket> pending = new ArrayList<>();
     for (int index = 0; index < MAX_REQUEST_COUNT; index++) {
       pending.add(sendGet("/wait"));
@@ -119,6 +117,91 @@ class ConnectionLimitTest {
     result.complete("done");
     for (Socket socket : pending) {
       assertThat(readResponse(socket)).endsWith("done");
+    }
+  }
+
+  static List<String> listLargeStalledRequests() {
+    String path = "/unknown?" + "a".repeat(300_000);
+    return List.of(
+        "POST " + path + " HTTP/1.1\r\nContent-Length: 2\r\n\r\n",
+        "GET " + path + " HTTP/1.1\r\n\r\n",
+        "GET " + path,
+        "GET /echo HTTP/1.1\r\n" + "a:\r\n".repeat(10_000),
+        "POST /unknown HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + "a".repeat(300_000),
+        "POST /unknown HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+            + "a:\r\n".repeat(10_000));
+  }
+
+  @ParameterizedTest(name = "[{index}]")
+  @MethodSource("listLargeStalledRequests")
+  void evictsOnlyLargeHeadsWhenTheyExceedTheirMemory(String sentText) throws IOException {
+    Socket small = openSocket("GET /echo HTTP/1.1\r\n");
+    Socket oldestLarge = openSocket(sentText);
+    var closure = CompletableFuture.runAsync(() -> discardInput(oldestLarge));
+    for (int index = 0; index < MAX_REQUEST_COUNT - 2; index++) {
+      try {
+        var unused = openSocket(sentText);
+      } catch (SocketException e) {
+        // This one was evicted while it was being sent.
+      }
+    }
+    assertThat(closure).succeedsWithin(Duration.ofSeconds(30));
+    small.getOutputStream().write("Connection: close\r\n\r\n".getBytes(UTF_8));
+    assertThat(readResponse(small)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void refusesLongUrlWhileOthersAreInProgress() throws Exception {
+    var startedRequests = new Semaphore(0);
+    var result = new CompletableFuture<String>();
+    addWaitingHandler(startedRequests, result);
+    String query = "?" + "a".repeat(120_000);
+    Socket pending = sendGet("/wait" + query);
+    startedRequests.acquire();
+
+    assertThat(readResponse(sendGet("/echo" + query)))
+        .startsWith("HTTP/1.1 503")
+        .contains("long URLs");
+    assertThat(readResponse(sendGet("/echo"))).startsWith("HTTP/1.1 200");
+    result.complete("done");
+    assertThat(readResponse(pending)).endsWith("done");
+  }
+
+  @Test
+  void releasesMemoryOfServedRequests() throws IOException {
+    String request = "GET /echo?" + "a".repeat(20_000) + " HTTP/1.1\r\n";
+    Socket socket =
+        openSocket((request + "\r\n").repeat(100) + request + "Connection: close\r\n\r\n");
+    assertThat(readResponse(socket).lines().filter("HTTP/1.1 200 OK"::equals)).hasSize(101);
+  }
+
+  @Test
+  void refusesUrlWithTooManyParts() throws IOException {
+    endpoint.addHandler(
+        "/parts",
+        call -> call.sendText(200, call.getPathSegments() + " " + call.getQueryParameter("a")));
+    assertThat(readResponse(sendGet("/parts" + "/a".repeat(101))))
+        .contains("more than 100 path segments");
+    assertThat(readResponse(sendGet("/parts?" + "a&".repeat(101))))
+        .contains("more than 100 parameters");
+  }
+
+  private void addWaitingHandler(Semaphore startedRequests, CompletableFuture<String> result) {
+    endpoint.addHandler(
+        "/wait",
+        call -> {
+          startedRequests.release();
+          call.sendText(200, result.join());
+        });
+  }
+
+  private static void discardInput(Socket socket) {
+    try {
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (SocketException e) {
+      // A close with unread input resets the connection.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
