@@ -17,60 +17,87 @@ import java.util.function.Consumer;
 /**
  * Encodes blocks in parallel. Those of one publication reach the loop in one task, so that they
  * share a socket write per reader, and publications reach it in their order.
+ *
+ * <p>A publication encodes each change once per channel, so its size has no bound. A large one is
+ * therefore split into groups, each of which is encoded only when earlier ones have been handed
+ * over.
  */
 final class EncoderPool {
   private static final int MAX_IDLE_ENCODER_COUNT = 8;
 
-  /** The blocks of one publication. */
-  final class Job {
+  /** A group ends at this size, and starts only while the groups before it hold less. */
+  private static final int GROUP_BYTES = 8 << 20;
+
+  /** Parts whose blocks are handed over together. */
+  private final class Group {
+    private final List<Runnable> encodings = new ArrayList<>();
     private final List<Runnable> completions = new ArrayList<>();
 
-    /** One more until {@link #finishSubmission}. */
+    /** One more until {@link #start} has submitted all parts. */
     private final AtomicInteger pendingPartCount = new AtomicInteger(1);
 
     private long byteCount;
 
+    private void start() {
+      pendingPartCount.addAndGet(encodings.size());
+      for (Runnable encoding : encodings) {
+        executor.execute(
+            () -> {
+              encoding.run();
+              finishPart();
+            });
+      }
+      finishPart();
+    }
+
+    private void finishPart() {
+      if (pendingPartCount.decrementAndGet() == 0) {
+        loop.execute(EncoderPool.this::completeGroups);
+      }
+    }
+  }
+
+  /** The blocks of one publication. */
+  final class Job {
+    private Group group = new Group();
+
     void encodeBlocks(
         Schema schema, List<ChangeBatch> batches, BitSet columns, Consumer<ChangeBlock> consumer) {
-      long totalBytes = batches.stream().mapToLong(ChangeBatch::byteCount).sum();
-      byteCount += totalBytes;
-      pendingByteCount += totalBytes;
-      for (List<ChangeBatch> part : splitBatches(batches, totalBytes)) {
+      for (List<ChangeBatch> part : splitBatches(batches, countBytes(batches))) {
+        if (group.byteCount >= GROUP_BYTES) {
+          submitGroup(group);
+          group = new Group();
+        }
         List<ChangeBlock> blocks = new ArrayList<>();
-        completions.add(() -> blocks.forEach(consumer));
-        pendingPartCount.incrementAndGet();
-        executor.execute(
+        group.byteCount += countBytes(part);
+        group.completions.add(() -> blocks.forEach(consumer));
+        group.encodings.add(
             () -> {
               BlockEncoder encoder = takeEncoder(schema);
               blocks.addAll(encoder.encodeBlocks(part, columns));
               returnEncoder(encoder);
-              finishPart();
             });
       }
     }
 
     /** {@code action} runs after the consumers of all blocks. */
     void finishSubmission(Runnable action) {
-      completions.add(action);
-      finishPart();
-    }
-
-    private void finishPart() {
-      if (pendingPartCount.decrementAndGet() == 0) {
-        loop.execute(EncoderPool.this::completeJobs);
-      }
+      group.completions.add(action);
+      submitGroup(group);
     }
   }
 
   private final EventLoop loop;
   private final Executor executor;
   private final Compression compression;
-  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private final ArrayDeque<Group> waitingGroups = new ArrayDeque<>();
+  private final ArrayDeque<Group> startedGroups = new ArrayDeque<>();
 
   /** They keep their buffers. The most recently used is first. Guarded by itself. */
   private final ArrayDeque<BlockEncoder> idleEncoders = new ArrayDeque<>();
 
   private long pendingByteCount;
+  private long startedByteCount;
 
   EncoderPool(EventLoop loop, Executor executor, Compression compression) {
     this.loop = loop;
@@ -84,8 +111,11 @@ final class EncoderPool {
   }
 
   Job startJob() {
-    jobs.add(new Job());
-    return jobs.getLast();
+    return new Job();
+  }
+
+  private static long countBytes(List<ChangeBatch> batches) {
+    return batches.stream().mapToLong(ChangeBatch::byteCount).sum();
   }
 
   /** Returns parts of similar size, each of which normally makes one block. */
@@ -105,12 +135,29 @@ final class EncoderPool {
     return parts;
   }
 
-  private void completeJobs() {
-    while (!jobs.isEmpty() && jobs.getFirst().pendingPartCount.get() == 0) {
-      Job job = jobs.remove();
-      pendingByteCount -= job.byteCount;
-      job.completions.forEach(Runnable::run);
+  private void submitGroup(Group group) {
+    pendingByteCount += group.byteCount;
+    waitingGroups.add(group);
+    startGroups();
+  }
+
+  private void startGroups() {
+    while (!waitingGroups.isEmpty() && startedByteCount < GROUP_BYTES) {
+      Group group = waitingGroups.remove();
+      startedByteCount += group.byteCount;
+      startedGroups.add(group);
+      group.start();
     }
+  }
+
+  private void completeGroups() {
+    while (!startedGroups.isEmpty() && startedGroups.getFirst().pendingPartCount.get() == 0) {
+      Group group = startedGroups.remove();
+      pendingByteCount -= group.byteCount;
+      startedByteCount -= group.byteCount;
+      group.completions.forEach(Runnable::run);
+    }
+    startGroups();
   }
 
   private BlockEncoder takeEncoder(Schema schema) {
