@@ -91,9 +91,10 @@ final class Member {
   void start() {
     publishMetadata();
     heartbeats.start(
-        current ->
-            shards.forEach(
-                shard -> shard.getLoop().execute(() -> shard.onMetadataCurrent(current))));
+        current -> {
+          cache.markCurrent();
+          shards.forEach(shard -> shard.getLoop().execute(() -> shard.onMetadataCurrent(current)));
+        });
   }
 
   NodeContext getContext() {
@@ -131,11 +132,15 @@ final class Member {
           shard ->
               shard.getLoop().execute(() -> shard.getReplicaHost().setLostNodes(currentLostNodes)));
     }
-    controller.updateMetadata(metadata);
+    boolean mayBeRolledBack = cache.mayBeRolledBack();
+    if (!mayBeRolledBack || metadata.controller().isHostedBy(node.self().id())) {
+      controller.updateMetadata(metadata);
+    }
     // Older metadata will do: an empty controller replica always counts as a lost disk.
     List<Integer> survivors = metadata.controller().listSurvivors(currentLostNodes::contains);
     controller.findReplica().ifPresent(replica -> replica.setSurvivors(survivors));
-    shards.forEach(shard -> shard.getLoop().execute(() -> shard.updateMetadata(metadata)));
+    shards.forEach(
+        shard -> shard.getLoop().execute(() -> shard.updateMetadata(metadata, mayBeRolledBack)));
   }
 
   /** Completes once other nodes lead this node's groups, or after {@code shutdown.timeout}. */

@@ -19,12 +19,16 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The node's view of the cluster. It only advances, and is durable before anything sees it, so a
  * restarted node finds every replica that it has stored, and needs no controller to open it.
  */
 final class MetadataCache {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
+
   private final EventLoop loop;
   private final Executor storeExecutor;
   private final NodeStore store;
@@ -32,6 +36,9 @@ final class MetadataCache {
   private final DeltaCache deltas = new DeltaCache();
   private volatile ClusterMetadata metadata;
   private Set<Integer> declaredLostNodes;
+
+  /** An earlier process may have opened replicas by any version up to this. */
+  private long highestEarlierVersion;
 
   // Used on storeExecutor only.
   private ClusterMetadata storedMetadata;
@@ -51,6 +58,7 @@ final class MetadataCache {
     this.onChange = onChange;
     this.metadata = metadata;
     storedMetadata = metadata;
+    highestEarlierVersion = store.getHighestVersion();
     declaredLostNodes = new TreeSet<>(lostNodes);
     storedLostNodes = declaredLostNodes;
   }
@@ -58,6 +66,23 @@ final class MetadataCache {
   /** May be called on any thread. */
   ClusterMetadata getMetadata() {
     return metadata;
+  }
+
+  /**
+   * Returns whether this view may be older than one that the node has acted on, as after damage to
+   * its file. A replica that the view lacks may then be one that moved here later.
+   */
+  boolean mayBeRolledBack() {
+    return metadata.version() < highestEarlierVersion;
+  }
+
+  /** Records that the view has everything that was committed before this process started. */
+  void markCurrent() {
+    if (mayBeRolledBack()) {
+      highestEarlierVersion = metadata.version();
+      storeExecutor.execute(this::storeHighestVersion);
+      onChange.run();
+    }
   }
 
   /** See {@link DeltaCache#getDelta}. */
@@ -135,6 +160,14 @@ final class MetadataCache {
       storedMetadata = updated;
     }
     return updated;
+  }
+
+  private void storeHighestVersion() {
+    try {
+      store.writeHighestVersion(storedMetadata.version());
+    } catch (IOException e) {
+      LOG.warn("Cannot store metadata version {}", storedMetadata.version(), e);
+    }
   }
 
   private Set<Integer> storeLostNodes(List<Integer> nodeIds) throws IOException {

@@ -128,7 +128,7 @@ final class NodeProcess implements NodeListener {
       // A member must restart during an outage, and must not mistake an unmounted volume for an
       // empty store.
       boolean isNewNode =
-          !Files.exists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
+          Files.notExists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
       return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode, deleter);
     } catch (RuntimeException e) {
       throw new IOException(

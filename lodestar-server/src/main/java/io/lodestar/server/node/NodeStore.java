@@ -1,5 +1,6 @@
 package io.lodestar.server.node;
 
+import com.google.common.primitives.Longs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.MetadataDelta;
 import io.lodestar.core.bytes.ByteReader;
@@ -31,6 +32,7 @@ final class NodeStore {
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
   /** Which member of which cluster the data directory belongs to. */
   record Identity(UUID clusterId, int nodeId, Address address, int shardCount) {}
@@ -41,7 +43,11 @@ final class NodeStore {
   private final Path directory;
   private final Path identityFile;
   private final Path metadataFile;
+  private final Path versionFile;
   private final Path lostNodesFile;
+
+  /** No replica has acted on a later version of the metadata. */
+  private volatile long highestVersion;
 
   /** How many more bytes may be appended to the metadata file before it is rewritten. */
   private long appendBudgetBytes;
@@ -51,6 +57,7 @@ final class NodeStore {
     this.directory = directory;
     identityFile = directory.resolve(IDENTITY_FILE);
     metadataFile = directory.resolve("metadata");
+    versionFile = directory.resolve("metadata-version");
     lostNodesFile = directory.resolve("lost-nodes");
   }
 
@@ -78,6 +85,9 @@ final class NodeStore {
 
   /** Returns null if the file is absent or damaged; the metadata is then fetched again. */
   @Nullable ClusterMetadata readMetadata() throws IOException {
+    List<byte[]> versions = readRecords(versionFile);
+    highestVersion =
+        versions.isEmpty() ? UNKNOWN_VERSION : Longs.fromByteArray(versions.getFirst());
     ClusterMetadata metadata = null;
     for (byte[] record : readRecords(metadataFile)) {
       MetadataDelta delta = MetadataCodec.decode(record);
@@ -86,7 +96,33 @@ final class NodeStore {
     return metadata;
   }
 
+  /**
+   * Returns the highest version that may ever have been stored. It exceeds that of {@link
+   * #readMetadata} after damage, which that file alone cannot tell from a torn tail. May be called
+   * on any thread.
+   */
+  long getHighestVersion() {
+    return highestVersion;
+  }
+
+  /** Overwrites in place, which needs no space. A torn write makes the version unknown. */
+  void writeHighestVersion(long version) throws IOException {
+    byte[] record = encodeRecord(Longs.toByteArray(version));
+    // If this fails, the next metadata must not be stored without another attempt.
+    highestVersion = 0;
+    if (disk.exists(versionFile)) {
+      try (DiskFile file = disk.openFile(versionFile)) {
+        file.write(0, record, 0, record.length);
+        file.sync();
+      }
+    } else {
+      disk.writeFileAtomically(versionFile, record);
+    }
+    highestVersion = version;
+  }
+
   void writeMetadata(ClusterMetadata metadata) throws IOException {
+    raiseHighestVersion(metadata);
     byte[] record = encodeRecord(MetadataCodec.encode(metadata, 0));
     disk.writeFileAtomically(metadataFile, record);
     appendBudgetBytes = Math.max(MIN_REWRITE_BYTES, record.length);
@@ -94,6 +130,7 @@ final class NodeStore {
 
   /** Stores {@code metadata}, which is the stored metadata after {@code encodedDelta}. */
   void appendMetadata(ClusterMetadata metadata, byte[] encodedDelta) throws IOException {
+    raiseHighestVersion(metadata);
     byte[] record = encodeRecord(encodedDelta);
     long remainingBytes = appendBudgetBytes - record.length;
     // After a failure, and after a restart, the tail may be torn: the next call rewrites the file.
@@ -123,6 +160,12 @@ final class NodeStore {
 
   long getFreeBytes() throws IOException {
     return disk.getFreeBytes(directory);
+  }
+
+  private void raiseHighestVersion(ClusterMetadata metadata) throws IOException {
+    if (metadata.version() > highestVersion) {
+      writeHighestVersion(metadata.version());
+    }
   }
 
   private static byte[] encodeRecord(byte[] payload) {

@@ -74,6 +74,7 @@ public final class Shard {
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
+  private boolean orphansRemoved;
   private boolean closed;
 
   /**
@@ -204,14 +205,19 @@ public final class Shard {
 
   /**
    * Opens, updates and removes buckets. {@code metadata} must be durable, and never older than
-   * before.
+   * before in this process.
+   *
+   * @param mayBeRolledBack whether an earlier process may have had newer metadata, in which case
+   *     only the replicas of removed tables are deleted
    */
-  public void updateMetadata(ClusterMetadata metadata) {
+  public void updateMetadata(ClusterMetadata metadata, boolean mayBeRolledBack) {
     if (closed) {
       return;
     }
     for (Bucket bucket : List.copyOf(buckets.values())) {
-      if (!isHosted(metadata, bucket.getGroupId())) {
+      if (mayBeRolledBack
+          ? metadata.isTableRemoved(bucket.getTable().id())
+          : !isHosted(metadata, bucket.getGroupId())) {
         buckets.remove(bucket.getGroupId());
         bucket.close();
         removeStorage(metadata, bucket.getGroupId());
@@ -219,6 +225,9 @@ public final class Shard {
     }
     if (metadataVersion < 0) {
       lastTableIdAtStart = metadata.lastTableId();
+    }
+    if (!orphansRemoved && !mayBeRolledBack) {
+      orphansRemoved = true;
       removeOrphans(metadata);
     }
     for (TableMetadata table : metadata.tables().values()) {
