@@ -30,6 +30,11 @@ public final class FlinkCluster implements AutoCloseable {
   public static final Map<String, String> CHECKPOINTS =
       Map.of("execution.checkpointing.interval", "200ms");
 
+  /** Without min-pause, Flink takes a checkpoint at the start whatever the interval. */
+  static final Map<String, String> MANUAL_CHECKPOINTS =
+      Map.of(
+          "execution.checkpointing.interval", "100d", "execution.checkpointing.min-pause", "100d");
+
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
   private static final String LOOPBACK = "127.0.0.1";
@@ -39,6 +44,10 @@ public final class FlinkCluster implements AutoCloseable {
   private int taskManagerIndex;
 
   public FlinkCluster(Path savepointDirectory) throws Exception {
+    this(savepointDirectory, "default");
+  }
+
+  FlinkCluster(Path savepointDirectory, String scheduler) throws Exception {
     this.savepointDirectory = savepointDirectory.toUri().toString();
     miniCluster =
         new MiniCluster(
@@ -48,6 +57,8 @@ public final class FlinkCluster implements AutoCloseable {
                         Map.of(
                             "rest.bind-address",
                             LOOPBACK,
+                            "jobmanager.scheduler",
+                            scheduler,
                             "rest.bind-port",
                             "0",
                             "jobmanager.bind-host",
@@ -124,11 +135,19 @@ public final class FlinkCluster implements AutoCloseable {
 
   /** The savepoint contains the asynchronous calls in flight. */
   String cancelWithSavepoint(JobID job) {
+    return triggerSavepoint(job, /* cancelsJob= */ true);
+  }
+
+  String takeSavepoint(JobID job) {
+    return triggerSavepoint(job, /* cancelsJob= */ false);
+  }
+
+  private String triggerSavepoint(JobID job, boolean cancelsJob) {
     return takeSnapshot(
         job,
         () ->
             miniCluster.triggerSavepoint(
-                job, savepointDirectory, true, SavepointFormatType.CANONICAL));
+                job, savepointDirectory, cancelsJob, SavepointFormatType.CANONICAL));
   }
 
   /** Flink declines a snapshot while a source subtask without buckets is finishing. */

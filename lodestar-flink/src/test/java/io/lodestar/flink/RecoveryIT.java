@@ -126,10 +126,7 @@ class RecoveryIT {
     flink.completeCheckpoint(job);
     flink.stopTaskManager();
 
-    List.of(1, 2).forEach(cluster.processes::killNode);
-    cluster.processes.startBlobStore();
-    cluster.processes.startNode(3);
-    List.of(1, 2).forEach(this::removeLostNode);
+    loseFirstTwoNodes();
     assertThat(stock.lookupRow(Row.of("id", 1))).as("the writes are lost").isEmpty();
     createRows(40).forEach(stock::upsertRow);
     flink.startTaskManager();
@@ -143,6 +140,28 @@ class RecoveryIT {
     resumeJob(COPY, flink.stopWithSavepoint(newJob, false));
     stock.upsertRow(createRow(40, 40));
     cluster.waitForRows("stock_copy", Set.copyOf(createRows(41)));
+  }
+
+  @Test
+  void sinkFailsIfDeclaredLossDroppedItsWrites() {
+    cluster.processes.stopBlobStore();
+    cluster.processes.stopNode(3);
+    JobID running = startGenerator("stock", Map.of());
+    JobID stopped = startGenerator("stock_copy", Map.of());
+    for (Table table : List.of(stock, cluster.client.openTable("stock_copy"))) {
+      Polling.waitUntil(
+          "the job has written its row",
+          TIMEOUT,
+          () -> table.lookupRow(Row.of("id", 0)).isPresent());
+    }
+    String savepoint = flink.stopWithSavepoint(stopped, false);
+
+    loseFirstTwoNodes();
+
+    JobID resumed =
+        startGenerator("stock_copy", Map.of("execution.state-recovery.path", savepoint));
+    assertThat(flink.waitForFailure(resumed)).contains("may have lost rows that this job wrote");
+    assertThat(flink.waitForFailure(running)).contains("may have lost rows that this job wrote");
   }
 
   @Test
@@ -207,6 +226,23 @@ class RecoveryIT {
   private void recreateTable(String name) {
     cluster.client.getAdmin().dropTable(name);
     cluster.createTable(name, COLUMNS, "id");
+  }
+
+  /** Starts a job that writes one row, and then is idle. */
+  private JobID startGenerator(String sink, Map<String, String> settings) {
+    var environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.executeSql(
+        "CREATE TEMPORARY TABLE numbers (id INT) WITH ('connector' = 'datagen', 'rows-per-second' = '10',"
+            + " 'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '20000')");
+    return FlinkCluster.submitJob(
+        environment, "INSERT INTO " + sink + " SELECT id, 0 FROM numbers WHERE id < 1");
+  }
+
+  private void loseFirstTwoNodes() {
+    List.of(1, 2).forEach(cluster.processes::killNode);
+    cluster.processes.startBlobStore();
+    cluster.processes.startNode(3);
+    List.of(1, 2).forEach(this::removeLostNode);
   }
 
   private void removeLostNode(int nodeId) {

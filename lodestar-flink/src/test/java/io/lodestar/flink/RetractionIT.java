@@ -282,12 +282,7 @@ class RetractionIT {
                 + " JOIN "
                 + offers.getInfo().name()
                 + " f ON f.id = o.id AND f.sku = o.sku ON CONFLICT DO DEDUPLICATE",
-            // Without min-pause, Flink takes a checkpoint at the start whatever the interval.
-            Map.of(
-                "execution.checkpointing.interval",
-                "100d",
-                "execution.checkpointing.min-pause",
-                "100d"));
+            FlinkCluster.MANUAL_CHECKPOINTS);
     if (hasCheckpoint) {
       flink.completeCheckpoint(job);
     }

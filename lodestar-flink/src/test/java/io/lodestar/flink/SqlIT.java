@@ -10,6 +10,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.parquet.ScanMemory;
 import java.io.File;
 import java.io.IOException;
@@ -23,9 +24,14 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.flink.api.common.RuntimeExecutionMode;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -370,6 +376,53 @@ class SqlIT {
     } finally {
       job.destroyForcibly().waitFor();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "computed | label AS UPPER(sku)",
+        "virtual | changed_at TIMESTAMP_LTZ(6) METADATA FROM 'timestamp' VIRTUAL"
+      })
+  void partialInsertSkipsDeclaredColumnsThatAreNotStored(String kind, String declaration)
+      throws Exception {
+    String name = "partial_" + kind;
+    Row row = Row.of("sku", "milk").withValue("price", 189L);
+    cluster.createTable(name, "sku STRING, stock BIGINT, price BIGINT", "sku").upsertRow(row);
+    long stock = 0;
+    for (TableEnvironment environment : List.of(streaming, batch)) {
+      environment.executeSql(
+          ("CREATE TEMPORARY TABLE t (sku STRING, %s, stock BIGINT, price BIGINT, PRIMARY KEY (sku) NOT ENFORCED)"
+                  + " WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s')")
+              .formatted(declaration, cluster.processes.getServers(), name));
+      environment.executeSql("INSERT INTO t (stock, sku) VALUES (" + ++stock + ", 'milk')").await();
+      assertThat(cluster.scanRows(name)).containsExactly(row.withValue("stock", stock));
+    }
+  }
+
+  @Test
+  void automaticRuntimeModeKeepsOrderOfChanges() throws Exception {
+    cluster.createTable("automatic", "id INT, step INT", "id");
+    TableBinding binding = cluster.getAddress().bindTable("automatic");
+    var environment =
+        StreamExecutionEnvironment.getExecutionEnvironment()
+            .setRuntimeMode(RuntimeExecutionMode.AUTOMATIC)
+            .setParallelism(1);
+    environment
+        .fromSequence(0, 9999)
+        .<RowData>map(
+            index -> GenericRowData.of(index.intValue() % 100, index.intValue() / 100),
+            InternalTypeInfo.of(binding.rowType()))
+        .sinkTo(new LodestarSink(binding));
+
+    environment.execute();
+
+    assertThat(cluster.scanRows("automatic"))
+        .hasSize(100)
+        .extracting(row -> row.getValue("step"))
+        .containsOnly(99);
   }
 
   private static String buildBundleClassPath() throws IOException {

@@ -3,8 +3,8 @@ package io.lodestar.flink.sink;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.flink.TableBinding;
-import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
@@ -12,6 +12,7 @@ import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.StreamMap;
+import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 
@@ -22,21 +23,30 @@ import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 final class BufferTopology {
   private BufferTopology() {}
 
-  static DataStream<RowData> addBuffers(
-      DataStream<RowData> input, TableBinding binding, int[] writtenFields, Buffering requested) {
+  /** Returns the level that {@code requested} means for this input, which is never {@code AUTO}. */
+  static Buffering resolveBuffering(DataStream<RowData> input, Buffering requested) {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
     boolean isCheckpointed = environment.getCheckpointConfig().isCheckpointingEnabled();
-    var upstream = new UpstreamGraph(input);
-    Buffering buffering =
-        requested == Buffering.AUTO ? chooseBuffering(upstream, isCheckpointed) : requested;
-    if (buffering == Buffering.NONE
-        || environment.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)
-            == RuntimeExecutionMode.BATCH) {
-      return input;
+    if (runsAsBatch(environment)) {
+      return Buffering.NONE;
     }
     checkArgument(
-        buffering != Buffering.CHECKPOINTS || isCheckpointed,
+        requested != Buffering.CHECKPOINTS || isCheckpointed,
         "'sink.buffering' = 'checkpoints' needs execution.checkpointing.interval");
+    return requested == Buffering.AUTO
+        ? chooseBuffering(new UpstreamGraph(input), isCheckpointed)
+        : requested;
+  }
+
+  /** {@code buffering} is the result of {@link #resolveBuffering}. */
+  static DataStream<RowData> addBuffers(
+      DataStream<RowData> input, TableBinding binding, int[] writtenFields, Buffering buffering) {
+    if (buffering == Buffering.NONE) {
+      return input;
+    }
+    boolean isCheckpointed =
+        input.getExecutionEnvironment().getCheckpointConfig().isCheckpointingEnabled();
+    var upstream = new UpstreamGraph(input);
 
     // An operator's generated id depends on whether its successor is chained to it. This one is
     // chained wherever a writer would be, so savepoints resume with and without the shuffle.
@@ -61,6 +71,23 @@ final class BufferTopology {
         "CheckpointBuffer",
         new CheckpointBuffer(new FieldProjection(binding.rowType(), writtenFields)),
         binding);
+  }
+
+  /**
+   * A batch job sorts the input of a keyed operator, which does not keep the order of equal keys.
+   */
+  private static boolean runsAsBatch(StreamExecutionEnvironment environment) {
+    return switch (environment.getConfiguration().get(ExecutionOptions.RUNTIME_MODE)) {
+      case BATCH -> true;
+      case STREAMING -> false;
+      case AUTOMATIC ->
+          environment.getTransformations().stream()
+              .flatMap(node -> node.getTransitivePredecessors().stream())
+              .noneMatch(
+                  node ->
+                      node instanceof WithBoundedness source
+                          && source.getBoundedness() != Boundedness.BOUNDED);
+    };
   }
 
   private static Buffering chooseBuffering(UpstreamGraph upstream, boolean isCheckpointed) {

@@ -20,6 +20,11 @@ final class CheckpointBuffer extends KeyedBuffer {
     super(writtenFields);
   }
 
+  /** Returns the least id of a checkpoint that contains an emitted record. */
+  static long getFirstCheckpointId(long recordTimestamp) {
+    return recordTimestamp + 1;
+  }
+
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     super.initializeState(context);

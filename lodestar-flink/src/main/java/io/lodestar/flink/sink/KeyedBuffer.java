@@ -56,7 +56,9 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     getTimers().deleteEventTimeTimer(time, time);
   }
 
-  /** Emits the rows of all keys up to {@code maxTime}, inclusive. */
+  /**
+   * Emits the rows of all keys up to {@code maxTime}, inclusive, with their times as timestamps.
+   */
   final void releaseRows(long maxTime) throws Exception {
     getTimeServiceManager().orElseThrow().advanceWatermark(new Watermark(maxTime));
   }
@@ -66,7 +68,7 @@ abstract class KeyedBuffer extends AbstractStreamOperator<RowData>
     ValueState<RowData> state = getRowState(timer.getNamespace());
     RowData row = projection.expandRow(state.value());
     state.clear();
-    output.collect(new StreamRecord<>(row));
+    output.collect(new StreamRecord<>(row, timer.getNamespace()));
   }
 
   @Override

@@ -1,14 +1,20 @@
 package io.lodestar.flink.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.lodestar.client.Table;
 import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.TableConnection;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
@@ -29,12 +35,17 @@ public final class LodestarSink
     implements Sink<RowData>,
         SupportsPreWriteTopology<RowData>,
         SupportsWriterState<RowData, WriterState> {
-  private static final long serialVersionUID = 2L;
+  private static final long serialVersionUID = 3L;
 
   private final TableBinding binding;
   private final int[] writtenFields;
   private final @Nullable DeleteMode deleteMode;
   private final Buffering buffering;
+  private final boolean rollsBack;
+  private final UUID sinkId = UUID.randomUUID();
+
+  /** Null until Flink adds the sink to a job graph. */
+  private @Nullable Boolean hasCheckpointBuffer;
 
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
@@ -43,14 +54,15 @@ public final class LodestarSink
 
   /** Writes only the fields at these indexes. */
   public LodestarSink(TableBinding binding, int[] writtenFields) {
-    this(binding, Arrays.stream(writtenFields).sorted().toArray(), null, Buffering.AUTO);
+    this(binding, Arrays.stream(writtenFields).sorted().toArray(), null, Buffering.AUTO, true);
   }
 
   private LodestarSink(
       TableBinding binding,
       int[] writtenFields,
       @Nullable DeleteMode deleteMode,
-      Buffering buffering) {
+      Buffering buffering,
+      boolean rollsBack) {
     List<String> names =
         Arrays.stream(writtenFields).mapToObj(binding.rowType().getFieldNames()::get).toList();
     checkArgument(
@@ -63,6 +75,7 @@ public final class LodestarSink
     this.writtenFields = writtenFields;
     this.deleteMode = deleteMode;
     this.buffering = buffering;
+    this.rollsBack = rollsBack;
   }
 
   /**
@@ -71,31 +84,49 @@ public final class LodestarSink
    * changed.
    */
   public LodestarSink withDeleteMode(DeleteMode mode) {
-    return new LodestarSink(binding, writtenFields, mode, buffering);
+    return new LodestarSink(binding, writtenFields, mode, buffering, rollsBack);
   }
 
   public LodestarSink withBuffering(Buffering newBuffering) {
-    return new LodestarSink(binding, writtenFields, deleteMode, newBuffering);
+    return new LodestarSink(binding, writtenFields, deleteMode, newBuffering, rollsBack);
+  }
+
+  /**
+   * Sets whether a sink with {@link Buffering#CHECKPOINTS} reverts what it wrote after the
+   * checkpoint that it restores, which is the default. Otherwise rows that have left the result can
+   * stay.
+   */
+  public LodestarSink withRollback(boolean isEnabled) {
+    return new LodestarSink(binding, writtenFields, deleteMode, buffering, isEnabled);
   }
 
   @Override
   public DataStream<RowData> addPreWriteTopology(DataStream<RowData> input) {
-    return BufferTopology.addBuffers(input, binding, writtenFields, buffering);
+    Buffering resolved = BufferTopology.resolveBuffering(input, buffering);
+    boolean needsCheckpointBuffer = resolved == Buffering.CHECKPOINTS;
+    checkArgument(
+        hasCheckpointBuffer == null || hasCheckpointBuffer == needsCheckpointBuffer,
+        "the inputs of the sink of table '%s' need different buffering; create a LodestarSink for each",
+        binding.tableName());
+    hasCheckpointBuffer = needsCheckpointBuffer;
+    return BufferTopology.addBuffers(input, binding, writtenFields, resolved);
   }
 
   @Override
-  public StatefulSinkWriter<RowData, WriterState> createWriter(WriterInitContext context) {
+  public StatefulSinkWriter<RowData, WriterState> createWriter(WriterInitContext context)
+      throws IOException {
     return restoreWriter(context, List.of());
   }
 
   @Override
   public StatefulSinkWriter<RowData, WriterState> restoreWriter(
-      WriterInitContext context, Collection<WriterState> states) {
+      WriterInitContext context, Collection<WriterState> states) throws IOException {
     PlannedTable table = binding.table();
     DeleteMode defaultMode =
         writtenFields.length == table.columnDefinitions().size()
             ? DeleteMode.ROW
             : DeleteMode.COLUMNS;
+    List<WriterProgress> restored = new ArrayList<>();
     for (WriterState state : states) {
       // Another name means that the user redirected the job.
       if (state.tableName().equals(table.name())) {
@@ -106,13 +137,45 @@ public final class LodestarSink
                   .formatted(table.name(), state.deleteMode(), defaultMode),
               null);
         }
+        if (state.progress() != null) {
+          restored.add(state.progress());
+        }
       }
     }
-    return new TableWriter(
-        binding.connect(),
-        writtenFields,
-        requireNonNullElse(deleteMode, defaultMode),
-        context.getProcessingTimeService());
+    var task = new SinkTask(context, sinkId);
+    TableConnection connection = binding.connect();
+    try {
+      return new TableWriter(
+          connection,
+          startWrites(connection.table(), task, restored),
+          writtenFields,
+          requireNonNullElse(deleteMode, defaultMode),
+          requireNonNull(hasCheckpointBuffer),
+          task,
+          context.getProcessingTimeService());
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private FencedWrites startWrites(Table table, SinkTask task, List<WriterProgress> restored)
+      throws IOException {
+    try {
+      var offsets = new WrittenOffsets(table, restored);
+      var writes =
+          new FencedWrites(table, TokenAcquisition.acquireToken(table, task, restored), offsets);
+      if (rollsBack
+          && requireNonNull(hasCheckpointBuffer)
+          && task.getRestoredCheckpointId().isPresent()) {
+        new TableRollback(table, task, writes)
+            .revertLaterChanges(task.getRestoredCheckpointId().getAsLong(), restored);
+      }
+      return writes;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
   }
 
   @Override

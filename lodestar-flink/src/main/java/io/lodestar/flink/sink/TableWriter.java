@@ -1,10 +1,9 @@
 package io.lodestar.flink.sink;
 
-import io.lodestar.client.LodestarException;
-import io.lodestar.client.RequestBuffer;
-import io.lodestar.client.WriteCallback;
+import static io.lodestar.core.protocol.WriterCommands.NO_CHECKPOINT;
+
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.protocol.WriterToken;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
@@ -21,7 +20,6 @@ import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.StatefulSinkWriter;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
-import org.jspecify.annotations.Nullable;
 
 /** One subtask of {@link LodestarSink}. The client's bounded buffer gives it backpressure. */
 final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
@@ -31,15 +29,18 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
   /** Longer than Flink's default network buffer timeout, which can separate an update's images. */
   private static final long RETRACTION_DELAY_MILLIS = 200;
 
+  private static final long LOSS_CHECK_INTERVAL_MILLIS = 5000;
+
   private final TableConnection connection;
   private final RowDataCodec codec;
   private final ProcessingTimeService timers;
-  private final RequestBuffer requests;
+  private final FencedWrites writes;
   private final RowBuilder builder;
   private final int[] keyFields;
   private final int[] valueFields;
   private final DeleteMode deleteMode;
-  private final Acknowledgments acknowledgments = new Acknowledgments();
+  private final boolean followsCheckpointBuffer;
+  private final SinkTask task;
 
   /**
    * The keys of the {@code UPDATE_BEFORE} rows that nothing has replaced yet, with their arrival
@@ -49,15 +50,20 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
    */
   private final Map<ByteBuffer, Long> retractions = new LinkedHashMap<>();
 
-  private long sentCount;
   private boolean submitScheduled;
 
   TableWriter(
       TableConnection connection,
+      FencedWrites writes,
       int[] writtenFields,
       DeleteMode deleteMode,
+      boolean followsCheckpointBuffer,
+      SinkTask task,
       ProcessingTimeService timers) {
     this.connection = connection;
+    this.writes = writes;
+    this.followsCheckpointBuffer = followsCheckpointBuffer;
+    this.task = task;
     this.timers = timers;
     codec = connection.codec();
     Schema schema = connection.table().getSchema();
@@ -70,13 +76,17 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
             .filter(field -> !schema.isKeyColumn(codec.getColumn(field)))
             .toArray();
     this.deleteMode = deleteMode;
-    requests = connection.table().newRequestBuffer();
     builder = new RowBuilder(schema);
+    scheduleLossCheck();
   }
 
   @Override
   public void write(RowData row, Context context) throws IOException {
-    acknowledgments.checkNoFailure();
+    writes.checkNoFailure();
+    long checkpointId =
+        followsCheckpointBuffer
+            ? CheckpointBuffer.getFirstCheckpointId(context.timestamp())
+            : NO_CHECKPOINT;
     builder.clear();
     codec.encodeFields(row, keyFields, builder);
     if (row.getRowKind() == RowKind.UPDATE_BEFORE) {
@@ -86,15 +96,25 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
         retractions.remove(ByteBuffer.wrap(builder.toKey()));
       }
       if (row.getRowKind() == RowKind.DELETE) {
-        addDelete();
+        addDelete(checkpointId);
       } else {
         codec.encodeFields(row, valueFields, builder);
         // An update also inserts, and unlike an upsert it keeps columns that are added later.
-        requests.addUpdate(builder, null, List.of(), acknowledgments);
-        sentCount++;
+        writes.addUpdate(builder, List.of(), checkpointId);
       }
     }
     scheduleSubmit();
+  }
+
+  /** Uses a timer, because a job may be idle, and may have no checkpoints. */
+  private void scheduleLossCheck() {
+    timers.registerTimer(
+        timers.getCurrentProcessingTime() + LOSS_CHECK_INTERVAL_MILLIS,
+        nowMillis -> {
+          writes.checkNoFailure();
+          var unused = writes.getOffsets().verifyAsync();
+          scheduleLossCheck();
+        });
   }
 
   private void scheduleSubmit() {
@@ -107,7 +127,7 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
         nowMillis -> {
           submitScheduled = false;
           deleteRetractedRows(nowMillis - RETRACTION_DELAY_MILLIS);
-          requests.submit();
+          writes.submit();
           if (!retractions.isEmpty()) {
             scheduleSubmit();
           }
@@ -132,77 +152,55 @@ final class TableWriter implements StatefulSinkWriter<RowData, WriterState> {
         int column = schema.getKeyColumn(slot);
         builder.setCell(column, bytes, key.getCellOffset(column), key.getCellLength(column));
       }
-      addDelete();
+      addDelete(NO_CHECKPOINT);
     }
   }
 
-  private void addDelete() {
-    sentCount++;
+  private void addDelete(long checkpointId) {
     if (deleteMode == DeleteMode.COLUMNS) {
       for (int field : valueFields) {
         builder.set(codec.getColumn(field), null);
       }
-      requests.addUpdate(builder, null, List.of(Condition.ROW_EXISTS), acknowledgments);
+      writes.addUpdate(builder, List.of(Condition.ROW_EXISTS), checkpointId);
     } else {
-      requests.addDelete(builder, List.of(), acknowledgments);
+      writes.addDelete(builder, checkpointId);
     }
   }
 
   @Override
   public void flush(boolean endOfInput) throws IOException, InterruptedException {
     deleteRetractedRows(Long.MAX_VALUE);
-    requests.submit();
-    acknowledgments.waitForCount(sentCount);
-    acknowledgments.checkNoFailure();
+    writes.flush();
+    if (endOfInput) {
+      writes.getOffsets().verifyNoLoss();
+      writes.releaseToken();
+    }
   }
 
   @Override
   public List<WriterState> snapshotState(long checkpointId) {
     TableInfo table = connection.table().getInfo();
-    return List.of(new WriterState(table.name(), table.uuid(), deleteMode));
+    WriterToken token = writes.getToken();
+    var progress =
+        new WriterProgress(
+            token.writerId(),
+            token.generation(),
+            task.getInfo().getNumberOfParallelSubtasks(),
+            writes.getOffsets().getPosition());
+    return List.of(new WriterState(table.name(), table.uuid(), deleteMode, progress));
   }
 
   /** A job that stops with a savepoint releases its last rows after the last flush. */
   @Override
   public void close() {
-    try (connection) {
-      requests.submit();
-    }
-  }
-
-  private static final class Acknowledgments implements WriteCallback {
-    private long completedCount;
-    private volatile @Nullable LodestarException firstFailure;
-
-    @Override
-    public void onResult(WriteStatus status, int bucket, long offset) {
-      countCompletion();
-    }
-
-    @Override
-    public synchronized void onFailure(LodestarException failure) {
-      if (firstFailure == null) {
-        firstFailure = failure;
+    try {
+      try (connection) {
+        writes.submit();
       }
-      countCompletion();
-    }
-
-    private synchronized void countCompletion() {
-      completedCount++;
-      notifyAll();
-    }
-
-    synchronized void waitForCount(long expectedCount) throws InterruptedException {
-      while (completedCount < expectedCount) {
-        wait();
-      }
-    }
-
-    void checkNoFailure() throws IOException {
-      LodestarException failure = firstFailure;
-      if (failure != null) {
-        throw new IOException("a write failed: " + failure.getMessage(), failure);
-      }
+      // Closing the connection has waited for the results.
+      writes.checkAllAcknowledged();
+    } catch (IOException | RuntimeException e) {
+      task.failIfRunning(e);
     }
   }
 }

@@ -1,11 +1,9 @@
 package io.lodestar.flink.table;
 
 import io.lodestar.flink.InvalidJobStateException;
-import java.lang.reflect.Field;
+import io.lodestar.flink.TaskEnvironments;
 import java.util.Objects;
-import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.jobgraph.OperatorID;
-import org.apache.flink.streaming.api.operators.StreamingRuntimeContext;
 import org.apache.flink.table.functions.FunctionContext;
 import org.apache.flink.util.StringUtils;
 
@@ -18,12 +16,9 @@ final class AsyncLookupState {
 
   private AsyncLookupState() {}
 
-  /** Uses reflection, because Flink has no API for a lookup function to read operator state. */
-  static void checkNoneRestored(FunctionContext context, String tableName)
-      throws ReflectiveOperationException {
-    var runtime = (StreamingRuntimeContext) readField(FunctionContext.class, "context", context);
-    var environment =
-        (Environment) readField(StreamingRuntimeContext.class, "taskEnvironment", runtime);
+  static void checkNoneRestored(FunctionContext context, String tableName) {
+    var runtime = TaskEnvironments.getRuntimeContext(context);
+    var environment = TaskEnvironments.getEnvironment(runtime);
     var operatorId = new OperatorID(StringUtils.hexStringToByte(runtime.getOperatorUniqueID()));
     int elementCount =
         environment
@@ -43,12 +38,5 @@ final class AsyncLookupState {
               .formatted(elementCount, tableName),
           null);
     }
-  }
-
-  private static <T> Object readField(Class<T> owner, String name, T instance)
-      throws ReflectiveOperationException {
-    Field field = owner.getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(instance);
   }
 }

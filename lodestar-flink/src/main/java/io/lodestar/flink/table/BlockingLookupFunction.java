@@ -21,7 +21,7 @@ public final class BlockingLookupFunction extends LookupFunction {
   }
 
   @Override
-  public void open(FunctionContext context) throws ReflectiveOperationException {
+  public void open(FunctionContext context) {
     AsyncLookupState.checkNoneRestored(context, function.getTableName());
     function.open(context);
   }

@@ -48,6 +48,9 @@ public final class ConnectorOptions {
   static final ConfigOption<Buffering> BUFFERING =
       ConfigOptions.key("sink.buffering").enumType(Buffering.class).defaultValue(Buffering.AUTO);
 
+  static final ConfigOption<Boolean> ROLLBACK =
+      ConfigOptions.key("sink.rollback").booleanType().defaultValue(true);
+
   private ConnectorOptions() {}
 
   public static ClusterAddress getClusterAddress(ReadableConfig options) {

@@ -45,7 +45,8 @@ public final class LodestarTableFactory
         ConnectorOptions.AS_OF,
         ConnectorOptions.LOOKUP_ASYNC,
         ConnectorOptions.DELETE_MODE,
-        ConnectorOptions.BUFFERING);
+        ConnectorOptions.BUFFERING,
+        ConnectorOptions.ROLLBACK);
   }
 
   @Override
@@ -79,8 +80,10 @@ public final class LodestarTableFactory
         binding.tableName());
     return new LodestarTableSink(
         binding,
+        context.getCatalogTable().getResolvedSchema().getColumnNames(),
         options.get(ConnectorOptions.DELETE_MODE),
-        options.get(ConnectorOptions.BUFFERING));
+        options.get(ConnectorOptions.BUFFERING),
+        options.get(ConnectorOptions.ROLLBACK));
   }
 
   private ReadableConfig validateOptions(Context context) {

@@ -7,6 +7,7 @@ import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.DeleteMode;
 import io.lodestar.flink.sink.LodestarSink;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.SinkV2Provider;
@@ -17,17 +18,29 @@ import org.jspecify.annotations.Nullable;
 /** A table as the sink of a query. {@code INSERT INTO t (columns)} makes partial updates. */
 final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
   private final TableBinding binding;
+
+  /** Includes the computed and metadata columns, which the rows lack. */
+  private final List<String> declaredColumns;
+
   private final @Nullable DeleteMode deleteMode;
   private final Buffering buffering;
+  private final boolean rollsBack;
   private int @Nullable [] targetFields;
 
   /** Null when a compiled plan is loaded, because the planner then does not tell it. */
   private @Nullable ChangelogMode inputMode;
 
-  LodestarTableSink(TableBinding binding, @Nullable DeleteMode deleteMode, Buffering buffering) {
+  LodestarTableSink(
+      TableBinding binding,
+      List<String> declaredColumns,
+      @Nullable DeleteMode deleteMode,
+      Buffering buffering,
+      boolean rollsBack) {
     this.binding = binding;
     this.deleteMode = deleteMode;
+    this.declaredColumns = declaredColumns;
     this.buffering = buffering;
+    this.rollsBack = rollsBack;
   }
 
   /**
@@ -52,8 +65,23 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
     if (targetColumns.length == 0) {
       return false;
     }
-    targetFields = Arrays.stream(targetColumns).mapToInt(path -> path[0]).toArray();
+    targetFields = Arrays.stream(targetColumns).mapToInt(this::findTargetField).toArray();
     return true;
+  }
+
+  /** The planner's index counts all declared columns. */
+  private int findTargetField(int[] path) {
+    int field =
+        path.length == 1 && path[0] >= 0 && path[0] < declaredColumns.size()
+            ? binding.rowType().getFieldIndex(declaredColumns.get(path[0]))
+            : -1;
+    checkArgument(
+        field >= 0,
+        "the target column with index %s in %s is no column of table '%s'",
+        Arrays.toString(path),
+        declaredColumns,
+        binding.tableName());
+    return field;
   }
 
   @Override
@@ -67,7 +95,8 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
     } else if (!isInsertOnly) {
       checkDeleteModeIsImplied();
     }
-    return SinkV2Provider.of(sink.withBuffering(isInsertOnly ? Buffering.NONE : buffering));
+    return SinkV2Provider.of(
+        sink.withRollback(rollsBack).withBuffering(isInsertOnly ? Buffering.NONE : buffering));
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */
@@ -84,7 +113,7 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
 
   @Override
   public DynamicTableSink copy() {
-    var copy = new LodestarTableSink(binding, deleteMode, buffering);
+    var copy = new LodestarTableSink(binding, declaredColumns, deleteMode, buffering, rollsBack);
     copy.targetFields = targetFields;
     copy.inputMode = inputMode;
     return copy;

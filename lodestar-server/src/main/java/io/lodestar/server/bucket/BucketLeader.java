@@ -49,6 +49,7 @@ final class BucketLeader implements Proposer.RunListener {
   private final Timestamper timestamper;
   private final Proposer proposer;
   private final SessionOverlay sessions;
+  private final WriterFence writerFence;
   private final RowLoader loader;
   private final RunQueue queue;
   private final Evaluator.Target target;
@@ -81,6 +82,7 @@ final class BucketLeader implements Proposer.RunListener {
     proposer = new Proposer(replica, timestamper, entry, overlay, this);
     sessions =
         new SessionOverlay(state.getSessions(), context.maxSessionCount(), context.keyMemory());
+    writerFence = new WriterFence(state.getWriters(), entry);
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
     queue = new RunQueue(workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
@@ -250,6 +252,7 @@ final class BucketLeader implements Proposer.RunListener {
         }
       }
     }
+    writerFence.logChanges();
     expireSessions();
     if (queue.isEmpty()) {
       loader.discardLoadedRows();
@@ -292,7 +295,7 @@ final class BucketLeader implements Proposer.RunListener {
       int length = input.readVarInt();
       int offset = input.skip(length);
       if (pending.sequence == session.nextSequence) {
-        if (!evaluator.evaluate(target, run.frame(), offset, length)) {
+        if (!writerFence.evaluate(evaluator, target, run.frame(), offset, length)) {
           entry.discardEmptySession();
           if (loader.getStartedReadCount() > readCount && queue.hasPrefetchedHead()) {
             queue.restartReads();

@@ -36,10 +36,11 @@ import java.util.zip.CRC32C;
  *      COMMIT   varlong index of an entry that was committed before this one was proposed
  *      LOST_SESSION_EXPIRY  no field. The sessions that only lost entries held have timed out.
  *      UNRELIABLE_TIMES  all of the bucket's unreliable times
+ *      WRITER_TOKEN, WRITER_CHANGES  a {@link WriterRecord}
  * </pre>
  */
 final class Entries {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
   static final int MIN_FORMAT_VERSION = 1;
   static final int HEADER_LENGTH = 33;
 
@@ -55,6 +56,8 @@ final class Entries {
   static final int OPEN_SESSION = 10;
   static final int KEY_RESULT = 11;
   static final int KEY_EXPIRY = 12;
+  static final int WRITER_TOKEN = 20;
+  static final int WRITER_CHANGES = 21;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   static final int OPERATION_FLAG = 4;

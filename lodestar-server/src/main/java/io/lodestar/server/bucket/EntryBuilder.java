@@ -146,6 +146,10 @@ final class EntryBuilder {
     times.write(records);
   }
 
+  void addWriterRecord(WriterRecord record) {
+    record.write(records);
+  }
+
   void addFence() {
     records.writeByte(Entries.FENCE);
   }

@@ -10,6 +10,7 @@ import io.lodestar.core.protocol.OperationErrors;
 import io.lodestar.core.protocol.OperationReader;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
@@ -86,7 +87,8 @@ final class Evaluator {
   /** Starts the disk reads that the write will need, so that they overlap with those of others. */
   void prefetch(Target target, byte[] array, int offset, int length) {
     try {
-      operation.wrap(array, offset, length);
+      int prefixLength = WriterCommands.getPrefixLength(array, offset, length);
+      operation.wrap(array, offset + prefixLength, length - prefixLength);
       while (operation.next()) {
         boolean unused = findCurrentRow(target, hashKey());
       }

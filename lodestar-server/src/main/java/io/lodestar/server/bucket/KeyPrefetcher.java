@@ -3,6 +3,7 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.OperationWriter;
+import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.storage.index.BucketIndex;
@@ -24,6 +25,8 @@ final class KeyPrefetcher {
       int length = writes.readVarInt();
       operation.wrap(writes.getArray(), writes.skip(length), length);
       try {
+        operation.skip(
+            WriterCommands.getPrefixLength(operation.getArray(), operation.getPosition(), length));
         prefetchKey(schema, index);
       } catch (MalformedDataException e) {
         // Evaluation rejects the write.
@@ -33,7 +36,7 @@ final class KeyPrefetcher {
   }
 
   private void prefetchKey(Schema schema, BucketIndex index) {
-    if (operation.readByte() == OperationWriter.BATCH) {
+    if (operation.readByte() >= OperationWriter.BATCH) {
       return;
     }
     int keyLength = operation.readVarInt();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * sessions.
  */
 final class LogState {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_PREFETCH_COUNT = 32;
 
@@ -30,6 +30,7 @@ final class LogState {
   private List<Column> columns;
   private Epoch epoch;
   private boolean fenced;
+  private WriterTable writers = new WriterTable();
   private UnreliableTimes unreliableTimes = UnreliableTimes.NONE;
 
   /**
@@ -80,6 +81,10 @@ final class LogState {
     return unreliableTimes;
   }
 
+  WriterTable getWriters() {
+    return writers;
+  }
+
   SessionTable getSessions() {
     return sessions;
   }
@@ -122,6 +127,7 @@ final class LogState {
     sessions.write(output);
     output.writeBoolean(fenced);
     unreliableTimes.write(output);
+    writers.write(output);
   }
 
   /**
@@ -160,6 +166,7 @@ final class LogState {
             SessionTable.read(input, version, keys));
     state.fenced = version >= 3 && input.readBoolean();
     state.unreliableTimes = version >= 3 ? UnreliableTimes.read(input) : UnreliableTimes.NONE;
+    state.writers = version >= 5 ? WriterTable.read(input) : new WriterTable();
     return state;
   }
 
@@ -361,6 +368,8 @@ final class LogState {
         }
         case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
         case Entries.FENCE -> fenced = true;
+        case Entries.WRITER_TOKEN -> writers.apply(WriterRecord.Token.read(input));
+        case Entries.WRITER_CHANGES -> writers.apply(WriterRecord.Changes.read(input));
         case Entries.UNRELIABLE_TIMES -> unreliableTimes = UnreliableTimes.read(input);
         case Entries.EXPIRY -> {
           long id = input.readLong();

@@ -10,6 +10,7 @@ import io.lodestar.core.rpc.RpcException;
 import io.lodestar.core.rpc.RpcHandler;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.security.Permission;
+import io.lodestar.core.stream.StreamRpcs;
 import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
 import io.lodestar.core.stream.StreamRpcs.OffsetRequest;
 import io.lodestar.core.stream.StreamRpcs.OffsetResponse;
@@ -48,7 +49,12 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
         answer.complete(
             new BucketOffsets(bucket, Outcome.UNKNOWN_BUCKET, NodeInfo.NO_NODE, 0, 0, 0, 0, 0));
       } else {
-        context.checkPermission(Permission.READ, changelog.getTable().name());
+        // A writer verifies its epochs by the end offsets, which its results reveal anyway.
+        String name = changelog.getTable().name();
+        if (request.kind() != StreamRpcs.OffsetKind.END
+            || !context.caller().hasPermission(Permission.WRITE, name)) {
+          context.checkPermission(Permission.READ, name);
+        }
         findOffset(changelog, request, answer);
       }
     }

@@ -13,6 +13,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,10 @@ public final class WriteRequest extends Request {
   }
 
   private static int getBucket(TableInfo info, byte[] array, int offset) {
+    if (WriterCommands.isBucketCommand(array[offset])) {
+      return WriterCommands.getBucket(array, offset);
+    }
+    offset += WriterCommands.getPrefixLength(array, offset, array.length - offset);
     return Schema.getBucket(
         OperationWriter.hashBucketKey(info.schema(), array, offset), info.bucketCount());
   }

@@ -1,0 +1,28 @@
+package io.lodestar.flink.sink;
+
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+
+/**
+ * What a subtask had written at a checkpoint, and under which identity.
+ *
+ * @param endOffsets the end of its acknowledged changes in each bucket, or 0
+ */
+public record WriterProgress(
+    long writerId, long generation, int parallelism, TablePosition endOffsets) {
+  static WriterProgress read(ByteReader input) {
+    return new WriterProgress(
+        input.readLong(),
+        input.readLong(),
+        input.readVarInt(),
+        TablePosition.parse(input.readString()));
+  }
+
+  void write(ByteWriter output) {
+    output.writeLong(writerId);
+    output.writeLong(generation);
+    output.writeVarInt(parallelism);
+    output.writeString(endOffsets.toString());
+  }
+}

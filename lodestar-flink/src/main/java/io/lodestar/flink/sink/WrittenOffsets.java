@@ -1,0 +1,110 @@
+package io.lodestar.flink.sink;
+
+import io.lodestar.client.ErrorCode;
+import io.lodestar.client.LodestarException;
+import io.lodestar.client.Table;
+import io.lodestar.client.internal.ClientInternals;
+import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.OffsetFinder;
+import io.lodestar.client.internal.stream.PositionVerifier;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.flink.InvalidJobStateException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.flink.util.ExceptionUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a subtask's acknowledged changes in each bucket. Detects that a declared loss of
+ * replicas may have dropped some of them. Thread-safe.
+ */
+final class WrittenOffsets {
+  private final TableContext table;
+  private final List<Integer> buckets;
+  private final long[] endOffsets;
+
+  /**
+   * The newest epoch of each bucket in which all of its acknowledged changes are known to exist.
+   */
+  private final Map<Integer, Integer> epochs;
+
+  private volatile @Nullable LodestarException loss;
+
+  WrittenOffsets(Table opened, List<WriterProgress> restored) {
+    table = ClientInternals.getContext(opened);
+    endOffsets = new long[opened.getInfo().bucketCount()];
+    buckets = IntStream.range(0, endOffsets.length).boxed().toList();
+    epochs =
+        new HashMap<>(
+            table
+                .getClient()
+                .await(() -> new OffsetFinder(table).findEndOffsets(buckets))
+                .getEpochs());
+    for (WriterProgress progress : restored) {
+      TablePosition verified = table.getClient().await(() -> verifyPosition(progress.endOffsets()));
+      verified.forEach(this::advanceOffset);
+      verified.getEpochs().forEach((bucket, epoch) -> epochs.merge(bucket, epoch, Math::min));
+    }
+    checkNoLoss();
+  }
+
+  synchronized void advanceOffset(int bucket, long endOffset) {
+    endOffsets[bucket] = Math.max(endOffsets[bucket], endOffset);
+  }
+
+  synchronized TablePosition getPosition() {
+    Map<Integer, Long> offsets = new HashMap<>();
+    buckets.forEach(bucket -> offsets.put(bucket, endOffsets[bucket]));
+    return TablePosition.of(table.getInfo().uuid(), offsets, epochs);
+  }
+
+  /** Asks the leaders for their epochs. {@link #checkNoLoss} then reports the result. */
+  CompletableFuture<Void> verifyAsync() {
+    return verifyPosition(getPosition()).thenAccept(this::adoptEpochs);
+  }
+
+  void verifyNoLoss() {
+    table.getClient().await(this::verifyAsync);
+    checkNoLoss();
+  }
+
+  void checkNoLoss() {
+    if (loss != null) {
+      throw new InvalidJobStateException(
+          "table '%s' may have lost rows that this job wrote; run the job again without its state, into an empty table"
+              .formatted(table.getInfo().name()),
+          loss);
+    }
+  }
+
+  /** A bucket that cannot be verified now keeps its epoch, so that a later call verifies it. */
+  private CompletableFuture<TablePosition> verifyPosition(TablePosition position) {
+    return PositionVerifier.verifyWithLeaders(table, position, buckets)
+        .exceptionally(
+            failure -> {
+              // Only a position that is several epochs old needs the permission to read.
+              ExceptionUtils.findThrowable(failure, LodestarException.class)
+                  .filter(
+                      cause ->
+                          cause.getCode() == ErrorCode.FAILED_PRECONDITION
+                              || cause.getCode() == ErrorCode.PERMISSION_DENIED)
+                  .ifPresent(cause -> loss = cause);
+              return position;
+            });
+  }
+
+  private synchronized void adoptEpochs(TablePosition verified) {
+    verified
+        .getEpochs()
+        .forEach(
+            (bucket, epoch) -> {
+              // A change that was acknowledged since may belong to the earlier epoch.
+              if (verified.getOrDefault(bucket, 0L) == endOffsets[bucket]) {
+                epochs.merge(bucket, epoch, Math::max);
+              }
+            });
+  }
+}

@@ -1,0 +1,358 @@
+package io.lodestar.flink;
+
+import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
+import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.flink.sink.Buffering;
+import io.lodestar.flink.sink.LodestarSink;
+import io.lodestar.flink.source.LodestarSource;
+import io.lodestar.flink.source.StartupMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.RichFilterFunction;
+import org.apache.flink.api.common.functions.RuntimeContext;
+import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.runtime.jobmaster.JobMasterGateway;
+import org.apache.flink.runtime.taskmanager.TaskExecutionState;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.runtime.operators.sink.InitContextBase;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.functions.ScalarFunction;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sink's table equals the query's result, whatever an earlier attempt or job has written. */
+@Timeout(600)
+class SinkRecoveryIT {
+  private static final String COLUMNS = "id INT, amount INT";
+  private static final int PAUSED_AMOUNT = 30;
+
+  private static TestCluster cluster;
+  private static int testIndex;
+  private static volatile CompletableFuture<RuntimeContext> pausedTask;
+  private static volatile CompletableFuture<Boolean> pauseEnd;
+  private static volatile CompletableFuture<Boolean> pausedTaskEnd;
+
+  @TempDir private Path directory;
+  private FlinkCluster flink;
+  private Table orders;
+  private Table payments;
+  private String sink;
+
+  /** Returns a string of {@code length} characters, and reports the first long one. */
+  public static final class RepeatCharacter extends ScalarFunction {
+    public String eval(Integer length) {
+      if (length > 1 << 20) {
+        pauseEnd.complete(true);
+      }
+      return "#".repeat(length);
+    }
+  }
+
+  /** Pauses the first attempt that reads {@link #PAUSED_AMOUNT}, whatever Flink does to it. */
+  private static final class PausingFilter extends RichFilterFunction<RowData> {
+    private boolean wasPaused;
+
+    @Override
+    public boolean filter(RowData row) {
+      if (row.getInt(1) == PAUSED_AMOUNT && pausedTask.complete(getRuntimeContext())) {
+        wasPaused = pauseEnd.join();
+      }
+      return true;
+    }
+
+    /** Flink has closed the sink before. */
+    @Override
+    public void close() {
+      if (wasPaused) {
+        pausedTaskEnd.complete(true);
+      }
+    }
+  }
+
+  /** Pauses the first attempt before it creates its writer. */
+  private record PausingSink(LodestarSink sink)
+      implements Sink<RowData>, SupportsPreWriteTopology<RowData> {
+    @Override
+    public DataStream<RowData> addPreWriteTopology(DataStream<RowData> input) {
+      return sink.addPreWriteTopology(input);
+    }
+
+    @Override
+    public SinkWriter<RowData> createWriter(WriterInitContext context) throws IOException {
+      if (!pausedTask.complete(((InitContextBase) context).getRuntimeContext())) {
+        return sink.createWriter(context);
+      }
+      pauseEnd.join();
+      try {
+        return sink.createWriter(context);
+      } catch (IOException e) {
+        pausedTaskEnd.completeExceptionally(e);
+        throw e;
+      } finally {
+        pausedTaskEnd.complete(true);
+      }
+    }
+  }
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) {
+    cluster = new TestCluster(clusterDirectory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws Exception {
+    flink = new FlinkCluster(directory);
+    pausedTask = new CompletableFuture<>();
+    pauseEnd = new CompletableFuture<>();
+    pausedTaskEnd = new CompletableFuture<>();
+    sink = "sink" + ++testIndex;
+    cluster.createTable(sink, COLUMNS, "id");
+    orders = cluster.createTable("orders" + testIndex, COLUMNS, "id");
+    payments = cluster.createTable("payments" + testIndex, COLUMNS, "id");
+  }
+
+  @AfterEach
+  void stopFlink() {
+    pauseEnd.complete(true);
+    flink.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "adaptive"})
+  void replacedAttemptCannotOverwriteNewerRow(String scheduler) throws Exception {
+    flink.close();
+    flink = new FlinkCluster(directory, scheduler);
+    startCopy(createSink(), Map.of());
+    orders.upsertRow(createRow(0, PAUSED_AMOUNT));
+    RuntimeContext task = pausedTask.get();
+    orders.upsertRow(createRow(0, 100));
+    reportFailureToJobManager(task);
+    cluster.waitForRows(sink, Set.of(createRow(0, 100)));
+
+    resumeAndEndTask(task);
+
+    assertThat(cluster.scanRows(sink)).containsExactly(createRow(0, 100));
+  }
+
+  @Test
+  void resumedJobFencesItsPredecessorEvenWithAddedSubtasks() throws Exception {
+    JobID job = startCopy(createSink(), MANUAL_CHECKPOINTS);
+    flink.completeCheckpoint(job);
+    String savepoint = flink.takeSavepoint(job);
+    orders.upsertRow(createRow(0, PAUSED_AMOUNT));
+    RuntimeContext task = pausedTask.get();
+    createRows(0, 20, 100).forEach(orders::upsertRow);
+    startCopy(createSink(), createResumeSettings(savepoint, 3));
+    cluster.waitForRows(sink, createRows(0, 20, 100));
+
+    resumeAndEndTask(task);
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 20, 100));
+    assertThat(flink.waitForFailure(job)).contains("has replaced it as the writer");
+  }
+
+  @Test
+  void replacedAttemptThatStartsLateCannotFenceItsReplacement() throws Exception {
+    flink.close();
+    flink = new FlinkCluster(directory, "adaptive");
+    orders.upsertRow(createRow(0, 1));
+    startCopy(new PausingSink(createSink()), Map.of("restart-strategy.fixed-delay.attempts", "1"));
+    reportFailureToJobManager(pausedTask.get());
+    cluster.waitForRows(sink, Set.of(createRow(0, 1)));
+
+    pauseEnd.complete(true);
+
+    assertThatThrownBy(pausedTaskEnd::get).hasCauseInstanceOf(IOException.class);
+    orders.upsertRow(createRow(0, 2));
+    cluster.waitForRows(sink, Set.of(createRow(0, 2)));
+  }
+
+  @Test
+  void independentJobsDoNotFenceEachOther() throws Exception {
+    LodestarSink shared = createSink();
+    Map<String, String> settings = Map.of("restart-strategy.type", "none");
+    JobID first = startCopy(shared, settings);
+    flink.waitUntilRunning(first);
+    flink.waitUntilRunning(startCopy(shared, settings));
+
+    orders.upsertRow(createRow(0, 1));
+
+    cluster.waitForRows(sink, Set.of(createRow(0, 1)));
+    flink.stopWithSavepoint(first, true);
+  }
+
+  @Test
+  void olderSavepointRevertsLaterJoinResults() {
+    String savepoint = takeSavepointAndWriteMore();
+    createRows(10, 20, 1).forEach(payments::upsertRow);
+
+    JobID job = startJoin("", createResumeSettings(savepoint, 3));
+
+    flink.waitUntilRunning(job);
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 10, 1));
+    savepoint = flink.stopWithSavepoint(job, false);
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.state-recovery.path", savepoint);
+    startJoin("", settings);
+    cluster.waitForRows(sink, createRows(1, 10, 2));
+  }
+
+  @Test
+  void olderSavepointIsRefusedIfAnotherWriterChangedTheTable() {
+    String savepoint = takeSavepointAndWriteMore();
+    cluster.client.openTable(sink).upsertRow(createRow(10, 7));
+    Set<Row> rows = cluster.scanRows(sink);
+    Map<String, String> settings = createResumeSettings(savepoint, 2);
+
+    assertThat(flink.waitForFailure(startJoin("", settings))).contains("cannot be reverted");
+    flink.waitUntilRunning(startJoin("/*+ OPTIONS('sink.rollback' = 'false') */", settings));
+    assertThat(cluster.scanRows(sink)).isEqualTo(rows);
+  }
+
+  @Test
+  void newestSavepointKeepsTheRowsThatItsCompletionReleased() {
+    createRows(0, 10, 1).forEach(orders::upsertRow);
+    Map<String, String> settings = MANUAL_CHECKPOINTS;
+    while (!cluster.scanRows(sink).equals(createRows(0, 10, 1))) {
+      settings = createResumeSettings(flink.stopWithSavepoint(startJoin("", settings), false), 2);
+    }
+    createRows(10, 30, 1).forEach(cluster.client.openTable(sink)::upsertRow);
+
+    flink.waitUntilRunning(startJoin("", settings));
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 30, 1));
+  }
+
+  @Test
+  void stopWithSavepointReportsRejectedWrite() throws Exception {
+    cluster.createTable("bars", "id INT, bar STRING", "id");
+    orders.upsertRow(createRow(1, 1_100_000));
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(MANUAL_CHECKPOINTS));
+    environment.createTemporarySystemFunction("repeat_character", RepeatCharacter.class);
+    JobID job =
+        FlinkCluster.submitJob(
+            environment,
+            "INSERT INTO bars SELECT id / 2, repeat_character(SUM(amount)) FROM orders%d GROUP BY id / 2"
+                .formatted(testIndex));
+    pauseEnd.get();
+
+    assertThatThrownBy(() -> flink.stopWithSavepoint(job, false))
+        .isInstanceOf(CompletionException.class);
+    assertThat(flink.waitForFailure(job)).contains("failed during stopping");
+  }
+
+  private String takeSavepointAndWriteMore() {
+    createRows(0, 10, 1).forEach(orders::upsertRow);
+    JobID job = startJoin("", CHECKPOINTS);
+    cluster.waitForRows(sink, createRows(0, 10, 1));
+    String savepoint = flink.takeSavepoint(job);
+    orders.deleteRow(Row.of("id", 0));
+    createRows(1, 20, 2).forEach(orders::upsertRow);
+    cluster.waitForRows(sink, createRows(1, 20, 2));
+    flink.stopWithSavepoint(job, false);
+    return savepoint;
+  }
+
+  private JobID startJoin(String hint, Map<String, String> settings) {
+    return FlinkCluster.submitJob(
+        cluster.createEnvironment(flink.getSettings(settings)),
+        "INSERT INTO %s %s SELECT o.* FROM orders%d o LEFT JOIN payments%d p ON o.id = p.id WHERE p.id IS NULL"
+            .formatted(sink, hint, testIndex, testIndex));
+  }
+
+  private JobID startCopy(Sink<RowData> copySink, Map<String, String> settings) throws Exception {
+    var environment =
+        new StreamExecutionEnvironment(Configuration.fromMap(flink.getSettings(settings)));
+    TableBinding source = cluster.getAddress().bindTable(orders.getInfo().name());
+    environment
+        .fromSource(
+            LodestarSource.forChanges(source, StartupMode.EARLIEST),
+            WatermarkStrategy.noWatermarks(),
+            "orders")
+        .filter(new PausingFilter())
+        .sinkTo(copySink);
+    return environment.executeAsync().getJobID();
+  }
+
+  private LodestarSink createSink() {
+    return new LodestarSink(cluster.getAddress().bindTable(sink)).withBuffering(Buffering.NONE);
+  }
+
+  /** As after a heartbeat timeout, the JobManager replaces the task without its knowledge. */
+  private static void reportFailureToJobManager(RuntimeContext task) throws Exception {
+    Environment environment = TaskEnvironments.getEnvironment(task);
+    var gateway =
+        (JobMasterGateway)
+            FieldUtils.readField(environment.getGlobalAggregateManager(), "jobMasterGateway", true);
+    gateway
+        .updateTaskExecutionState(
+            new TaskExecutionState(
+                environment.getExecutionId(), ExecutionState.FAILED, new IOException("timeout")))
+        .get();
+  }
+
+  /** The task writes its current record and no later one, as if it learned of its cancellation. */
+  private static void resumeAndEndTask(RuntimeContext task) throws Exception {
+    TaskEnvironments.getEnvironment(task)
+        .getMainMailboxExecutor()
+        .execute(
+            () -> {
+              throw new IOException("the task is cancelled");
+            },
+            "cancellation");
+    pauseEnd.complete(true);
+    pausedTaskEnd.get();
+  }
+
+  private static Map<String, String> createResumeSettings(String savepoint, int parallelism) {
+    var settings = new HashMap<>(MANUAL_CHECKPOINTS);
+    settings.put("execution.state-recovery.path", savepoint);
+    settings.put("parallelism.default", String.valueOf(parallelism));
+    return settings;
+  }
+
+  private static Set<Row> createRows(int firstId, int endId, int amount) {
+    return IntStream.range(firstId, endId)
+        .mapToObj(id -> createRow(id, amount))
+        .collect(Collectors.toSet());
+  }
+
+  private static Row createRow(int id, int amount) {
+    return Row.of("id", id).withValue("amount", amount);
+  }
+}
