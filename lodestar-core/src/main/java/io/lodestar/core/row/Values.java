@@ -3,6 +3,7 @@ package io.lodestar.core.row;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.math.DoubleMath;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.DataType;
 import java.math.BigDecimal;
@@ -47,13 +48,13 @@ public final class Values {
                 value instanceof Integer
                     ? value
                     : value instanceof Number number
-                        ? (Object) toDecimal(number).intValueExact()
+                        ? (Object) toFixedPoint(number).intValueExact()
                         : null;
             case BIGINT ->
                 value instanceof Long
                     ? value
                     : value instanceof Number number
-                        ? (Object) toDecimal(number).longValueExact()
+                        ? (Object) toFixedPoint(number).longValueExact()
                         : null;
             case FLOAT ->
                 value instanceof Number number && !isOverflow(number, number.floatValue())
@@ -64,7 +65,7 @@ public final class Values {
                     ? (Object) number.doubleValue()
                     : null;
             case DECIMAL ->
-                value instanceof Number number ? rescale(type, toDecimal(number)) : null;
+                value instanceof Number number ? rescale(type, toFixedPoint(number)) : null;
             case STRING ->
                 value instanceof String text && !hasUnpairedSurrogate(text) ? value : null;
             case BYTES -> value instanceof byte[] ? value : null;
@@ -137,6 +138,17 @@ public final class Values {
       return Base64.getEncoder().encodeToString(bytes);
     }
     return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
+  }
+
+  /**
+   * Returns the value that {@code number} has in an integer or decimal column. A large whole float
+   * prints with zeros for its last digits, so only a fraction, such as 0.1, is taken as it prints.
+   */
+  static BigDecimal toFixedPoint(Number number) {
+    boolean isBinary = number instanceof Double || number instanceof Float;
+    return isBinary && DoubleMath.isMathematicalInteger(number.doubleValue())
+        ? new BigDecimal(number.doubleValue())
+        : toDecimal(number);
   }
 
   static BigDecimal toDecimal(Number number) {
