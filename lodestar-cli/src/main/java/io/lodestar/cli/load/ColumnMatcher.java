@@ -104,7 +104,7 @@ final class ColumnMatcher {
         missingNames);
   }
 
-  private static String normalizeName(String name) {
+  static String normalizeName(String name) {
     return WORD_SEPARATOR.trimAndCollapseFrom(name, '_').toLowerCase(Locale.ROOT);
   }
 }

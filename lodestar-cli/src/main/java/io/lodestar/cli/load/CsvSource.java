@@ -2,7 +2,6 @@ package io.lodestar.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Strings;
 import io.lodestar.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +30,7 @@ final class CsvSource implements FieldSource {
   private final boolean isPostgres;
   private final Records records;
   private final CsvFields csvFields;
+  private final RepeatedHeaders repeatedHeaders;
 
   /** A record that was read only to see whether its predecessor was the last. */
   private @Nullable List<@Nullable String> nextRecord;
@@ -77,6 +77,7 @@ final class CsvSource implements FieldSource {
       notes.accept(
           "the header is on line " + (header.lineIndex() + 1) + "; the lines above it are skipped");
     }
+    repeatedHeaders = new RepeatedHeaders(header, schema, matcher, columns);
     csvFields = new CsvFields(file, header, schema, columns, options);
     records =
         isPostgres
@@ -168,7 +169,7 @@ final class CsvSource implements FieldSource {
     List<@Nullable String> fields;
     do {
       fields = records.readRecord();
-    } while (fields != null && (isEmptyRecord(fields) || isHeaderRecord(fields)));
+    } while (fields != null && (isEmptyRecord(fields) || repeatedHeaders.isHeader(fields)));
     return fields;
   }
 
@@ -196,21 +197,5 @@ final class CsvSource implements FieldSource {
       }
     }
     return !(records.hasQuotedField() && csvFields.canQuoteBlankKey());
-  }
-
-  /**
-   * Joined files repeat their header. With one column, a value that equals its name is more likely.
-   */
-  private boolean isHeaderRecord(List<@Nullable String> fields) {
-    if (fields.size() != columns.length || requiredFieldCount == 1) {
-      return false;
-    }
-    for (int index = 0; index < columns.length; index++) {
-      String field = Strings.nullToEmpty(fields.get(index));
-      if (!field.replace("\ufeff", "").strip().equals(header.names().get(index).strip())) {
-        return false;
-      }
-    }
-    return true;
   }
 }

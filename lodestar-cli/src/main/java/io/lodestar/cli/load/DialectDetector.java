@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class DialectDetector {
   private static final int MAX_QUOTED_LENGTH = 40;
   private static final List<String> BACKSLASH = List.of("\\");
-  private static final List<String> BACKSLASH_OR_EMPTY_FIELD =
-      List.of("\\", "\t\t", "\t\n", "\t\r", "\n\t");
+  private static final List<String> BACKSLASH_QUOTE_OR_EMPTY_FIELD =
+      List.of("\\", "\"", "\t\t", "\t\n", "\t\r", "\n\t");
 
   /** Characters that {@code COPY TO} does not write in a number, a boolean or an ISO date. */
   private static final CharMatcher LOCALIZED_CHARACTER = CharMatcher.anyOf(",/(");
@@ -45,6 +45,12 @@ final class DialectDetector {
   private @Nullable String firstQuotedField;
   private @Nullable String firstEmptyField;
 
+  /** The location of a quote that CSV closes on a later line, although each line is a record. */
+  private @Nullable String firstQuoteAcrossRecords;
+
+  /** The line of a quote that has been open for complete records only, or 0. */
+  private long openQuoteLine;
+
   /** {@code columns} has the table column of each field. */
   DialectDetector(CsvHeader header, Schema schema, int[] columns) {
     this.header = header;
@@ -57,7 +63,7 @@ final class DialectDetector {
   Dialect detectDialect(Path file, InputOptions options) throws IOException {
     boolean hasTabs = header.delimiter() == '\t';
     try (TextInput input = TextInput.open(file, options.encoding)) {
-      if (!input.skipPast(hasTabs ? BACKSLASH_OR_EMPTY_FIELD : BACKSLASH)) {
+      if (!input.skipPast(hasTabs ? BACKSLASH_QUOTE_OR_EMPTY_FIELD : BACKSLASH)) {
         return Dialect.CSV;
       }
     }
@@ -72,6 +78,9 @@ final class DialectDetector {
         && !hasIncompleteRecord
         && firstQuotedField == null) {
       return Dialect.POSTGRES;
+    }
+    if (hasTabs && !header.isQuoted()) {
+      refuseField(firstQuoteAcrossRecords);
     }
     if (options.nullText == null) {
       refuseField(firstNullMarker);
@@ -118,6 +127,7 @@ final class DialectDetector {
             inspectField(schema.getColumn(columns[index]), fields.get(index), line);
           }
         }
+        inspectQuotes(fields, line);
         hasIncompleteRecord |= fields.size() < columns.length;
         // A delimiter within quotes shifts the fields, so a marker may belong to any column.
         if (fields.size() > columns.length) {
@@ -127,6 +137,23 @@ final class DialectDetector {
           }
         }
       }
+    }
+  }
+
+  private void inspectQuotes(List<String> fields, long line) {
+    if (fields.size() != columns.length) {
+      openQuoteLine = 0;
+      return;
+    }
+    for (String field : fields) {
+      if (CharMatcher.is('"').countIn(field) % 2 == 0) {
+        continue;
+      }
+      if (openQuoteLine > 0 && firstQuoteAcrossRecords == null) {
+        firstQuoteAcrossRecords =
+            "line %s has a quote that line %s closes".formatted(openQuoteLine, line);
+      }
+      openQuoteLine = field.startsWith("\"") ? line : 0;
     }
   }
 

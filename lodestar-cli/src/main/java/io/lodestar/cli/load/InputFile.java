@@ -19,16 +19,26 @@ record InputFile(Path path, boolean isTemporary) implements Closeable {
     if (attributes.isRegularFile()) {
       return new InputFile(path, false);
     }
-    Path copy = Files.createTempFile("lodestar-import", null);
-    copy.toFile().deleteOnExit();
+    InputFile copy = createTemporary();
     // Unlike a channel's stream, FileInputStream also reads a pipe.
     try (InputStream input = new FileInputStream(path.toFile());
-        OutputStream output = Files.newOutputStream(copy)) {
+        OutputStream output = Files.newOutputStream(copy.path())) {
       input.transferTo(output);
     } catch (IOException e) {
-      throw new IOException("cannot copy " + path + " to " + copy + ": " + e.getMessage(), e);
+      throw copy.createCopyException(path, e);
     }
-    return new InputFile(copy, true);
+    return copy;
+  }
+
+  static InputFile createTemporary() throws IOException {
+    Path path = Files.createTempFile("lodestar-import", null);
+    path.toFile().deleteOnExit();
+    return new InputFile(path, true);
+  }
+
+  IOException createCopyException(Path source, IOException cause) {
+    return new IOException(
+        "cannot copy " + source + " to " + path + ": " + cause.getMessage(), cause);
   }
 
   @Override

@@ -67,6 +67,10 @@ final class JsonSource implements FieldSource {
       Column column = schema.getColumn(index);
       checkArgument(!presentColumns.get(index), "column '%s' appears twice", column.name());
       presentColumns.set(index);
+      if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && column.type().isNumeric()) {
+        String text = parser.getText();
+        NumberText.checkNotation(column, text, text.contains("e") || text.contains("E"));
+      }
       sink.acceptField(
           index,
           isText

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.cli.load.InputOptions.DecimalSeparator;
 import io.lodestar.cli.load.Spellings.Evidence;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.DataType;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -101,15 +100,19 @@ final class NumberText {
       return text;
     }
     String exponent = Objects.requireNonNullElse(number.group("exponent"), "");
-    checkArgument(
-        exponent.isEmpty() || !isInteger(column),
-        "column '%s' has the integer '%s' in scientific notation, in which a spreadsheet drops digits",
-        column.name(),
-        text);
+    checkNotation(column, text, !exponent.isEmpty());
     String fraction = number.group("fraction");
     return NON_DIGIT.matcher(number.group("integer")).replaceAll("")
         + (fraction == null ? "" : "." + fraction)
         + exponent;
+  }
+
+  static void checkNotation(Column column, String text, boolean hasExponent) {
+    checkArgument(
+        !hasExponent || !isInteger(column),
+        "column '%s' has the integer '%s' in scientific notation, in which a spreadsheet drops digits",
+        column.name(),
+        text);
   }
 
   private @Nullable DecimalSeparator resolveSeparator(Column column, boolean hasPoint) {
@@ -173,7 +176,11 @@ final class NumberText {
   }
 
   private static boolean isInteger(Column column) {
-    return column.type().equals(DataType.INT) || column.type().equals(DataType.BIGINT);
+    return switch (column.type().kind()) {
+      case INT, BIGINT -> true;
+      case DECIMAL -> column.type().scale() == 0;
+      default -> false;
+    };
   }
 
   /** Rewrites full-width characters to ASCII, and the negative numbers (3) and 3- to -3. */
@@ -191,12 +198,14 @@ final class NumberText {
     return ascii.endsWith("-") ? "-" + ascii.substring(0, ascii.length() - 1) : ascii;
   }
 
+  /** A number cannot mix the two kinds of group separator, so 1 234,560 has a decimal comma. */
   private static Pattern compileSyntax(char groupSeparator, char decimalSeparator) {
     return Pattern.compile(
-        "(?<integer>[+-]?(?:\\d*|[1-9]\\d{0,2}(?:["
+        "(?<integer>[+-]?(?:\\d*|[1-9]\\d{0,2}(?:(?:["
             + groupSeparator
+            + "]\\d{3})+|(?:["
             + NEUTRAL_GROUP_SEPARATORS
-            + "]\\d{3})+))"
+            + "]\\d{3})+)))"
             + "(?:["
             + decimalSeparator
             + "](?<fraction>\\d*))?(?<exponent>[eE][+-]?\\d+)?");

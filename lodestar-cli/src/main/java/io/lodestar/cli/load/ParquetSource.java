@@ -18,13 +18,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.SchemaElement;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +40,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetSource implements FieldSource {
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
+  private static final Map<String, String> LENGTH_FUNCTIONS =
+      Map.of("VARCHAR", "strlen", "BLOB", "octet_length");
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 6);
   private static final int PAGE_BYTES = 4 << 20;
   private static final int MAX_PAGE_ROW_COUNT = 32_768;
 
+  /** About the size of a boxed value. */
+  private static final int BYTES_PER_VALUE = 16;
+
+  /** The first rows of a range, and the rest of it, which did not fit. */
+  private record Page(List<@Nullable Object[]> rows, long nextRow, long endRow) {}
+
   private final EmbeddedDatabase database;
+  private final InputFile readableFile;
   private final String path;
   private final int[] columns;
+
+  /** For each field, corrects a non-null value that DuckDB returns. */
+  private final List<UnaryOperator<Object>> corrections;
+
+  /** The SQL expression for the decoded size of a row. */
+  private final String rowBytesExpression;
+
   private final long rowCount;
   private final long pageRowCount;
   private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
-  private final ArrayDeque<CompletableFuture<List<@Nullable Object[]>>> pages = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<Page>> pages = new ArrayDeque<>();
   private Iterator<@Nullable Object[]> rows = Collections.emptyIterator();
   private long requestedCount;
   private long position;
@@ -55,26 +76,40 @@ final class ParquetSource implements FieldSource {
   private ParquetSource(EmbeddedDatabase database, Path file, Schema schema, InputOptions options)
       throws IOException, SQLException {
     this.database = database;
-    path = GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
     database.execute("SET GLOBAL parquet_metadata_cache = true");
     Connection connection = database.getConnection();
-    rowCount = queryNumber(connection, "SELECT num_rows FROM parquet_file_metadata(?)");
-    long byteCount = ParquetSize.readUncompressedBytes(file);
-    pageRowCount =
-        Math.clamp((long) ((double) PAGE_BYTES * rowCount / byteCount), 1, MAX_PAGE_ROW_COUNT);
+    var matcher = new ColumnMatcher(schema, options);
     List<String> names = new ArrayList<>();
+    var lengths = new StringBuilder();
     try (PreparedStatement statement =
         connection.prepareStatement("DESCRIBE FROM read_parquet(?, hive_partitioning = false)")) {
-      statement.setString(1, path);
+      statement.setString(1, escapePath(file));
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
+        String function = LENGTH_FUNCTIONS.get(fields.getString(2));
+        if (function != null
+            && matcher.findColumn(fields.getString(1)) != ColumnMatcher.NO_COLUMN) {
+          lengths.append(" + coalesce(" + function + "(c" + names.size() + "), 0)");
+        }
         names.add(fields.getString(1));
       }
     }
-    var matcher = new ColumnMatcher(schema, options);
     columns = matcher.resolveHeader(names);
     if (!options.truncatesTimestamps) {
-      checkKeyPrecision(schema, matcher);
+      checkKeyPrecision(file, schema, matcher);
     }
+    rowBytesExpression = BYTES_PER_VALUE * columns.length + lengths.toString();
+    ParquetFooter footer = ParquetFooter.read(file);
+    ParquetChecksums.verifyPages(file, footer);
+    rowCount = footer.metadata().getNum_rows();
+    long byteCount =
+        footer.listChunks().stream().mapToLong(ColumnMetaData::getTotal_uncompressed_size).sum();
+    double rowBytes = Math.max((double) byteCount / rowCount, BYTES_PER_VALUE * columns.length);
+    pageRowCount = Math.clamp((long) (PAGE_BYTES / rowBytes), 1, MAX_PAGE_ROW_COUNT);
+    var calendar = new LegacyCalendar(footer.metadata());
+    corrections =
+        footer.listFields().stream().map(field -> createCorrection(field, calendar)).toList();
+    readableFile = WideDecimals.declareAsBytes(file, footer);
+    path = escapePath(readableFile.path());
   }
 
   static ParquetSource open(Path file, Schema schema, InputOptions options) throws IOException {
@@ -102,7 +137,9 @@ final class ParquetSource implements FieldSource {
     @Nullable Object[] values = rows.next();
     for (int field = 0; field < columns.length; field++) {
       if (columns[field] != ColumnMatcher.NO_COLUMN) {
-        sink.acceptField(columns[field], values[field]);
+        Object value = values[field];
+        sink.acceptField(
+            columns[field], value == null ? null : corrections.get(field).apply(value));
       }
     }
     return true;
@@ -125,67 +162,119 @@ final class ParquetSource implements FieldSource {
 
   @Override
   public void close() throws IOException {
-    try (database) {
+    try (readableFile;
+        database) {
       threads.close();
     } catch (SQLException e) {
       throw new IOException(e);
     }
   }
 
+  private static String escapePath(Path file) {
+    return GLOB_CHARACTER.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]");
+  }
+
+  private static UnaryOperator<Object> createCorrection(
+      SchemaElement field, LegacyCalendar calendar) {
+    DecimalType wideType = WideDecimals.findType(field);
+    if (wideType != null) {
+      return value -> WideDecimals.decodeValue(wideType, (byte[]) value);
+    }
+    return calendar.isUsedBy(field)
+        ? value -> calendar.rebaseValue(field.getName(), value)
+        : UnaryOperator.identity();
+  }
+
   private List<@Nullable Object[]> awaitNextPage() {
     while (pages.size() <= THREAD_COUNT && requestedCount < rowCount) {
-      long startRow = requestedCount;
-      long endRow = Math.min(rowCount, startRow + pageRowCount);
-      pages.add(CompletableFuture.supplyAsync(() -> fetchPage(startRow, endRow), threads));
+      long endRow = Math.min(rowCount, requestedCount + pageRowCount);
+      pages.add(requestPage(requestedCount, endRow));
       requestedCount = endRow;
     }
     try {
-      return pages.remove().join();
+      Page page = pages.remove().join();
+      if (page.nextRow() < page.endRow()) {
+        pages.addFirst(requestPage(page.nextRow(), page.endRow()));
+      }
+      return page.rows();
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
       throw e;
     }
   }
 
-  private List<@Nullable Object[]> fetchPage(long startRow, long endRow) {
+  private CompletableFuture<Page> requestPage(long startRow, long endRow) {
+    return CompletableFuture.supplyAsync(() -> fetchPage(startRow, endRow), threads);
+  }
+
+  private Page fetchPage(long startRow, long endRow) {
+    String values =
+        IntStream.range(0, columns.length)
+            .mapToObj(index -> columns[index] == ColumnMatcher.NO_COLUMN ? "NULL" : "c" + index)
+            .collect(Collectors.joining(", "));
+    List<@Nullable Object[]> page = new ArrayList<>();
+    try (Connection connection =
+        database.getConnection().unwrap(DuckDBConnection.class).duplicate()) {
+      long nextRow = findPageEnd(connection, startRow, endRow);
+      try (PreparedStatement statement = prepareQuery(connection, values, startRow, nextRow)) {
+        ResultSet results = statement.executeQuery();
+        @Nullable Object[] row;
+        while ((row = ResultRows.readNextRow(results, columns.length)) != null) {
+          page.add(row);
+        }
+      }
+      checkArgument(
+          page.size() == nextRow - startRow,
+          "the file is damaged: its footer declares %s rows",
+          rowCount);
+      return new Page(page, nextRow, endRow);
+    } catch (SQLException e) {
+      throw new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e);
+    }
+  }
+
+  /**
+   * The footer's sizes count a repeated value or prefix once, so only DuckDB can measure a page.
+   */
+  private long findPageEnd(Connection connection, long startRow, long endRow) throws SQLException {
+    long count = endRow - startRow;
+    while (count > 1) {
+      try (PreparedStatement statement =
+          prepareQuery(
+              connection, "sum(" + rowBytesExpression + ")::BIGINT", startRow, startRow + count)) {
+        ResultSet result = statement.executeQuery();
+        long byteCount = result.next() ? result.getLong(1) : 0;
+        if (byteCount <= 2 * PAGE_BYTES) {
+          break;
+        }
+        count = Math.max(1, count * PAGE_BYTES / byteCount);
+      }
+    }
+    return startRow + count;
+  }
+
+  private PreparedStatement prepareQuery(
+      Connection connection, String expressions, long startRow, long endRow) throws SQLException {
     // Numbered columns cannot hide the virtual column file_row_number.
     String aliases =
         IntStream.range(0, columns.length)
             .mapToObj(index -> "c" + index)
             .collect(Collectors.joining(", "));
-    String query =
-        "FROM read_parquet(?, hive_partitioning = false) AS rows("
-            + aliases
-            + ") WHERE file_row_number >= "
-            + startRow
-            + " AND file_row_number < "
-            + endRow;
-    List<@Nullable Object[]> page = new ArrayList<>();
-    try (Connection connection =
-            database.getConnection().unwrap(DuckDBConnection.class).duplicate();
-        PreparedStatement statement = connection.prepareStatement(query)) {
-      statement.setString(1, path);
-      ResultSet results = statement.executeQuery();
-      @Nullable Object[] row;
-      while ((row = ResultRows.readNextRow(results, columns.length)) != null) {
-        page.add(row);
-      }
-    } catch (SQLException e) {
-      throw new IllegalArgumentException(EmbeddedDatabase.getMessage(e), e);
-    }
-    checkArgument(
-        page.size() == endRow - startRow,
-        "the file is damaged: its footer declares %s rows",
-        rowCount);
-    return page;
+    PreparedStatement statement =
+        connection.prepareStatement(
+            "SELECT %s FROM read_parquet(?, hive_partitioning = false) AS rows(%s) WHERE file_row_number >= %s AND file_row_number < %s"
+                .formatted(expressions, aliases, startRow, endRow));
+    statement.setString(1, path);
+    return statement;
   }
 
   /** DuckDB truncates UTC nanoseconds and INT96, which could merge distinct keys unseen. */
-  private void checkKeyPrecision(Schema schema, ColumnMatcher matcher) throws SQLException {
+  private void checkKeyPrecision(Path file, Schema schema, ColumnMatcher matcher)
+      throws SQLException {
     String query =
         "SELECT name FROM parquet_schema(?) WHERE type = 'INT96' OR logical_type LIKE '%isAdjustedToUTC=1%NanoSeconds%'";
     try (PreparedStatement statement = database.getConnection().prepareStatement(query)) {
-      statement.setString(1, path);
+      statement.setString(1, escapePath(file));
       for (ResultSet fields = statement.executeQuery(); fields.next(); ) {
         int column = matcher.findColumn(fields.getString(1));
         checkArgument(
@@ -194,14 +283,6 @@ final class ParquetSource implements FieldSource {
                 + " may merge; pass --truncate-timestamps",
             fields.getString(1));
       }
-    }
-  }
-
-  private long queryNumber(Connection connection, String query) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(query)) {
-      statement.setString(1, path);
-      ResultSet result = statement.executeQuery();
-      return result.next() ? result.getLong(1) : 0;
     }
   }
 }

@@ -1,0 +1,144 @@
+package io.lodestar.cli.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lodestar.core.row.RowBuilder;
+import io.lodestar.core.row.RowReader;
+import io.lodestar.core.schema.Schema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files as other programs write them. {@code write_files.py} writes the Parquet files. */
+class ForeignFileTest {
+  private static final Path FILES = Path.of("src/test/resources/import");
+  private static final String TEXT_COLUMNS = "id STRING, name STRING, brand STRING";
+
+  @TempDir Path directory;
+  private final InputOptions options = new InputOptions();
+
+  @ParameterizedTest
+  @ValueSource(strings = {" ", "\u00a0", "\u202f", "'", "\u2019"})
+  void readsThreeDecimalsAfterDigitGroups(String separator) throws IOException {
+    String text = "id;weight\n1;1" + separator + "234,560\n2;2,500\n";
+    String columns = "id INT, weight DOUBLE";
+    assertThat(readText(columns, text)).containsExactly("1|1234.56", "2|2.5");
+    assertThat(readText(columns, text.replace(',', '.'))).containsExactly("1|1234.56", "2|2.5");
+
+    options.decimalSeparator = InputOptions.DecimalSeparator.COMMA;
+    assertThatThrownBy(() -> readText(columns, text.replace(',', '.')))
+        .hasMessageContaining("no number with a decimal comma");
+    options.decimalSeparator = InputOptions.DecimalSeparator.POINT;
+    assertThatThrownBy(() -> readText(columns, text)).hasMessageContaining("cannot hold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id\n4.00638E+12\n", "{\"id\": 4.00638E+12}"})
+  void refusesIntegerInScientificNotation(String text) {
+    for (String columns : List.of("id DECIMAL(13,0)", "id BIGINT")) {
+      assertThatThrownBy(() -> readText(columns, text)).hasMessageContaining("scientific notation");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ID,Name,Brand", "\ufeff\"id\",\"name\",\"brand\""})
+  void skipsRepeatedHeaderInAnotherSpelling(String header) throws IOException {
+    assertThat(readText(TEXT_COLUMNS, "id,name,brand\na,milk,X\n" + header + "\nid,id,name\n"))
+        .containsExactly("a|milk|X", "id|id|name");
+  }
+
+  @Test
+  void refusesRepeatedHeaderInAnotherOrder() {
+    assertThatThrownBy(
+            () -> readText(TEXT_COLUMNS, "id,name,brand\na,milk,X\nid,brand,name\nb,Y,eggs\n"))
+        .hasMessageContaining("import each file separately");
+  }
+
+  @Test
+  void refusesQuotesThatWouldJoinCompleteRecords() throws IOException {
+    String text = "id\tname\tbrand\na\t\"Big pizza\tX\nb\tsalad\tY\nc\tpizza 12\"\tZ\n";
+    assertThatThrownBy(() -> readText(TEXT_COLUMNS, text))
+        .hasMessageContainingAll("line 2", "line 4", "--dialect");
+    assertThat(readText(TEXT_COLUMNS, "id\tname\tbrand\na\tb\t\"c\nd\"\ne\tf\t\"g\nh\"\n"))
+        .containsExactly("a|b|c\nd", "e|f|g\nh");
+
+    options.dialect = InputOptions.Dialect.POSTGRES;
+    assertThat(readText(TEXT_COLUMNS, text))
+        .containsExactly("a|\"Big pizza|X", "b|salad|Y", "c|pizza 12\"|Z");
+  }
+
+  @Test
+  void readsDecimalsOfMoreThan38DigitsExactly() throws IOException {
+    options.ignoresUnknownColumns = true;
+    Path file = FILES.resolve("wide-decimals.parquet");
+    assertThat(readFile("id INT, price DECIMAL(38,2), weight DOUBLE, code BIGINT", file))
+        .containsExactly(
+            "1|19.99|19.99|1234567890123456789",
+            "2|-0.07|-2.5|1234567890123456790",
+            "3|null|null|null");
+    assertThatThrownBy(() -> readFile("id INT, price DECIMAL(38,1)", file))
+        .hasMessageContaining("cannot hold 19.99");
+  }
+
+  @Test
+  void refusesPageThatFailsItsChecksum() throws IOException {
+    Path file = FILES.resolve("checksums.parquet");
+    assertThat(readFile("id INT, name STRING", file)).containsExactly("1|milk", "2|oatmeal");
+
+    String damaged = Files.readString(file, ISO_8859_1).replace("oatmeal", "oatmeam");
+    Path damagedFile = Files.writeString(directory.resolve("damaged"), damaged, ISO_8859_1);
+    assertThatThrownBy(() -> readFile("id INT, name STRING", damagedFile))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("column 'name' fails its checksum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"legacy-int96.parquet", "legacy-micros.parquet"})
+  void readsDatesOfSparksLegacyCalendar(String name) throws IOException {
+    assertThat(readFile("id INT, day DATE, seen TIMESTAMP, local TIMESTAMP", FILES.resolve(name)))
+        .isEqualTo(
+            Stream.of("0001-01-01", "1500-03-01", "1850-06-01", "2027-01-01")
+                .map("1|%1$s|%1$sT12:00:00Z|%1$sT12:00:00Z"::formatted)
+                .toList());
+  }
+
+  /** The file's values take 6 GB, which is more than the heap. */
+  @Test
+  void readsRepeatedLargeValuesInSmallPages() throws IOException {
+    assertThat(readFile("id INT, name STRING", FILES.resolve("large-dictionary.parquet")))
+        .map(String::length)
+        .hasSize(100)
+        .containsOnly(200_002);
+  }
+
+  private List<String> readText(String columns, String text) throws IOException {
+    return readFile(columns, Files.writeString(directory.resolve("input"), text));
+  }
+
+  /** Returns the first 100 rows, each with its values between vertical bars. */
+  private List<String> readFile(String columns, Path file) throws IOException {
+    Schema schema = Schema.parse(columns, "id");
+    List<String> rows = new ArrayList<>();
+    try (InputRows source = RowSources.open(file, schema, options, _ -> {})) {
+      for (var row = new RowBuilder(schema); rows.size() < 100 && source.readRow(row.clear()); ) {
+        RowReader reader = new RowReader(schema).wrap(row.toKey(), row.toValue());
+        rows.add(
+            IntStream.range(0, schema.getColumnCount())
+                .mapToObj(column -> String.valueOf(reader.getObject(column)))
+                .collect(Collectors.joining("|")));
+      }
+    }
+    return rows;
+  }
+}
