@@ -55,6 +55,9 @@ public final class FrameType {
 
   public static final int PEER_HEARTBEAT_REPLY = 51;
 
+  /** Bytes that precede those of the connection's next {@link #PEER_MESSAGES} frame. */
+  public static final int PEER_FRAGMENT = 52;
+
   // 64 to 79: index transfer.
 
   /** Asks a peer for a key range of its index. */

@@ -132,8 +132,9 @@ final class HotLog {
     if (position.index() > replica.getLogStartIndex()) {
       ByteWriter snapshot = new ByteWriter();
       state.write(position, durableKeyBlock, snapshot);
-      index.setStart(position);
-      replica.compactLog(position.index(), snapshot.toByteArray());
+      if (replica.compactLog(position.index(), snapshot.toByteArray())) {
+        index.setStart(position);
+      }
     }
   }
 

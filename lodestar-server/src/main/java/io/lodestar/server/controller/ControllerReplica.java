@@ -103,8 +103,16 @@ final class ControllerReplica implements StateMachine {
               RpcError.UNAVAILABLE,
               "the controller is at its limit of " + MAX_PROPOSAL_COUNT + " proposals"));
     }
+    byte[] payload = ControllerState.encodeCommand(owner, command);
+    if (payload.length > Replica.MAX_COMMAND_BYTES) {
+      return failedFuture(
+          new RpcException(
+              RpcError.INVALID_ARGUMENT,
+              "a command of module '%s' has %d bytes; the limit is %d"
+                  .formatted(owner, payload.length, Replica.MAX_COMMAND_BYTES)));
+    }
     var result = new CompletableFuture<Object>();
-    proposals.put(replica.propose(ControllerState.encodeCommand(owner, command)), result);
+    proposals.put(replica.propose(payload), result);
     return result;
   }
 

@@ -1,5 +1,6 @@
 package io.lodestar.server.controller;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.ClusterStatus;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that nodes make to the controller's leader. */
 public final class ControllerRpcs {
+  /** An idle replica takes about 8 KiB; the rest is for the other budgets and for repairs. */
+  public static final int HEAP_BYTES_PER_REPLICA = 64 << 10;
+
+  /** A heartbeat reports at most this many changed leaders, so that it fits into a frame. */
+  public static final int MAX_CHANGED_LEADER_COUNT = 50_000;
+
   /** How far a bucket has come in the drop of its table. Each phase implies those before it. */
   public enum DropPhase {
     NONE,
@@ -38,6 +45,7 @@ public final class ControllerRpcs {
    * @param placementVersion the newest placement that this configuration has acted on, or -1 while
    *     it has learners
    */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record LeaderReport(
       long groupId,
       long term,

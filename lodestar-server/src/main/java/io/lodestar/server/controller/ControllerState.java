@@ -13,7 +13,6 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +30,18 @@ import org.jspecify.annotations.Nullable;
 final class ControllerState {
   static final String METADATA_OWNER = "metadata";
 
-  private static final int FORMAT_VERSION = 2;
-  private static final int MAX_REQUEST_COUNT = 128;
+  private static final int FORMAT_VERSION = 3;
 
-  /** A request that must not apply again, with its result if it is about a table. */
-  record CompletedRequest(UUID requestId, @Nullable String subject, @Nullable TableInfo table) {}
+  /**
+   * A request that must not apply again, with its result if it is about a table.
+   *
+   * @param tableId replaces {@code table} once that has been discarded
+   */
+  record CompletedRequest(
+      UUID requestId,
+      @Nullable String subject,
+      @Nullable TableInfo table,
+      @Nullable Integer tableId) {}
 
   /** A delta whose base version is 0 replaces the metadata. */
   record MetadataCommand(byte[] delta, int epoch, @Nullable CompletedRequest request) {
@@ -52,7 +58,7 @@ final class ControllerState {
 
   private final SortedMap<String, ControllerModule> modules = new TreeMap<>();
   private final Map<String, byte[]> initialSnapshots = new HashMap<>();
-  private final ArrayDeque<CompletedRequest> requests = new ArrayDeque<>();
+  private CompletedRequests requests = new CompletedRequests();
 
   /** History entries cause most snapshots, and encoding 50,000 placements stalls the loop. */
   private DeltaCache snapshotDeltas = new DeltaCache();
@@ -95,7 +101,7 @@ final class ControllerState {
   }
 
   Optional<CompletedRequest> findRequest(UUID requestId) {
-    return requests.stream().filter(request -> request.requestId().equals(requestId)).findAny();
+    return requests.findRequest(requestId);
   }
 
   /** Returns the command's result, or throws {@link RpcException} if it is rejected. */
@@ -118,7 +124,7 @@ final class ControllerState {
     output.writeSizedBytes(
         Json.encode(
             new MetadataSnapshot(
-                encodedMetadata, epoch, List.copyOf(requests), changeVersions.createSnapshot())));
+                encodedMetadata, epoch, requests.listRequests(), changeVersions.createSnapshot())));
     modules.forEach(
         (name, module) -> {
           output.writeString(name);
@@ -147,8 +153,8 @@ final class ControllerState {
     epoch = snapshot.epoch();
     ChangeVersions.Snapshot changes = snapshot.changes();
     changeVersions = changes == null ? new ChangeVersions(0) : new ChangeVersions(changes);
-    requests.clear();
-    requests.addAll(snapshot.requests());
+    requests = new CompletedRequests();
+    snapshot.requests().forEach(requests::addRequest);
     moduleSnapshots.forEach(
         (name, moduleSnapshot) -> getModule(name).installSnapshot(moduleSnapshot));
   }
@@ -175,10 +181,7 @@ final class ControllerState {
       if (subject != null) {
         changeVersions.recordChange(subject, current.version());
       }
-      requests.addLast(command.request());
-      if (requests.size() > MAX_REQUEST_COUNT) {
-        requests.removeFirst();
-      }
+      requests.addRequest(command.request());
     }
     ClusterMetadata before =
         previous != null ? previous : ClusterMetadata.createInitial(current.clusterId(), List.of());

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.Json;
@@ -37,6 +38,7 @@ final class Leadership {
   private final NodeTracker tracker;
 
   private final DeltaDistributor distributor;
+  private final MetadataLimits metadataLimits = new MetadataLimits();
 
   private CompletableFuture<?> lastEdit = completedFuture(Empty.INSTANCE);
   private int queuedEditCount;
@@ -199,8 +201,36 @@ final class Leadership {
   /** Like {@link #editOnce}, and a repeated request gets its original result. */
   CompletableFuture<TableInfo> editTable(
       AdminRequest request, Function<MetadataEditor, TableInfo> edit) {
+    long heapBytes =
+        tracker.listLiveReports().stream()
+            .mapToLong(ControllerRpcs.NodeReport::maxReplicaCount)
+            .map(count -> count * ControllerRpcs.HEAP_BYTES_PER_REPLICA)
+            .min()
+            .orElse(node.config().getMachine().heapBytes());
     return enqueueRequest(
-        request, edit, table -> table, completed -> requireNonNull(completed.table()));
+        request,
+        editor -> {
+          TableInfo table = edit.apply(editor);
+          metadataLimits.checkGrowth(editor.getBase(), editor.build(), table, heapBytes);
+          return table;
+        },
+        table -> table,
+        this::getResult);
+  }
+
+  /** Returns the table's current definition if the original result was discarded. */
+  private TableInfo getResult(ControllerState.CompletedRequest completed) {
+    if (completed.table() != null) {
+      return completed.table();
+    }
+    TableMetadata current = getMetadata().tables().get(requireNonNull(completed.tableId()));
+    if (current == null) {
+      throw new RpcException(
+          RpcError.OUTCOME_UNKNOWN,
+          "request %s took effect, but its table with id %d no longer exists"
+              .formatted(completed.requestId(), completed.tableId()));
+    }
+    return current.info();
   }
 
   /** Like {@link #editMetadata}, but a late copy of a request cannot undo the requests after it. */
@@ -240,7 +270,7 @@ final class Leadership {
               },
               result ->
                   new ControllerState.CompletedRequest(
-                      request.id(), request.subject(), toTable.apply(result)));
+                      request.id(), request.subject(), toTable.apply(result), null));
         });
   }
 
@@ -271,11 +301,12 @@ final class Leadership {
               var editor = new MetadataEditor(base);
               T value = edit.apply(editor);
               ClusterMetadata edited = editor.build();
-              return new Edited<>(
-                  value,
-                  edited.version() == base.version()
-                      ? null
-                      : MetadataCodec.encode(edited, base.version()));
+              if (edited.version() == base.version()) {
+                return new Edited<>(value, null);
+              }
+              byte[] delta = MetadataCodec.encode(edited, base.version());
+              metadataLimits.recordDelta(delta.length);
+              return new Edited<>(value, delta);
             })
         .thenCompose(
             edited -> {

@@ -142,9 +142,13 @@ final class HeartbeatSender {
     List<LeaderReport> changed =
         full.leaders().stream()
             .filter(leader -> !leader.equals(reportedLeaders.get(leader.groupId())))
+            .limit(ControllerRpcs.MAX_CHANGED_LEADER_COUNT)
             .toList();
     List<Long> former =
         reportedLeaders.keySet().stream().filter(groupId -> !leaders.containsKey(groupId)).toList();
+    Map<Long, LeaderReport> sentLeaders = new LinkedHashMap<>(reportedLeaders);
+    former.forEach(sentLeaders::remove);
+    changed.forEach(leader -> sentLeaders.put(leader.groupId(), leader));
     int leaderlessCount = full.report().leaderlessCount();
     // A new load alone is not urgent.
     if (changed.stream()
@@ -183,7 +187,7 @@ final class HeartbeatSender {
               setControllerReachable();
               if (response.accepted()) {
                 acceptedReportId = reportId;
-                reportedLeaders = leaders;
+                reportedLeaders = sentLeaders;
               }
 
               if (response.accepted() && leaderlessCount == 0) {

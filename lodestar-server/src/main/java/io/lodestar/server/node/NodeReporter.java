@@ -3,6 +3,7 @@ package io.lodestar.server.node;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.controller.ServiceReport;
@@ -12,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Collects the state of the shards into one report. Runs on the control loop. */
 final class NodeReporter {
-  /** An idle replica takes about 8 KiB; the rest is for the other budgets and for repairs. */
-  private static final int HEAP_BYTES_PER_REPLICA = 64 << 10;
 
   private final NodeContext node;
   private final MetadataCache cache;
@@ -70,7 +69,7 @@ final class NodeReporter {
             reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum(),
             reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
             freeBytes,
-            node.config().getMachine().heapBytes() / HEAP_BYTES_PER_REPLICA,
+            node.config().getMachine().heapBytes() / ControllerRpcs.HEAP_BYTES_PER_REPLICA,
             diskState == DiskState.UNPROVEN,
             cache.listUnrecordedLostNodes(),
             reports.stream()

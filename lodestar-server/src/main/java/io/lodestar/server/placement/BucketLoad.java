@@ -1,5 +1,7 @@
 package io.lodestar.server.placement;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+
 /**
  * The size and the load of a bucket, as its leader measures them.
  *
@@ -7,6 +9,7 @@ package io.lodestar.server.placement;
  * @param requestsPerSecond the writes and lookups that it has sustained for minutes, or {@link
  *     #UNKNOWN_RATE} while its leader is too new to know
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record BucketLoad(long sizeBytes, long requestsPerSecond) {
   public static final long UNKNOWN_SIZE = -1;
   public static final long UNKNOWN_RATE = -1;

@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class HostedReplica implements Replica {
   private static final Logger logger = LoggerFactory.getLogger(HostedReplica.class);
 
-  /** Reserves space for the headers within a WAL record and a frame. */
-  private static final int MAX_PAYLOAD_BYTES = 30 << 20;
-
   /** A follower that is further behind is catching up, or its entries would leave the cache. */
   private static final int MAX_DELAYED_ENTRY_COUNT = 12;
 
@@ -217,7 +214,11 @@ final class HostedReplica implements Replica {
   @Override
   public long propose(byte[] payload) {
     checkState(isLeader(), "node %s does not lead groupId=%s", host.getNodeId(), getGroupId());
-    checkPayloadLength(payload);
+    checkArgument(
+        payload.length <= MAX_COMMAND_BYTES,
+        "payload of %s bytes exceeds the limit of %s",
+        payload.length,
+        MAX_COMMAND_BYTES);
     // A proposal made just before the state machine learns of its deposal is simply never
     // committed.
     lastProposedIndex = isServingTermCurrent() ? raft.propose(payload) : lastProposedIndex + 1;
@@ -303,12 +304,21 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public void compactLog(long index, byte[] snapshotPayload) {
-    checkPayloadLength(snapshotPayload);
+  public boolean compactLog(long index, byte[] snapshotPayload) {
+    if (snapshotPayload.length > MAX_STORED_SNAPSHOT_BYTES) {
+      // The state is replicated, so an exception would halt every replica.
+      logger.error(
+          "Group {} keeps its log: its snapshot of {} bytes exceeds the limit of {}",
+          GroupIds.format(getGroupId()),
+          snapshotPayload.length,
+          MAX_STORED_SNAPSHOT_BYTES);
+      return false;
+    }
     if (!closed) {
       raft.compactLog(new Snapshot(index, snapshotPayload));
       wake();
     }
+    return true;
   }
 
   @Override
@@ -487,13 +497,5 @@ final class HostedReplica implements Replica {
       context.announceLeadership(
           term == 0 ? List.of() : raft.getLatestConfiguration().listMembers(), term);
     }
-  }
-
-  private static void checkPayloadLength(byte[] payload) {
-    checkArgument(
-        payload.length <= MAX_PAYLOAD_BYTES,
-        "payload of %s bytes exceeds the limit of %s",
-        payload.length,
-        MAX_PAYLOAD_BYTES);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
+import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;
@@ -25,6 +26,7 @@ final class InboundLink {
   private final List<Connection> connections = new ArrayList<>(2);
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
   private final ByteWriter reply = new ByteWriter();
+  private final List<byte[]> fragments = new ArrayList<>(0);
   private @Nullable MessageSender replies;
   private int silentTicks;
   private boolean closed;
@@ -60,10 +62,13 @@ final class InboundLink {
         if (replies == null) {
           replies = new MessageSender(connection);
         }
-        while (in.hasRemaining()) {
-          listener.onMessage(nodeId, in.readVarLong(), MessageCodec.readMessage(in), this);
+        ByteReader messages = fragments.isEmpty() ? in : joinFragments(in);
+        while (messages.hasRemaining()) {
+          listener.onMessage(
+              nodeId, messages.readVarLong(), MessageCodec.readMessage(messages), this);
         }
       }
+      case FrameType.PEER_FRAGMENT -> addFragment(in);
       case FrameType.PEER_HEARTBEAT -> answerHeartbeat(connection, in);
       default -> throw new MalformedDataException("frame type=" + type + " is not a peer frame");
     }
@@ -97,6 +102,22 @@ final class InboundLink {
     for (Long2LongMap.Entry entry : withdrawn.long2LongEntrySet()) {
       listener.onLeaderWithdrawn(nodeId, entry.getLongKey(), entry.getLongValue());
     }
+  }
+
+  private void addFragment(ByteReader in) {
+    if (fragments.stream().mapToLong(fragment -> fragment.length).sum()
+        > Replica.MAX_SNAPSHOT_BYTES) {
+      throw new MalformedDataException(
+          "the fragments of a frame exceed " + Replica.MAX_SNAPSHOT_BYTES + " bytes");
+    }
+    fragments.add(in.readBytes(in.getRemaining()));
+  }
+
+  private ByteReader joinFragments(ByteReader last) {
+    addFragment(last);
+    var joined = new ByteReader(Bytes.concat(fragments.toArray(byte[][]::new)));
+    fragments.clear();
+    return joined;
   }
 
   private void answerHeartbeat(Connection connection, ByteReader in) {

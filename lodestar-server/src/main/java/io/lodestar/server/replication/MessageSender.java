@@ -11,6 +11,9 @@ final class MessageSender {
   /** A frame is sent early once it has this size. */
   private static final int FRAME_BYTES = 256 << 10;
 
+  /** Only a snapshot makes a frame longer than this. */
+  private static final int FRAGMENT_BYTES = 8 << 20;
+
   private final Connection connection;
   private final ByteWriter frame = new ByteWriter();
 
@@ -35,7 +38,15 @@ final class MessageSender {
 
   void flushMessages() {
     if (frame.getLength() > 0) {
-      connection.send(frame);
+      byte[] array = frame.getArray();
+      // The type of each frame overwrites the last byte that was sent.
+      int typeOffset = 0;
+      for (; frame.getLength() - typeOffset > 1 + FRAGMENT_BYTES; typeOffset += FRAGMENT_BYTES) {
+        array[typeOffset] = FrameType.PEER_FRAGMENT;
+        connection.send(array, typeOffset, 1 + FRAGMENT_BYTES);
+      }
+      array[typeOffset] = FrameType.PEER_MESSAGES;
+      connection.send(array, typeOffset, frame.getLength() - typeOffset);
       frame.clearAndTrim(4 * FRAME_BYTES);
     }
   }

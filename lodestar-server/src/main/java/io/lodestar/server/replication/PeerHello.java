@@ -16,7 +16,7 @@ import java.util.UUID;
  * @param linkId a random number that pairs the two connections
  */
 record PeerHello(UUID clusterId, NodeInfo sender, int targetNodeId, long linkId) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MAX_SHARD_COUNT = 1024;
 
   ByteWriter encode() {

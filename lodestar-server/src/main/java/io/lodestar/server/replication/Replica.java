@@ -1,5 +1,6 @@
 package io.lodestar.server.replication;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.raft.Configuration;
 import io.lodestar.raft.Placement;
 import io.lodestar.raft.RaftReplica;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * StateMachine} or a callback before it returns.
  */
 public interface Replica {
+  /** Reserves space for the headers within a WAL entry and a frame. */
+  int MAX_COMMAND_BYTES = 30 << 20;
+
+  /** The limit on a snapshot for a follower, which must fit into a connection's send queue. */
+  int MAX_SNAPSHOT_BYTES = 240 << 20;
+
+  /** Leaves space for what {@link StateMachine#exportSnapshot} adds. */
+  int MAX_STORED_SNAPSHOT_BYTES = 200 << 20;
+
   /** A proposed payload and its index. */
   record Command(long index, byte[] payload) {}
 
@@ -76,8 +86,11 @@ public interface Replica {
   /**
    * Discards the entries up to {@code index}, which must be applied, and stores {@code
    * snapshotPayload} in their place. Does nothing if the log already starts at or after it.
+   *
+   * @return false if the log stays because the payload exceeds {@link #MAX_STORED_SNAPSHOT_BYTES}
    */
-  void compactLog(long index, byte[] snapshotPayload);
+  @CanIgnoreReturnValue
+  boolean compactLog(long index, byte[] snapshotPayload);
 
   /**
    * Returns the highest index that compaction can discard without forcing a reachable follower to

@@ -3,13 +3,16 @@ package io.lodestar.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.raft.ReadListener;
+import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.HostCluster.ListMachine;
 import io.lodestar.testkit.simulation.HostCluster.Server;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The behavior and cost of a replica host. All durations are simulated. */
@@ -156,5 +159,30 @@ class ReplicaHostTest {
 
     assertThat(third.host.listStoredGroups()).contains(0L);
     assertThat(second.machines.getFirst().replica.isRecovering()).isFalse();
+  }
+
+  @Test
+  void snapshotLargerThanFrameIsStoredAndReachesWipedFollower() throws IOException {
+    ListMachine leader = cluster.findLeader(0);
+    cluster.propose(leader);
+    simulation.runFor(Duration.ofSeconds(1));
+    LongStream.range(0, 5_000_000).forEach(leader.commands::add);
+    long[] expectedCommands = leader.commands.toLongArray();
+    leader.compactLog();
+
+    third.process.kill();
+    third.disk = new MemoryDisk();
+    for (int start = 0; start < 2; start++) {
+      third.start();
+      simulation.runUntil(
+          "the follower has the snapshot",
+          HostCluster.TIMEOUT,
+          () -> !third.machines.getFirst().commands.isEmpty());
+      assertThat(
+              Arrays.mismatch(third.machines.getFirst().commands.toLongArray(), expectedCommands))
+          .isEqualTo(-1);
+      simulation.runFor(Duration.ofSeconds(1));
+      cluster.servers.forEach(server -> server.process.kill());
+    }
   }
 }
