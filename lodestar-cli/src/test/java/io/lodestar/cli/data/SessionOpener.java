@@ -68,6 +68,8 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
             sessionId,
             loop.getCurrentTimeMicros(),
             WriteFingerprints.NONE,
+            /* ageMillis= */ 0,
+            /* sentMillis= */ 0,
             /* confirmedSequence= */ 0,
             /* firstSequence= */ 0,
             /* count= */ 1);

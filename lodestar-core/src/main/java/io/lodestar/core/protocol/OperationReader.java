@@ -11,7 +11,9 @@ import io.lodestar.core.row.RowReader;
 import io.lodestar.core.row.RowValidator;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,7 @@ public final class OperationReader {
     conditionCount = input.readCount();
     conditionsOffset = input.getPosition();
     for (int index = 0; index < conditionCount; index++) {
-      validateCondition();
+      validateCondition(input);
     }
     conditionsLength = input.getPosition() - conditionsOffset;
     switch (kind) {
@@ -128,6 +130,23 @@ public final class OperationReader {
 
   public int getValueLength() {
     return valueLength;
+  }
+
+  /** Returns the offset after the count of the conditions. */
+  int getConditionsOffset() {
+    return conditionsOffset;
+  }
+
+  /** Returns the encoding of each condition. */
+  List<byte[]> listConditions() {
+    List<byte[]> encodings = new ArrayList<>(conditionCount);
+    conditions.wrap(getArray(), conditionsOffset, conditionsLength);
+    while (conditions.hasRemaining()) {
+      int start = conditions.getPosition();
+      validateCondition(conditions);
+      encodings.add(Arrays.copyOfRange(getArray(), start, conditions.getPosition()));
+    }
+    return encodings;
   }
 
   public boolean hasConditions() {
@@ -190,13 +209,13 @@ public final class OperationReader {
     return operator.test(row, column, getArray(), cellOffset);
   }
 
-  private void validateCondition() {
+  private void validateCondition(ByteReader input) {
     int conditionKind = input.readByte();
     switch (conditionKind) {
       case OperationWriter.IF_EXISTS, OperationWriter.IF_ABSENT -> {}
       case OperationWriter.IF_VERSION -> input.readVarLong();
       case OperationWriter.IF_COLUMN -> {
-        int column = readColumn();
+        int column = readColumn(input);
         if (Comparison.Operator.fromCode(input.readByte()).hasOperand()) {
           Cells.validate(schema.getColumn(column), input);
         }
@@ -211,7 +230,7 @@ public final class OperationReader {
     }
     boolean isSorted = true;
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      int index = readColumn();
+      int index = readColumn(input);
       Column column = schema.getColumn(index);
       int action = input.readByte();
       checkArgument(!schema.isKeyColumn(index), "key column '%s' cannot be updated", column.name());
@@ -239,7 +258,7 @@ public final class OperationReader {
     }
   }
 
-  private int readColumn() {
+  private int readColumn(ByteReader input) {
     int column = input.readVarInt();
     checkArgument(
         column < schema.getColumnCount(),

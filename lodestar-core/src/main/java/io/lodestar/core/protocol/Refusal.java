@@ -25,7 +25,10 @@ public enum Refusal {
    */
   NOT_READY(3),
 
-  /** The session table or the disk is full, or the request had no credit. Retry after a backoff. */
+  /**
+   * The session table or the disk is full, or the request had no credit. Retry after a backoff. The
+   * detail may be {@link #NEW_KEY_DETAIL}.
+   */
   OVERLOADED(4),
 
   /** An earlier write of the session is missing. Resend from the confirmed sequence. */
@@ -45,11 +48,22 @@ public enum Refusal {
    */
   SCHEMA_OUTDATED(9),
 
-  /** A lost entry may have held the result of the idempotency key. A retry is refused too. */
+  /**
+   * The result of the idempotency key may have been lost or have expired. A retry is refused too.
+   */
   OUTCOME_UNKNOWN(10),
 
   /** The request's schema is no prefix of the replica's, whose id is the detail. */
-  SCHEMA_MISMATCH(11);
+  SCHEMA_MISMATCH(11),
+
+  /**
+   * An unknown idempotency key may have expired while its run was in transit. The detail is the
+   * node's monotonic time in milliseconds. Retry at once.
+   */
+  POSSIBLY_DELAYED(12);
+
+  /** The bucket has verified that the idempotency key of a refused run is new. */
+  public static final long NEW_KEY_DETAIL = 1;
 
   private static final Refusal[] BY_CODE = values();
 

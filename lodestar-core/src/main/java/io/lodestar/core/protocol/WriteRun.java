@@ -14,6 +14,8 @@ public record WriteRun(
     long sessionId,
     long sessionStamp,
     long fingerprint,
+    long ageMillis,
+    long sentMillis,
     long confirmedSequence,
     long firstSequence,
     int count,
@@ -30,6 +32,8 @@ public record WriteRun(
     long sessionId = input.readLong();
     long sessionStamp = input.readLong();
     long fingerprint = input.readVarLong();
+    long ageMillis = fingerprint == WriteFingerprints.NONE ? 0 : input.readVarLong();
+    long sentMillis = fingerprint == WriteFingerprints.NONE ? 0 : input.readLong();
     long confirmedSequence = input.readVarLong();
     long firstSequence = input.readVarLong();
     int count = input.readCount();
@@ -56,6 +60,8 @@ public record WriteRun(
         sessionId,
         sessionStamp,
         fingerprint,
+        ageMillis,
+        sentMillis,
         confirmedSequence,
         firstSequence,
         count,

@@ -18,5 +18,8 @@ public final class Limits {
   /** The number of writes that one session may have sent to a bucket without confirming them. */
   public static final int MAX_UNCONFIRMED_WRITE_COUNT = 65_536;
 
+  /** The unconfirmed writes that a session may have even if its bucket is short of memory. */
+  public static final int SMALL_WINDOW_WRITE_COUNT = 32;
+
   private Limits() {}
 }

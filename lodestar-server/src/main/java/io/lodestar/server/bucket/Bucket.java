@@ -14,6 +14,7 @@ import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Bucket implements StateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
+
+  /**
+   * Clients retry through a shorter time without a leader, unless their timeout is below the
+   * default.
+   */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final class IndexListener implements BucketIndex.Listener {
     @Override
@@ -40,6 +47,7 @@ public final class Bucket implements StateMachine {
     @Override
     public void onStateDurable(byte[] durableState) {
       flushedIndex = LogState.readPosition(new ByteReader(durableState)).index();
+      keyStore.setSuspended(false);
       rows.discardObsoleteStagingArea();
     }
 
@@ -82,6 +90,10 @@ public final class Bucket implements StateMachine {
   /** Set permanently once the metadata or the log says that the table was dropped. */
   private boolean dropped;
 
+  /** When the last leader that this replica knew stopped leading. */
+  private long leaderlessSinceNanos;
+
+  private boolean hadRemoteLeader;
   private boolean awaitingIndexSpace;
   private boolean closed;
 
@@ -90,6 +102,7 @@ public final class Bucket implements StateMachine {
     this.table = table;
     this.bucket = bucket;
     this.replica = replica;
+    leaderlessSinceNanos = context.loop().getNanoTime() - MIN_OUTAGE_NANOS;
     electionQueue = new ElectionQueue(context.loop());
     changelog = new BucketChangelog(this, context.clock());
     BucketIndex index = context.index().openBucket(table.getGroupId(bucket), new IndexListener());
@@ -98,6 +111,10 @@ public final class Bucket implements StateMachine {
     if (durableState != null && !keyStore.hasBlocks(durableState)) {
       LOG.error("The index of bucket {} names lost idempotency keys and will be rebuilt", this);
       index.clear();
+      // Until the next flush, a restart would accept the old state if the lost numbers were in use
+      // again.
+      keyStore.setSuspended(true);
+      index.requestFlush();
       durableState = null;
     }
     StoredState stored =
@@ -184,6 +201,7 @@ public final class Bucket implements StateMachine {
           run, Refusal.NOT_LEADER, replica.getLeaderId(), "this replica does not lead the bucket");
     } else if (!isReady()
         || Schema.extractColumnCount(run.schemaId()) > table.schema().getColumnCount()) {
+      renewKey(run);
       responder.refuseRun(
           run,
           Refusal.NOT_READY,
@@ -195,6 +213,13 @@ public final class Bucket implements StateMachine {
       responder.refuseRun(run, Refusal.SCHEMA_MISMATCH, table.schema().getId(), "");
     } else {
       leader.submit(responder, run);
+    }
+  }
+
+  /** Keeps the idempotency key of a run that is being refused, since it may be repeated again. */
+  public void renewKey(WriteRun run) {
+    if (leader != null) {
+      leader.renewKey(run);
     }
   }
 
@@ -231,8 +256,10 @@ public final class Bucket implements StateMachine {
     return isPinned;
   }
 
-  public int getSessionCount() {
-    return state.getSessions().getSessions().size();
+  public long estimateSessionBytes() {
+    SessionTable sessions = state.getSessions();
+    return (long) sessions.getSessions().size() * SessionLimits.BYTES_PER_SESSION
+        + sessions.getResultBytes();
   }
 
   public long estimateLogIndexBytes() {
@@ -364,6 +391,7 @@ public final class Bucket implements StateMachine {
     BucketLeader stopped = leader;
     if (stopped != null) {
       leader = null;
+      leaderlessSinceNanos = context.loop().getNanoTime();
       stopped.stop();
       rows.getIndex().setFollower(true);
       context.listener().onLeadershipChange(changelog);
@@ -372,6 +400,10 @@ public final class Bucket implements StateMachine {
 
   @Override
   public void onLeaderChanged(int leaderId) {
+    if (hadRemoteLeader) {
+      leaderlessSinceNanos = context.loop().getNanoTime();
+    }
+    hadRemoteLeader = hasRemoteLeader();
     if (hasRemoteLeader()) {
       electionQueue.onLeaderElected();
     }
@@ -479,10 +511,8 @@ public final class Bucket implements StateMachine {
 
   private void storeKeys() {
     if (state.getSessions().takeKeyChange()) {
-      keyStore.update(state.getSessions().getKeys());
-      if (leader != null) {
-        leader.scheduleKeyExpiry();
-      }
+      keyStore.update(
+          state.getSessions().getKeys(), state.getSessions().getKeyAges().getRenewedIds().size());
     }
   }
 
@@ -498,13 +528,24 @@ public final class Bucket implements StateMachine {
       epochStarter.start();
     } else {
       epochStarter = null;
-      leader = new BucketLeader(context, replica, state, rows, table, bucket);
+      leader = new BucketLeader(context, replica, state, rows, table, bucket, followsOutage());
       rows.getIndex().setFollower(false);
       lagMeter.markLeadershipStart();
       proposeMissingFence();
       context.listener().onLeadershipChange(changelog);
       electionQueue.onLeaderElected();
     }
+  }
+
+  /**
+   * Returns whether calls may have failed for lack of a leader. A recent entry shows that they did
+   * not.
+   */
+  private boolean followsOutage() {
+    long entryAgeMicros =
+        context.clock().readTime().micros() - state.getPosition().timestampMicros();
+    return context.loop().getNanoTime() - leaderlessSinceNanos >= MIN_OUTAGE_NANOS
+        && TimeUnit.MICROSECONDS.toNanos(Math.abs(entryAgeMicros)) >= MIN_OUTAGE_NANOS;
   }
 
   private void proposeMissingFence() {

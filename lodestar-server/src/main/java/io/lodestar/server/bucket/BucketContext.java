@@ -5,13 +5,13 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * What the buckets of one shard share.
  *
  * @param listener receives the events of every bucket
- * @param maxSessionCount the sessions for which a bucket has memory now
+ * @param sessionLimits the sessions and results for which a bucket has memory now
  * @param sessionTimeoutMicros how long a session may be idle before the leader expires it
  */
 public record BucketContext(
@@ -23,7 +23,7 @@ public record BucketContext(
     IndexRecovery indexRecovery,
     HistoryFence historyFence,
     EvaluationMemory evaluationMemory,
-    IntSupplier maxSessionCount,
+    Supplier<SessionLimits> sessionLimits,
     EvaluationWorkspace workspace,
     MemoryAccount keyMemory,
     RequestMetrics writeMetrics,

@@ -7,7 +7,6 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
-import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of a bucket during one term of leadership. Runs wait for the shard's next round,
@@ -31,8 +29,6 @@ final class BucketLeader implements Proposer.RunListener {
 
   /** Lookups wait for at most this many writes. */
   private static final int MAX_ENTRY_WRITE_COUNT = 128;
-
-  private static final long EXPIRY_INTERVAL_NANOS = 1_000_000_000;
 
   /** Why the evaluation of a run ended. */
   private enum Outcome {
@@ -50,6 +46,7 @@ final class BucketLeader implements Proposer.RunListener {
   private final Proposer proposer;
   private final SessionOverlay sessions;
   private final WriterFence writerFence;
+  private final ExpiryScheduler expiry;
   private final RowLoader loader;
   private final RunQueue queue;
   private final Evaluator.Target target;
@@ -57,12 +54,6 @@ final class BucketLeader implements Proposer.RunListener {
   private int loggedColumnCount;
   private int entryWriteCount;
   private long unappliedBytes;
-  private long lastExpiryNanos;
-  private EventLoop.@Nullable Timer lostSessionTimer;
-
-  /** Set from the scheduling of a key expiry until its entry is applied. */
-  private EventLoop.@Nullable Timer keyExpiryTimer;
-
   private boolean closed;
 
   BucketLeader(
@@ -71,7 +62,8 @@ final class BucketLeader implements Proposer.RunListener {
       LogState state,
       BucketRows rows,
       TableInfo table,
-      int bucket) {
+      int bucket,
+      boolean followsOutage) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -81,22 +73,22 @@ final class BucketLeader implements Proposer.RunListener {
     timestamper = new Timestamper(context.clock(), entry, state.getUnreliableTimes());
     proposer = new Proposer(replica, timestamper, entry, overlay, this);
     sessions =
-        new SessionOverlay(state.getSessions(), context.maxSessionCount(), context.keyMemory());
+        new SessionOverlay(
+            state.getSessions(),
+            context.sessionLimits(),
+            context.keyMemory(),
+            new KeyExpiry(
+                state.getSessions(),
+                context.loop()::getNanoTime,
+                TimeUnit.MICROSECONDS.toMillis(context.sessionTimeoutMicros())));
     writerFence = new WriterFence(state.getWriters(), entry);
     loader = new RowLoader(context.evaluationMemory(), rows, overlay, table, bucket, this::resume);
     queue = new RunQueue(workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
     evaluator = workspace.getEvaluator(table.schema());
     loggedColumnCount = state.getColumns().size();
-    if (state.getSessions().mayLackSessions()) {
-      long elapsedNanos = context.loop().getNanoTime() - state.getSessions().getLossNanos();
-      lostSessionTimer =
-          context
-              .loop()
-              .schedule(
-                  Math.max(0, getSessionTimeoutNanos() - elapsedNanos), this::expireLostSessions);
-    }
-    scheduleKeyExpiry();
+    expiry =
+        new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer, followsOutage);
   }
 
   /** Uses a wider schema from now on. It enters the log before the first write that uses it. */
@@ -121,15 +113,10 @@ final class BucketLeader implements Proposer.RunListener {
                 isApplied ? state.getPosition().timestampMicros() : Changelog.NOT_LEADER));
   }
 
-  /** Uses a timer, because the keys of an idle bucket would keep memory from other buckets. */
-  void scheduleKeyExpiry() {
-    KeyAges.Sample oldest = state.getSessions().getKeyAges().getOldest();
-    if (keyExpiryTimer == null && oldest != null && !closed) {
-      long ageNanos = context.loop().getNanoTime() - oldest.nanos();
-      keyExpiryTimer =
-          context
-              .loop()
-              .schedule(Math.max(0, getSessionTimeoutNanos() - ageNanos), this::expireKeys);
+  /** Makes the idempotency key of a refused run count as used, if it has a known one. */
+  void renewKey(WriteRun run) {
+    if (run.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(run.sessionId())) {
+      proposer.requestSeal();
     }
   }
 
@@ -151,6 +138,7 @@ final class BucketLeader implements Proposer.RunListener {
             && replica.getBacklogBytes() <= MAX_BACKLOG_BYTES
             && context.evaluationMemory().checkSpace(this)
             && evaluateQueue(evaluatedRuns);
+    hasMore |= sessions.getKeys().logRenewals(entry, proposer::awaitEntry);
     sessions.getKeys().logCommit(state.getPosition().index(), entry);
     proposer.seal(evaluatedRuns);
     reportUnappliedBytes();
@@ -168,6 +156,7 @@ final class BucketLeader implements Proposer.RunListener {
   /** Called after the state and the index have applied one of this leader's entries. */
   void onApplied() {
     proposer.onApplied(state.getPosition());
+    expiry.scheduleTimers();
     reportUnappliedBytes();
     resume();
   }
@@ -218,12 +207,7 @@ final class BucketLeader implements Proposer.RunListener {
 
   private void abandonQueue() {
     closed = true;
-    if (keyExpiryTimer != null) {
-      keyExpiryTimer.cancel();
-    }
-    if (lostSessionTimer != null) {
-      lostSessionTimer.cancel();
-    }
+    expiry.close();
     loader.close();
     while (!queue.isEmpty()) {
       onAbandoned(queue.removeFirst());
@@ -253,7 +237,6 @@ final class BucketLeader implements Proposer.RunListener {
       }
     }
     writerFence.logChanges();
-    expireSessions();
     if (queue.isEmpty()) {
       loader.discardLoadedRows();
     } else {
@@ -274,8 +257,11 @@ final class BucketLeader implements Proposer.RunListener {
   }
 
   private boolean admitRun(PendingRun pending, long nowMicros) {
-    RunRefusal refusal = sessions.check(pending.run, nowMicros);
+    RunRefusal refusal = sessions.check(pending.run, evaluator.getSchema(), nowMicros);
     if (refusal != null) {
+      if (refusal.refusal() == Refusal.OUTCOME_UNKNOWN) {
+        renewKey(pending.run);
+      }
       pending.responder.refuseRun(
           pending.run, refusal.refusal(), refusal.detail(), refusal.message());
       return false;
@@ -313,41 +299,5 @@ final class BucketLeader implements Proposer.RunListener {
       }
     }
     return Outcome.EVALUATED;
-  }
-
-  private void expireSessions() {
-    long nowNanos = context.loop().getNanoTime();
-    if (Math.abs(nowNanos - lastExpiryNanos) < EXPIRY_INTERVAL_NANOS) {
-      return;
-    }
-    lastExpiryNanos = nowNanos;
-    if (sessions.startExpiry(nowNanos - getSessionTimeoutNanos(), nowNanos, entry)) {
-      proposer.awaitEntry(_ -> sessions.finishExpiry());
-    }
-  }
-
-  private void expireKeys() {
-    if (sessions
-        .getKeys()
-        .logExpiry(context.loop().getNanoTime() - getSessionTimeoutNanos(), entry)) {
-      proposer.awaitEntry(_ -> finishKeyExpiry());
-      proposer.seal(List.of());
-    } else {
-      finishKeyExpiry();
-    }
-  }
-
-  private void finishKeyExpiry() {
-    keyExpiryTimer = null;
-    scheduleKeyExpiry();
-  }
-
-  private void expireLostSessions() {
-    sessions.expireLostSessions(entry);
-    proposer.seal(List.of());
-  }
-
-  private long getSessionTimeoutNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(context.sessionTimeoutMicros());
   }
 }

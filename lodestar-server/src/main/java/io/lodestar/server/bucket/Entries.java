@@ -28,6 +28,10 @@ import java.util.zip.CRC32C;
  *      EXPIRY   long id
  *      KEY_RESULT  long stamp, {@link KeyResult}; an idempotency key whose write is not evaluated
  *      KEY_EXPIRY  varlong index, long stamp. The keys last used up to that entry expire.
+ *      KEY_CLOCK  varlong milliseconds, by which the preceding uses of keys happened
+ *      KEY_RENEWAL  like KEY_RESULT; a known key gets its record only when it would expire
+ *      KEY_HORIZON  varlong milliseconds. A call that began by then may repeat a forgotten key.
+ *      KEY_AGE_RESTART  no field. All keys count as used at the next KEY_CLOCK.
  *      SCHEMA   string of column definitions
  *      EPOCH    varint number, varlong historyEndOffset, byte keepsLog, byte mayLackEntries
  *               and the unreliable times of history (both from version 2); alone in its
@@ -58,6 +62,10 @@ final class Entries {
   static final int KEY_EXPIRY = 12;
   static final int WRITER_TOKEN = 20;
   static final int WRITER_CHANGES = 21;
+  static final int KEY_CLOCK = 13;
+  static final int KEY_RENEWAL = 14;
+  static final int KEY_HORIZON = 15;
+  static final int KEY_AGE_RESTART = 16;
 
   /** Set in a result's status if the 1-based number of a batch's failed operation follows. */
   static final int OPERATION_FLAG = 4;

@@ -1,5 +1,6 @@
 package io.lodestar.server.bucket;
 
+import com.google.common.base.Ascii;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
@@ -11,6 +12,9 @@ import io.lodestar.core.schema.Schema;
 final class EntryBuilder {
   private static final int MAX_RETAINED_CAPACITY = 1 << 20;
 
+  /** A message can list the columns of a key, and every replica keeps it. */
+  private static final int MAX_MESSAGE_LENGTH = 512;
+
   private final ByteWriter changes;
   private final ByteWriter records;
   private long baseOffset;
@@ -19,6 +23,7 @@ final class EntryBuilder {
   private int sessionEnd;
   private long timestampMicros;
   private long checksum;
+  private boolean omitsMessages;
 
   EntryBuilder(LogPosition position) {
     this(position, new ByteWriter(), new ByteWriter());
@@ -90,10 +95,37 @@ final class EntryBuilder {
     sessionEnd = records.getLength();
   }
 
+  /** While set, rejections are logged with an empty message. */
+  void setOmitsMessages(boolean omits) {
+    omitsMessages = omits;
+  }
+
   void addKeyResult(KeyResult result, long stamp) {
-    records.writeByte(Entries.KEY_RESULT);
+    addKeyRecord(Entries.KEY_RESULT, result, stamp);
+  }
+
+  void addKeyRenewal(KeyResult result, long stamp) {
+    addKeyRecord(Entries.KEY_RENEWAL, result, stamp);
+  }
+
+  private void addKeyRecord(int kind, KeyResult result, long stamp) {
+    records.writeByte(kind);
     records.writeLong(stamp);
     result.write(records);
+  }
+
+  void addKeyClock(long millis) {
+    records.writeByte(Entries.KEY_CLOCK);
+    records.writeVarLong(millis);
+  }
+
+  void addKeyHorizon(long millis) {
+    records.writeByte(Entries.KEY_HORIZON);
+    records.writeVarLong(millis);
+  }
+
+  void addKeyAgeRestart() {
+    records.writeByte(Entries.KEY_AGE_RESTART);
   }
 
   void addKeyExpiry(long lastIndex, long maxStamp) {
@@ -114,7 +146,7 @@ final class EntryBuilder {
     } else if (status == WriteStatus.APPLIED) {
       records.writeVarLong(offset - baseOffset);
     } else if (status == WriteStatus.REJECTED) {
-      records.writeString(error);
+      records.writeString(omitsMessages ? "" : Ascii.truncate(error, MAX_MESSAGE_LENGTH, "..."));
     }
   }
 

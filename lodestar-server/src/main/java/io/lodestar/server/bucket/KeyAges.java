@@ -1,22 +1,46 @@
 package io.lodestar.server.bucket;
 
+import io.lodestar.core.bytes.ByteReader;
+import io.lodestar.core.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When this process applied the entries that used idempotency keys, to about a second. It uses the
- * monotonic clock, so that a wall clock that jumps expires nothing.
+ * When the idempotency keys were used, to about a second, by the bucket's <em>key clock</em>. Each
+ * leader continues that clock from its last logged value with its own monotonic clock. So it
+ * survives restarts, never runs fast, and a wall clock that jumps expires nothing.
  */
 final class KeyAges {
-  private static final int RESOLUTION_BITS = 30;
+  /** The time of the uses that no logged value of the clock has followed yet. */
+  static final long UNDATED = Long.MAX_VALUE;
+
+  private static final long RESOLUTION_MILLIS = 500;
+
+  /** Every flush and log cut repeats the stored samples. */
+  private static final int STORED_SAMPLE_COUNT = 64;
 
   /**
-   * The uses up to {@code lastIndex} happened by {@code nanos}, with stamps up to {@code stamp}.
+   * The uses up to {@code lastIndex} happened by {@code millis}, with stamps up to {@code stamp}.
    */
-  record Sample(long lastIndex, long nanos, long stamp) {}
+  record Sample(long lastIndex, long millis, long stamp) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>(0);
+
+  /**
+   * The keys that were repeated after their last record. They get a new one instead of expiring.
+   */
+  private final LongOpenHashSet renewedIds = new LongOpenHashSet(0);
+
   private long maxStamp;
+
+  /** A call that began by this time may be the timely repetition of a forgotten key. */
+  private long horizonMillis = Long.MIN_VALUE;
+
+  private long loggedMillis;
+
+  /** When this process learned of {@link #loggedMillis}. */
+  private long loggedNanos;
 
   KeyAges(long maxStamp) {
     this.maxStamp = maxStamp;
@@ -30,21 +54,54 @@ final class KeyAges {
     return samples.peekFirst();
   }
 
-  void recordUse(long index, long stamp, long nowNanos) {
-    maxStamp = Math.max(maxStamp, stamp);
-    long sampleStamp = stamp;
-    Sample last = samples.peekLast();
-    if (last != null && last.nanos() >> RESOLUTION_BITS == nowNanos >> RESOLUTION_BITS) {
-      sampleStamp = Math.max(stamp, samples.removeLast().stamp());
-    }
-    samples.addLast(new Sample(index, nowNanos, sampleStamp));
+  long getHorizonMillis() {
+    return horizonMillis;
   }
 
-  /** Makes all keys of {@code keys} count as used now. */
-  void restart(KeyTable keys, long nowNanos) {
+  /** Returns the time of this process's monotonic clock from which a new leader counts. */
+  long getClockOriginNanos() {
+    return loggedNanos - loggedMillis * 1_000_000;
+  }
+
+  LongOpenHashSet getRenewedIds() {
+    return renewedIds;
+  }
+
+  void recordUse(long index, long stamp) {
+    recordStamp(stamp);
+    addSample(samples, new Sample(index, UNDATED, stamp), RESOLUTION_MILLIS);
+  }
+
+  void recordStamp(long stamp) {
+    maxStamp = Math.max(maxStamp, stamp);
+  }
+
+  void recordClock(long millis, long nowNanos) {
+    loggedMillis = millis;
+    loggedNanos = nowNanos;
+    if (!samples.isEmpty() && samples.getLast().millis() == UNDATED) {
+      Sample undated = samples.removeLast();
+      addSample(
+          samples, new Sample(undated.lastIndex(), millis, undated.stamp()), RESOLUTION_MILLIS);
+    }
+  }
+
+  /** Continues the clock of a decoded state. */
+  void resumeClock(long nowNanos) {
+    loggedNanos = nowNanos;
+  }
+
+  void raiseHorizon(long millis) {
+    horizonMillis = Math.max(horizonMillis, millis);
+  }
+
+  /** Makes all keys of {@code keys} count as used at the next logged value of the clock. */
+  void restart(KeyTable keys) {
     samples.clear();
+    renewedIds.clear();
+    renewedIds.trim();
     if (!keys.isEmpty()) {
-      recordUse(keys.getLastIndex(), maxStamp, nowNanos);
+      recordUse(keys.getLastIndex(), maxStamp);
     }
   }
 
@@ -52,5 +109,50 @@ final class KeyAges {
     while (!samples.isEmpty() && samples.getFirst().lastIndex() <= lastIndex) {
       samples.removeFirst();
     }
+  }
+
+  void write(ByteWriter output) {
+    output.writeLong(maxStamp);
+    output.writeVarLong(loggedMillis);
+    output.writeLong(horizonMillis);
+    var merged = new ArrayDeque<Sample>();
+    for (Sample sample : samples) {
+      long spanMillis = loggedMillis - samples.getFirst().millis();
+      addSample(merged, sample, Math.max(RESOLUTION_MILLIS, spanMillis / STORED_SAMPLE_COUNT));
+    }
+    output.writeVarInt(merged.size());
+    for (Sample sample : merged) {
+      output.writeVarLong(sample.lastIndex());
+      output.writeVarLong(sample.millis());
+      output.writeLong(sample.stamp());
+    }
+    output.writeVarInt(renewedIds.size());
+    renewedIds.forEach(output::writeLong);
+  }
+
+  static KeyAges read(ByteReader input) {
+    var ages = new KeyAges(input.readLong());
+    ages.loggedMillis = input.readVarLong();
+    ages.horizonMillis = input.readLong();
+    for (int remaining = input.readCount(); remaining > 0; remaining--) {
+      ages.samples.add(new Sample(input.readVarLong(), input.readVarLong(), input.readLong()));
+    }
+    int renewedCount = input.readCount();
+    // Insertion in hash order into a growing set takes quadratic time.
+    ages.renewedIds.ensureCapacity(renewedCount);
+    for (int index = 0; index < renewedCount; index++) {
+      ages.renewedIds.add(input.readLong());
+    }
+    return ages;
+  }
+
+  /** Merges {@code sample} with the last one in the same interval, which only delays an expiry. */
+  private static void addSample(ArrayDeque<Sample> target, Sample sample, long intervalMillis) {
+    long stamp = sample.stamp();
+    if (!target.isEmpty()
+        && target.getLast().millis() / intervalMillis == sample.millis() / intervalMillis) {
+      stamp = Math.max(stamp, target.removeLast().stamp());
+    }
+    target.addLast(new Sample(sample.lastIndex(), sample.millis(), stamp));
   }
 }

@@ -5,31 +5,53 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
+import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's view of the idempotency keys: the committed table, and its own unanswered runs. */
 final class KeyOverlay {
-  /** This many take about a millisecond on every replica. */
-  private static final int MAX_EXPIRY_COUNT = 2048;
+  /** Bounds an entry. */
+  private static final int MAX_ENTRY_RENEWAL_COUNT = 2048;
 
   private static final String UNKNOWN_OUTCOME_MESSAGE =
       "the outcome of this idempotency key is unknown: a node that was declared lost may have"
-          + " held its result. This attempt had no effect, and repetitions get the same answer."
-          + " New keys work again when session.timeout has passed since the loss";
+          + " held its result, or the call was delayed until the result may have expired. This attempt"
+          + " had no effect, and repetitions get the same answer. After a loss, new keys work again"
+          + " when session.timeout has passed";
 
   private record PendingKey(long fingerprint, int runCount) {}
 
   private final SessionTable table;
   private final MemoryAccount memory;
   private final Long2ObjectOpenHashMap<PendingKey> pendingKeys = new Long2ObjectOpenHashMap<>(0);
+  private final KeyExpiry expiry;
+
+  /** The renewals that this leader has yet to log, by id. */
+  private final Long2ObjectLinkedOpenHashMap<KeyResult> unloggedRenewals =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** The ids of those, and of the logged renewals that are not applied yet. */
+  private final LongOpenHashSet unappliedRenewals = new LongOpenHashSet(0);
+
+  private boolean hasUndatedUse;
   private long loggedCommitIndex;
 
-  KeyOverlay(SessionTable table, MemoryAccount memory) {
+  KeyOverlay(SessionTable table, MemoryAccount memory, KeyExpiry expiry) {
+    this.expiry = expiry;
     this.table = table;
     this.memory = memory;
+  }
+
+  KeyExpiry getExpiry() {
+    return expiry;
   }
 
   boolean isKnown(long id) {
@@ -37,7 +59,7 @@ final class KeyOverlay {
   }
 
   /** Returns why a run with a key cannot be evaluated now, or null if it can. */
-  @Nullable RunRefusal check(WriteRun run) {
+  @Nullable RunRefusal check(WriteRun run, Schema schema) {
     if (run.firstSequence() != 0 || run.confirmedSequence() != 0 || run.count() != 1) {
       return new RunRefusal(
           Refusal.INVALID, "a run with an idempotency key must be one write with sequence 0");
@@ -47,20 +69,64 @@ final class KeyOverlay {
     if (pending != null || committed != null) {
       long fingerprint =
           pending != null ? pending.fingerprint() : requireNonNull(committed).fingerprint();
-      if (run.fingerprint() != fingerprint) {
-        return new RunRefusal(
-            Refusal.INVALID, "the idempotency key was already used for a different write");
-      }
+      return switch (WriteFingerprints.compareRun(schema, run, fingerprint)) {
+        case SAME -> null;
+        case DIFFERENT ->
+            new RunRefusal(
+                Refusal.INVALID, "the idempotency key was already used for a different write");
+        case UNKNOWN ->
+            new RunRefusal(
+                Refusal.OUTCOME_UNKNOWN,
+                "the idempotency key was used before the upgrade, for this write or a different one."
+                    + " This attempt had no effect");
+      };
     }
-    return checkSpace(/* isNewKey= */ pending == null && committed == null);
+    return checkSpace(
+        expiry.mayHaveExpired(run) || table.mayLackSessions() ? 0 : Refusal.NEW_KEY_DETAIL);
+  }
+
+  /**
+   * Makes a known key count as used although its repetition gets no record. Returns whether {@link
+   * #logRenewals} must follow.
+   */
+  boolean renewKey(long id) {
+    KeyResult committed = table.getKeys().find(id);
+    if (committed == null
+        || table.getKeyAges().getRenewedIds().contains(id)
+        || !unappliedRenewals.add(id)) {
+      return false;
+    }
+    unloggedRenewals.put(id, committed.markCommitted());
+    return true;
+  }
+
+  /** Logs the renewals of {@link #renewKey}, and returns whether more remain. */
+  boolean logRenewals(EntryBuilder entry, Consumer<Proposer.Waiter> awaitEntry) {
+    if (unloggedRenewals.isEmpty()) {
+      return false;
+    }
+    var ids = new LongArrayList();
+    while (!unloggedRenewals.isEmpty() && ids.size() < MAX_ENTRY_RENEWAL_COUNT) {
+      KeyResult result = unloggedRenewals.removeFirst();
+      entry.addKeyRenewal(result, table.getKeyAges().getMaxStamp());
+      ids.add(result.id());
+    }
+    hasUndatedUse = true;
+    awaitEntry.accept(_ -> ids.forEach(unappliedRenewals::remove));
+    return !unloggedRenewals.isEmpty();
+  }
+
+  /** Notes that the entry has a use of a key, which {@link #logCommit} then dates. */
+  void recordUse() {
+    hasUndatedUse = true;
   }
 
   /**
    * Admits a run that passed {@link #check}, until {@link #answerRun}, and returns whether its
    * write must be evaluated.
    *
-   * @param mayBeLost whether a lost entry may have held the key. It is then logged without a
-   *     result, so that its outcome stays unknown for as long as it is repeated.
+   * @param mayBeLost whether a lost entry or an expired record may have held the key. It is then
+   *     logged without a result, so that its outcome stays unknown for as long as it is repeated.
    */
   boolean admit(WriteRun run, boolean mayBeLost, EntryBuilder entry) {
     long id = run.sessionId();
@@ -70,8 +136,15 @@ final class KeyOverlay {
     KeyResult committed = table.getKeys().find(id);
     if (committed != null) {
       // The record is complete, because an unapplied expiry may precede it.
-      entry.addKeyResult(committed.markCommitted(), run.sessionStamp());
-    } else if (pending == null && mayBeLost) {
+      if (table.getKeys().getByteCount() < KeyTable.MAX_BYTES) {
+        entry.addKeyResult(committed.markCommitted(), run.sessionStamp());
+      } else {
+        entry.addKeyRenewal(committed.markCommitted(), run.sessionStamp());
+      }
+    } else if (pending != null) {
+      // The original write precedes this record, and may have been waiting for its commit for long.
+      entry.addKeyRenewal(KeyResult.ofUnknownOutcome(id, run.fingerprint()), run.sessionStamp());
+    } else if (mayBeLost) {
       entry.addKeyResult(KeyResult.ofUnknownOutcome(id, run.fingerprint()), run.sessionStamp());
     }
     return committed == null && pending == null && !mayBeLost;
@@ -95,41 +168,45 @@ final class KeyOverlay {
     }
   }
 
-  /** Lets a survivor keep the results of the applied keys even if history replaces its log. */
+  /**
+   * Dates the entry's keys, and lets a survivor keep the results of the applied ones even if
+   * history replaces its log.
+   */
   void logCommit(long appliedIndex, EntryBuilder entry) {
+    if (hasUndatedUse && entry.getLength() > 0) {
+      expiry.logClock(entry);
+    }
+    hasUndatedUse = false;
     if (entry.getLength() > 0 && table.hasKeyAfter(loggedCommitIndex)) {
       loggedCommitIndex = appliedIndex;
       entry.addCommit(appliedIndex);
     }
   }
 
-  /**
-   * Logs the expiry of the oldest keys if they have been unused since {@code cutoffNanos}, and
-   * returns whether it did.
-   */
-  boolean logExpiry(long cutoffNanos, EntryBuilder entry) {
-    KeyAges.Sample oldest = table.getKeyAges().getOldest();
-    if (oldest == null || oldest.nanos() - cutoffNanos > 0) {
-      return false;
-    }
-    entry.addKeyExpiry(
-        Math.min(oldest.lastIndex(), table.getKeys().findIndexAfter(MAX_EXPIRY_COUNT)),
-        oldest.stamp());
-    return true;
+  /** See {@link KeyExpiry#logExpiry}. */
+  boolean logExpiry(EntryBuilder entry) {
+    return expiry.logExpiry(
+        entry,
+        id ->
+            table.getKeyAges().getRenewedIds().contains(id)
+                || unappliedRenewals.contains(id)
+                || pendingKeys.containsKey(id));
   }
 
   /** New keys leave some space to repetitions, each of which also adds a record. */
-  private @Nullable RunRefusal checkSpace(boolean isNewKey) {
+  private @Nullable RunRefusal checkSpace(long detail) {
     long byteCount = table.getKeys().getByteCount();
-    if (byteCount >= (isNewKey ? KeyTable.MAX_BYTES - (1 << 20) : KeyTable.MAX_BYTES)) {
+    if (byteCount >= KeyTable.MAX_BYTES - (1 << 20)) {
       return new RunRefusal(
           Refusal.OVERLOADED,
+          detail,
           "the bucket's idempotency keys take %d of at most %d bytes; they expire after session.timeout"
               .formatted(byteCount, KeyTable.MAX_BYTES));
     }
-    if (isNewKey && memory.isFull()) {
+    if (memory.isFull()) {
       return new RunRefusal(
           Refusal.OVERLOADED,
+          detail,
           "the shard's idempotency keys take %d of at most %d bytes; they expire after session.timeout"
               .formatted(memory.getUsedBytes(), memory.getLimitBytes()));
     }

@@ -33,6 +33,7 @@ public final class KeyStore {
   /** Fewer blocks cost less in a state than a sync of their own. */
   private static final int MIN_SYNC_BLOCK_COUNT = 4;
 
+  private static final long BYTES_PER_RENEWAL = 32;
   private static final byte[] NO_SNAPSHOT = new byte[0];
 
   private final EventLoop loop;
@@ -43,6 +44,7 @@ public final class KeyStore {
   private long durableNumber;
   private long accountedBytes;
   private boolean syncing;
+  private boolean suspended;
 
   public KeyStore(BucketContext context, long bucketGroupId) {
     loop = context.loop();
@@ -60,6 +62,14 @@ public final class KeyStore {
             .numbers()
             .longStream()
             .allMatch(this::isStoredOrExpired);
+  }
+
+  /**
+   * While suspended, no block is stored, so no number is assigned. States then include the new
+   * blocks.
+   */
+  void setSuspended(boolean isSuspended) {
+    suspended = isSuspended;
   }
 
   long getDurableNumber() {
@@ -81,8 +91,11 @@ public final class KeyStore {
   }
 
   /** Stores the new full blocks of {@code keys}, deletes expired ones, and counts their memory. */
-  void update(KeyTable keys) {
-    accountMemory(keys.getMemoryBytes());
+  void update(KeyTable keys, int renewedCount) {
+    accountMemory(keys.getMemoryBytes() + BYTES_PER_RENEWAL * renewedCount);
+    if (suspended) {
+      return;
+    }
     List<KeyBlock> blocks = keys.getBlocks();
     int index = blocks.size();
     while (index > 0 && blocks.get(index - 1).number == KeyBlock.NOT_STORED) {

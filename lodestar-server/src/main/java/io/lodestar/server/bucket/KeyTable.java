@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * journal/idempotency-keys.md.
  */
 final class KeyTable {
-  /** All keys must fit into one snapshot for a follower. */
-  static final int MAX_BYTES = 26 << 20;
+  /** Holds 1,800 uses a second for the default retention. See {@link KeyExpiry}. */
+  static final int MAX_BYTES = 28 << 20;
 
   /** Blocks grow with the table, so that a state repeats only a small part of any table. */
   private static final int BLOCK_LENGTH_DIVISOR = 16;
@@ -108,6 +109,25 @@ final class KeyTable {
     return address == 0
         ? getLastIndex()
         : getBlock(address).readIndex(getBlock(address).openRecords(address & OFFSET_MASK));
+  }
+
+  /**
+   * Lists up to {@code maxCount} keys that pass {@code idFilter}, and that no entry after {@code
+   * lastIndex} has used.
+   */
+  List<KeyResult> listKeys(long lastIndex, LongPredicate idFilter, int maxCount) {
+    List<KeyResult> keys = new ArrayList<>();
+    int unused =
+        scanRecords(
+            (address, index, result) -> {
+              if (index <= lastIndex
+                  && idFilter.test(result.id())
+                  && isNewest(result.id(), address)) {
+                keys.add(result);
+              }
+              return index <= lastIndex && keys.size() < maxCount;
+            });
+    return keys;
   }
 
   /** Forgets the keys that no entry after {@code lastIndex} has used. */

@@ -272,7 +272,7 @@ final class LogState {
       @Nullable Session session, long confirmedSequence, long firstSequence, long nowNanos) {
     checkState(!fenced, "entry %s has a write after the fence", position.index());
     checkState(session != null, "entry %s continues an unknown session", position.index());
-    session.touch(confirmedSequence, nowNanos);
+    sessions.touchSession(session, confirmedSequence, nowNanos);
     checkState(
         firstSequence == session.getNextSequence(),
         "firstSequence=%s differs from nextSequence=%s",
@@ -285,8 +285,7 @@ final class LogState {
    * Applies a session record with a fingerprint, and its result. Only entries up to format version
    * 2 lack the result: for a repetition, or with a confirmed sequence for an unknown outcome.
    */
-  private void applyKey(
-      long id, long stamp, long fingerprint, ByteReader input, long baseOffset, long nowNanos) {
+  private void applyKey(long id, long stamp, long fingerprint, ByteReader input, long baseOffset) {
     checkState(!fenced, "entry %s has a write after the fence", position.index());
     boolean isConfirmed = input.readVarLong() > 0;
     boolean isOriginal = input.readVarLong() == 0;
@@ -310,8 +309,7 @@ final class LogState {
     sessions.putKey(
         position.index(),
         result == null ? KeyResult.ofUnknownOutcome(id, fingerprint) : result,
-        stamp,
-        nowNanos);
+        stamp);
   }
 
   private static WriteStatus decodeStatus(int code) {
@@ -347,8 +345,11 @@ final class LogState {
         case Entries.RESULT -> {
           int code = input.readByte();
           WriteStatus status = decodeStatus(code);
-          requireNonNull(session)
-              .addResult(status, readOffset(code, input, baseOffset), readError(status, input));
+          sessions.addResult(
+              requireNonNull(session),
+              status,
+              readOffset(code, input, baseOffset),
+              readError(status, input));
         }
         case Entries.SESSION -> {
           long id = input.readLong();
@@ -359,13 +360,20 @@ final class LogState {
                 continueSession(
                     sessions.open(id, stamp), input.readVarLong(), input.readVarLong(), nowNanos);
           } else {
-            applyKey(id, stamp, fingerprint, input, baseOffset, nowNanos);
+            applyKey(id, stamp, fingerprint, input, baseOffset);
           }
         }
         case Entries.KEY_RESULT -> {
           long stamp = input.readLong();
-          sessions.putKey(position.index(), KeyResult.read(input), stamp, nowNanos);
+          sessions.putKey(position.index(), KeyResult.read(input), stamp);
         }
+        case Entries.KEY_RENEWAL -> {
+          long stamp = input.readLong();
+          sessions.renewKey(position.index(), KeyResult.read(input), stamp);
+        }
+        case Entries.KEY_CLOCK -> sessions.getKeyAges().recordClock(input.readVarLong(), nowNanos);
+        case Entries.KEY_HORIZON -> sessions.getKeyAges().raiseHorizon(input.readVarLong());
+        case Entries.KEY_AGE_RESTART -> sessions.getKeyAges().restart(sessions.getKeys());
         case Entries.KEY_EXPIRY -> sessions.expireKeys(input.readVarLong(), input.readLong());
         case Entries.FENCE -> fenced = true;
         case Entries.WRITER_TOKEN -> writers.apply(WriterRecord.Token.read(input));

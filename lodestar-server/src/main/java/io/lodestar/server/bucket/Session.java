@@ -3,6 +3,8 @@ package io.lodestar.server.bucket;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Limits;
+import java.util.Collection;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,18 @@ final class Session {
   private static final int STATUS_BITS = 2;
   private static final int INLINE_CAPACITY = 4;
 
+  /** A slot of the ring, and its part of the stored states. */
+  private static final long BYTES_PER_RESULT = 16;
+
+  /**
+   * A message also counts three times its length: on the heap, in the log start and in the index.
+   */
+  private static final long BYTES_PER_MESSAGE = 112;
+
   private final long id;
-  private final long stamp;
+
+  /** The greatest stamp of any of its runs. */
+  private long stamp;
 
   /** By this process's monotonic clock, so that a wall clock that jumps expires nothing. */
   private long lastActiveNanos;
@@ -33,6 +45,8 @@ final class Session {
   /** The messages of the retained rejections. Most sessions never have one. */
   private @Nullable TreeMap<Long, String> errors;
 
+  private long messageBytes;
+
   Session(long id, long stamp) {
     this.id = id;
     this.stamp = stamp;
@@ -44,6 +58,17 @@ final class Session {
 
   long getStamp() {
     return stamp;
+  }
+
+  void raiseStamp(long newStamp) {
+    stamp = Math.max(stamp, newStamp);
+  }
+
+  /**
+   * Returns the memory that the results take beyond a session's own. It bounds their encoding too.
+   */
+  long getResultBytes() {
+    return messageBytes + (results == null ? 0 : results.length * BYTES_PER_RESULT);
   }
 
   long getLastActiveNanos() {
@@ -64,12 +89,19 @@ final class Session {
     confirmedSequence = Math.max(confirmedSequence, newConfirmedSequence);
     nextSequence = Math.max(nextSequence, confirmedSequence);
     if (errors != null) {
-      errors.headMap(confirmedSequence).clear();
+      Collection<String> confirmed = errors.headMap(confirmedSequence).values();
+      confirmed.forEach(message -> messageBytes -= countMessageBytes(message));
+      confirmed.clear();
     }
+    long resultCount = nextSequence - confirmedSequence;
     if (results != null
-        && results.length > 256
-        && nextSequence - confirmedSequence < results.length / 8) {
-      resize(results.length / 4);
+        && results.length > Limits.SMALL_WINDOW_WRITE_COUNT
+        && resultCount < results.length / 8) {
+      if (resultCount == 0) {
+        results = null;
+      } else {
+        resize(4 * Integer.highestOneBit((int) resultCount));
+      }
     }
   }
 
@@ -84,11 +116,12 @@ final class Session {
     if (nextSequence - confirmedSequence == capacity) {
       resize(capacity * 2);
     }
-    if (status == WriteStatus.REJECTED) {
+    if (!error.isEmpty()) {
       if (errors == null) {
         errors = new TreeMap<>();
       }
       errors.put(nextSequence, error);
+      messageBytes += countMessageBytes(error);
     }
     setResult(nextSequence++, (offset << STATUS_BITS) | status.getCode());
   }
@@ -164,6 +197,10 @@ final class Session {
       resized[getRingIndex(sequence, resized)] = getResult(sequence);
     }
     results = resized;
+  }
+
+  private static long countMessageBytes(String message) {
+    return BYTES_PER_MESSAGE + 3L * message.length();
   }
 
   private static int getRingIndex(long sequence, long[] ring) {

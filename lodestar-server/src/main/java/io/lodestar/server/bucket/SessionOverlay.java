@@ -7,11 +7,13 @@ import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.Responses;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
+import io.lodestar.core.schema.Schema;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  * entries.
  */
 final class SessionOverlay {
-  static final int MAX_SESSION_COUNT = 100_000;
 
   private static final int MAX_EXPIRY_COUNT = 4096;
   private static final String EXPIRY_MESSAGE = "the session has expired";
+  private static final String OMITTED_MESSAGE =
+      "the write was rejected as invalid; the reason is omitted until the bucket's unconfirmed"
+          + " results have expired, after session.timeout";
 
   /**
    * Stamps further ahead are refused, because one would raise the floor above every correct clock.
@@ -37,11 +41,14 @@ final class SessionOverlay {
     /** Null until the entry that opens the session is applied. */
     private @Nullable Session committed;
 
+    /** The stamp when this leader first served the session. */
+    private long firstStamp;
+
     long nextSequence;
   }
 
   private final SessionTable table;
-  private final IntSupplier maxSessionCount;
+  private final Supplier<SessionLimits> limits;
   private final KeyOverlay keys;
   private final Long2ObjectOpenHashMap<ActiveSession> activeSessions =
       new Long2ObjectOpenHashMap<>(4, 0.5f);
@@ -52,10 +59,14 @@ final class SessionOverlay {
   /** No session has been idle since before this time. Null until the first search. */
   private @Nullable Long minActiveNanos;
 
-  SessionOverlay(SessionTable table, IntSupplier maxSessionCount, MemoryAccount keyMemory) {
+  SessionOverlay(
+      SessionTable table,
+      Supplier<SessionLimits> limits,
+      MemoryAccount keyMemory,
+      KeyExpiry keyExpiry) {
     this.table = table;
-    this.maxSessionCount = maxSessionCount;
-    keys = new KeyOverlay(table, keyMemory);
+    this.limits = limits;
+    keys = new KeyOverlay(table, keyMemory, keyExpiry);
     mayLackSessions = table.mayLackSessions();
   }
 
@@ -70,11 +81,11 @@ final class SessionOverlay {
   }
 
   /** Returns why {@code run} cannot be evaluated now, or null if it can. */
-  @Nullable RunRefusal check(WriteRun run, long nowMicros) {
+  @Nullable RunRefusal check(WriteRun run, Schema schema, long nowMicros) {
     long id = run.sessionId();
     if (run.hasIdempotencyKey()) {
-      RunRefusal refusal = keys.isKnown(id) ? null : checkStamp(run, nowMicros);
-      return refusal != null ? refusal : keys.check(run);
+      RunRefusal refusal = keys.isKnown(id) ? null : checkUnknownKey(run, nowMicros);
+      return refusal != null ? refusal : keys.check(run, schema);
     }
     if (!expiringIds.isEmpty() && expiringIds.contains(id)) {
       return new RunRefusal(Refusal.NOT_READY, EXPIRY_MESSAGE);
@@ -86,12 +97,17 @@ final class SessionOverlay {
       if (refusal != null) {
         return refusal;
       }
-      int limit = Math.min(MAX_SESSION_COUNT, maxSessionCount.getAsInt());
+      int limit = limits.get().maxSessionCount();
       if (table.getSessions().size() + openingCount >= limit) {
         return new RunRefusal(
             Refusal.OVERLOADED,
             "the bucket has reached its limit of %d sessions, which is %d or its share of memory.budget"
-                .formatted(limit, MAX_SESSION_COUNT));
+                .formatted(limit, SessionLimits.MAX.maxSessionCount()));
+      }
+    } else {
+      long firstStamp = active != null ? active.firstStamp : requireNonNull(committed).getStamp();
+      if (run.sessionStamp() > Math.max(firstStamp, nowMicros) + MAX_STAMP_LEAD_MICROS) {
+        return new RunRefusal(Refusal.SESSION_EXPIRED, getNewStamp(nowMicros), EXPIRY_MESSAGE);
       }
     }
     long nextSequence =
@@ -100,11 +116,17 @@ final class SessionOverlay {
       return new RunRefusal(Refusal.SEQUENCE_GAP, "an earlier write of the session is missing");
     }
     long unconfirmedCount = run.getEndSequence() - run.confirmedSequence();
-    return unconfirmedCount > Limits.MAX_UNCONFIRMED_WRITE_COUNT
+    // A client sends at most a small window after a refusal.
+    int limit =
+        run.getEndSequence() > nextSequence
+                && table.getResultBytes() >= limits.get().maxWindowBytes()
+            ? Limits.SMALL_WINDOW_WRITE_COUNT
+            : Limits.MAX_UNCONFIRMED_WRITE_COUNT;
+    return unconfirmedCount > limit
         ? new RunRefusal(
             Refusal.OVERLOADED,
-            "the session has %d unconfirmed writes; the limit is %d"
-                .formatted(unconfirmedCount, Limits.MAX_UNCONFIRMED_WRITE_COUNT))
+            "the session has %d unconfirmed writes; the limit is %d while the bucket's results take %d bytes"
+                .formatted(unconfirmedCount, limit, table.getResultBytes()))
         : null;
   }
 
@@ -118,6 +140,7 @@ final class SessionOverlay {
   void expireLostSessions(EntryBuilder entry) {
     mayLackSessions = false;
     entry.addLostSessionExpiry();
+    keys.getExpiry().logLostKeyHorizon(entry);
   }
 
   /**
@@ -127,7 +150,8 @@ final class SessionOverlay {
   ActiveSession admit(WriteRun run, EntryBuilder entry) {
     if (run.hasIdempotencyKey()) {
       var key = new ActiveSession();
-      key.nextSequence = keys.admit(run, mayLackSessions, entry) ? 0 : 1;
+      key.nextSequence =
+          keys.admit(run, mayLackSessions || keys.getExpiry().mayHaveExpired(run), entry) ? 0 : 1;
       return key;
     }
     ActiveSession active = activeSessions.get(run.sessionId());
@@ -136,8 +160,10 @@ final class SessionOverlay {
       active.committed = table.find(run.sessionId());
       if (active.committed == null) {
         openingCount++;
+        active.firstStamp = run.sessionStamp();
       } else {
         active.nextSequence = active.committed.getNextSequence();
+        active.firstStamp = active.committed.getStamp();
       }
       activeSessions.put(run.sessionId(), active);
     }
@@ -148,7 +174,12 @@ final class SessionOverlay {
 
   /** Logs the record that the next results of an admitted run follow. */
   void startResults(WriteRun run, ActiveSession active, EntryBuilder entry) {
-    if (active.committed != null) {
+    entry.setOmitsMessages(
+        !run.hasIdempotencyKey() && table.getResultBytes() >= limits.get().maxMessageBytes());
+    if (run.hasIdempotencyKey()) {
+      keys.recordUse();
+    }
+    if (active.committed != null && run.sessionStamp() <= active.committed.getStamp()) {
       entry.continueSession(run, active.nextSequence);
     } else if (!run.hasIdempotencyKey() || active.nextSequence == 0) {
       entry.startSession(run, active.nextSequence);
@@ -177,13 +208,15 @@ final class SessionOverlay {
     for (long answered = Math.max(run.firstSequence(), committed.getConfirmedSequence());
         answered < run.getEndSequence();
         answered++) {
+      WriteStatus status = committed.getStatus(answered);
+      String error = committed.getError(answered);
       Responses.writeWriteResult(
           responder.getResultFrame(),
           run.tag(),
           answered,
-          committed.getStatus(answered),
+          status,
           committed.getOffset(answered),
-          committed.getError(answered));
+          status == WriteStatus.REJECTED && error.isEmpty() ? OMITTED_MESSAGE : error);
     }
   }
 
@@ -208,6 +241,11 @@ final class SessionOverlay {
     return !expiringIds.isEmpty();
   }
 
+  /** Returns an upper bound of the time for which any session has been idle. */
+  long getMaxIdleNanos(long nowNanos) {
+    return minActiveNanos == null ? Long.MAX_VALUE : nowNanos - minActiveNanos;
+  }
+
   void finishExpiry() {
     expiringIds.clear();
   }
@@ -219,6 +257,15 @@ final class SessionOverlay {
     }
     activeSessions.remove(id);
     return expiringIds.add(id);
+  }
+
+  private @Nullable RunRefusal checkUnknownKey(WriteRun run, long nowMicros) {
+    RunRefusal refusal = keys.getExpiry().checkTransitTime(run);
+    // The write of an old call is not evaluated, and its key must be logged whatever the floor.
+    return refusal != null
+            || (keys.getExpiry().mayHaveExpired(run) && run.sessionStamp() <= table.getStampFloor())
+        ? refusal
+        : checkStamp(run, nowMicros);
   }
 
   private @Nullable RunRefusal checkStamp(WriteRun run, long nowMicros) {

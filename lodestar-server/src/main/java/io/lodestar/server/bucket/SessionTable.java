@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
+import io.lodestar.core.protocol.WriteStatus;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class SessionTable {
   private final KeyTable keys;
   private KeyAges keyAges = new KeyAges(Long.MIN_VALUE);
   private boolean keysChanged = true;
+
+  /** The sum of {@link Session#getResultBytes}. */
+  private long resultBytes;
 
   /**
    * The greatest stamp of any expired session or key. Nothing with this or a lower stamp can open.
@@ -78,6 +82,10 @@ final class SessionTable {
     return sessions.values();
   }
 
+  long getResultBytes() {
+    return resultBytes;
+  }
+
   KeyTable getKeys() {
     return keys;
   }
@@ -118,12 +126,39 @@ final class SessionTable {
 
   /** Returns the session {@code id}, and opens it if needed. */
   Session open(long id, long stamp) {
-    return sessions.computeIfAbsent(id, _ -> new Session(id, stamp));
+    Session session = sessions.computeIfAbsent(id, _ -> new Session(id, stamp));
+    session.raiseStamp(stamp);
+    return session;
   }
 
-  void putKey(long index, KeyResult result, long stamp, long nowNanos) {
+  /** See {@link Session#touch}. */
+  void touchSession(Session session, long confirmedSequence, long nowNanos) {
+    resultBytes -= session.getResultBytes();
+    session.touch(confirmedSequence, nowNanos);
+    resultBytes += session.getResultBytes();
+  }
+
+  void addResult(Session session, WriteStatus status, long offset, String error) {
+    resultBytes -= session.getResultBytes();
+    session.addResult(status, offset, error);
+    resultBytes += session.getResultBytes();
+  }
+
+  /** Records a repetition without taking space for it, unless the key has expired meanwhile. */
+  void renewKey(long index, KeyResult result, long stamp) {
+    if (keys.find(result.id()) == null) {
+      putKey(index, result, stamp);
+    } else {
+      keyAges.getRenewedIds().add(result.id());
+      keyAges.recordStamp(stamp);
+      keysChanged = true;
+    }
+  }
+
+  void putKey(long index, KeyResult result, long stamp) {
     keys.put(index, result);
-    keyAges.recordUse(index, stamp, nowNanos);
+    keyAges.recordUse(index, stamp);
+    keyAges.getRenewedIds().remove(result.id());
     keysChanged = true;
     if (!result.isCommitted()) {
       lastKeyIndex = index;
@@ -133,14 +168,15 @@ final class SessionTable {
   /** Must follow {@link #read}, because times of activity are not stored. */
   void restartTimeouts(long nowNanos) {
     lossNanos = nowNanos;
-    sessions.values().forEach(session -> session.touch(0, nowNanos));
-    keyAges.restart(keys, nowNanos);
+    sessions.values().forEach(session -> touchSession(session, 0, nowNanos));
+    keyAges.resumeClock(nowNanos);
   }
 
   void expire(long id) {
     recentSessions[getRecentSlot(id)] = null;
     Session session = sessions.remove(id);
     checkState(session != null, "the log expires the unknown session %s", id);
+    resultBytes -= session.getResultBytes();
     stampFloor = Math.max(stampFloor, session.getStamp());
   }
 
@@ -189,7 +225,7 @@ final class SessionTable {
     output.writeLong(stampFloor);
     output.writeVarLong(committedIndex);
     output.writeBoolean(mayLackSessions);
-    output.writeLong(keyAges.getMaxStamp());
+    keyAges.write(output);
     output.writeVarLong(lastKeyIndex);
     output.writeVarInt(sessions.size());
     for (Session session : sessions.values()) {
@@ -208,13 +244,22 @@ final class SessionTable {
       table.readSessionsWithKeys(input, stateVersion);
       return table;
     }
-    table.keyAges = new KeyAges(input.readLong());
+    if (stateVersion == 4) {
+      table.keyAges = new KeyAges(input.readLong());
+      table.keyAges.restart(keys);
+    } else {
+      table.keyAges = KeyAges.read(input);
+    }
     table.lastKeyIndex = input.readVarLong();
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      Session session = Session.read(input.readLong(), input.readLong(), input);
-      table.sessions.put(session.getId(), session);
+      table.addSession(Session.read(input.readLong(), input.readLong(), input));
     }
     return table;
+  }
+
+  private void addSession(Session session) {
+    sessions.put(session.getId(), session);
+    resultBytes += session.getResultBytes();
   }
 
   /** Up to state format version 3, a key was a session with a fingerprint. */
@@ -226,7 +271,7 @@ final class SessionTable {
       long stamp = input.readLong();
       long fingerprint = input.readVarLong();
       if (fingerprint == WriteFingerprints.NONE) {
-        sessions.put(id, Session.read(id, stamp, input));
+        addSession(Session.read(id, stamp, input));
         continue;
       }
       // Version 2 has no index. Any commit record follows the entry, and so covers index 1 too.
@@ -245,7 +290,7 @@ final class SessionTable {
       storedKeys.add(new StoredKey(index, stamp, result));
     }
     storedKeys.sort(Comparator.comparingLong(StoredKey::index));
-    storedKeys.forEach(key -> putKey(key.index(), key.result(), key.stamp(), 0));
+    storedKeys.forEach(key -> putKey(key.index(), key.result(), key.stamp()));
   }
 
   /** Expires all sessions, and the unknown ones with stamps up to {@code stamp}. */
@@ -253,6 +298,7 @@ final class SessionTable {
     stampFloor = Math.max(stampFloor, stamp);
     sessions.values().forEach(session -> stampFloor = Math.max(stampFloor, session.getStamp()));
     sessions.clear();
+    resultBytes = 0;
     Arrays.fill(recentSessions, null);
   }
 
@@ -263,6 +309,7 @@ final class SessionTable {
     lastKeyIndex = 0;
     committedIndex = 0;
     // Lost entries may also have used the known keys.
+    keyAges.restart(keys);
     restartTimeouts(nowNanos);
   }
 

@@ -47,6 +47,9 @@ final class ControllerReplica implements StateMachine {
   private boolean leading;
   private long uncompactedBytes;
 
+  /** The index of the last snapshot that was too large to store. */
+  private long refusedSnapshotIndex;
+
   ControllerReplica(
       NodeContext node, ReplicaHost host, ControllerState state, LeadershipListener listener) {
     this.node = node;
@@ -224,9 +227,12 @@ final class ControllerReplica implements StateMachine {
   private void compactLogIfLong() {
     if (replica != null
         && (uncompactedBytes >= COMPACTION_BYTES
-            || replica.getAppliedIndex() - replica.getLogStartIndex()
+            || replica.getAppliedIndex()
+                    - Math.max(replica.getLogStartIndex(), refusedSnapshotIndex)
                 >= node.config().get(Settings.CONTROLLER_SNAPSHOT_ENTRIES))) {
-      replica.compactLog(replica.getAppliedIndex(), state.createSnapshot());
+      if (!replica.compactLog(replica.getAppliedIndex(), state.createSnapshot())) {
+        refusedSnapshotIndex = replica.getAppliedIndex();
+      }
       uncompactedBytes = 0;
     }
   }

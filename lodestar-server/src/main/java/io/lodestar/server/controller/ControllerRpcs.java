@@ -1,5 +1,7 @@
 package io.lodestar.server.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
@@ -54,6 +56,13 @@ public final class ControllerRpcs {
       long placementVersion,
       DropPhase dropPhase,
       BucketLoad load) {
+    public LeaderReport {
+      requireNonNull(voters);
+      requireNonNull(indexedVoters);
+      requireNonNull(dropPhase);
+      requireNonNull(load);
+    }
+
     public static LeaderReport create(Replica replica, DropPhase dropPhase, BucketLoad load) {
       Configuration configuration = replica.getCommittedConfiguration();
       return new LeaderReport(
@@ -102,7 +111,15 @@ public final class ControllerRpcs {
       List<Integer> lostNodeIds,
       List<Integer> unknownSchemaTableIds,
       List<Long> spareIndexGroupIds,
-      ServiceReport service) {}
+      ServiceReport service) {
+    /** An incomplete report fails its call, and not the leader's next round. */
+    public NodeReport {
+      requireNonNull(lostNodeIds);
+      requireNonNull(unknownSchemaTableIds);
+      requireNonNull(spareIndexGroupIds);
+      requireNonNull(service);
+    }
+  }
 
   /** A {@link NodeReport} and all buckets that the node leads. */
   public record FullReport(NodeReport report, List<LeaderReport> leaders) {}

@@ -211,7 +211,10 @@ final class Leadership {
         request,
         editor -> {
           TableInfo table = edit.apply(editor);
-          metadataLimits.checkGrowth(editor.getBase(), editor.build(), table, heapBytes);
+          // A request without a subject restores columns that rows already have.
+          if (request.subject() != null) {
+            metadataLimits.checkGrowth(editor.getBase(), editor.build(), table, heapBytes);
+          }
           return table;
         },
         table -> table,

@@ -1,5 +1,7 @@
 package io.lodestar.server.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +27,12 @@ public record ServiceReport(
       new ServiceReport(List.of(), List.of(), Map.of(), false, false);
   public static final ServiceReport BLOB_OUTAGE =
       new ServiceReport(List.of(), List.of(), Map.of(), false, true);
+
+  public ServiceReport {
+    requireNonNull(readOnlyGroupIds);
+    requireNonNull(unreadyGroupIds);
+    requireNonNull(overdueLagMillis);
+  }
 
   public ServiceReport mergeWith(ServiceReport other) {
     Map<Integer, Long> lags = new TreeMap<>(overdueLagMillis);

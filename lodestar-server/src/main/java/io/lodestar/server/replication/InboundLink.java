@@ -2,9 +2,9 @@ package io.lodestar.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import com.google.common.primitives.Bytes;
 import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.runtime.Connection;

@@ -5,6 +5,7 @@ import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.SessionLimits;
 import io.lodestar.storage.index.ShardIndex;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
@@ -16,19 +17,13 @@ import java.util.concurrent.TimeUnit;
 final class MemorySampler {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A session, its slot in the table, and its part of the stored states. */
-  private static final int BYTES_PER_SESSION = 256;
-
-  /** Every bucket can take a few clients, whatever the others hold. */
-  private static final int MIN_SESSION_SHARE = 64;
-
   private final EventLoop loop;
   private final ShardIndex index;
   private final Collection<Bucket> buckets;
   private final MemoryBudget budget;
   private final MemoryAccount logIndexes;
   private final MemoryAccount sessions;
-  private int maxSessionCount = Integer.MAX_VALUE;
+  private SessionLimits sessionLimits = SessionLimits.MAX;
   private EventLoop.Timer timer;
 
   MemorySampler(
@@ -50,9 +45,8 @@ final class MemorySampler {
     return logIndexes;
   }
 
-  /** Returns the number of sessions from which a bucket opens no more. */
-  int getMaxSessionCount() {
-    return maxSessionCount;
+  SessionLimits getSessionLimits() {
+    return sessionLimits;
   }
 
   void close() {
@@ -62,20 +56,15 @@ final class MemorySampler {
   private void countMemory() {
     timer = loop.schedule(INTERVAL_NANOS, this::countMemory);
     long logIndexBytes = 0;
-    long sessionCount = 0;
+    long sessionBytes = 0;
     for (Bucket bucket : buckets) {
       logIndexBytes += bucket.estimateLogIndexBytes();
-      sessionCount += bucket.getSessionCount();
+      sessionBytes += bucket.estimateSessionBytes();
     }
     logIndexes.acquire(logIndexBytes - logIndexes.getUsedBytes());
-    sessions.acquire(sessionCount * BYTES_PER_SESSION - sessions.getUsedBytes());
+    sessions.acquire(sessionBytes - sessions.getUsedBytes());
     budget.updateLimits();
-    // Only writes expire sessions, so those of an idle bucket must not lock out the other buckets.
-    long fairShare = sessions.getLimitBytes() / BYTES_PER_SESSION / Math.max(1, buckets.size());
-    maxSessionCount =
-        sessions.isFull()
-            ? Math.clamp(fairShare, MIN_SESSION_SHARE, Integer.MAX_VALUE)
-            : Integer.MAX_VALUE;
+    sessionLimits = SessionLimits.computeShare(sessions, buckets.size());
     index.evictExcessRows();
   }
 }

@@ -137,9 +137,11 @@ final class RequestDispatcher {
         bucket.runAfterElection(() -> submitRuns(client, List.of(run)));
       } else if (isWalFull && bucket.isLeader()) {
         overloadRefusalCount++;
+        bucket.renewKey(run);
         client.refuseRun(run, Refusal.OVERLOADED, 0, wal.describeSpaceLimit());
       } else if (memorySampler.getLogIndexes().isFull() && bucket.isLeader()) {
         overloadRefusalCount++;
+        bucket.renewKey(run);
         client.refuseRun(
             run,
             Refusal.OVERLOADED,

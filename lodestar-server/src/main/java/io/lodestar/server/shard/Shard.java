@@ -113,7 +113,7 @@ public final class Shard {
             indexRecovery,
             historyFence,
             new EvaluationMemory(loop, memory, self.shardCount()),
-            memorySampler::getMaxSessionCount,
+            memorySampler::getSessionLimits,
             new EvaluationWorkspace(),
             memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, self.shardCount()),
             new RequestMetrics(loop),

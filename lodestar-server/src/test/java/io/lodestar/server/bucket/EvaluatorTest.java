@@ -243,7 +243,8 @@ class EvaluatorTest {
   }
 
   private void evaluate(byte[] write) {
-    entry.startSession(new WriteRun(0, 0, 0, 1, 1, 0, 0, sequence, 1, write, 0, 0), sequence++);
+    entry.startSession(
+        new WriteRun(0, 0, 0, 1, 1, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
     boolean evaluated = false;
     while (!evaluated) {
       evaluated =

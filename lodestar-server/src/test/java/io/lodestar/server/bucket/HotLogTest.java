@@ -72,7 +72,7 @@ class HotLogTest {
             switch (method.getName()) {
               case "readEntries" -> walRead.thenAccept((Consumer<CommandBatch>) arguments[3]);
               case "getLogStartIndex" -> 0L;
-              case "compactLog" -> null;
+              case "compactLog" -> true;
               default -> throw new UnsupportedOperationException("method=" + method.getName());
             });
   }

@@ -69,7 +69,7 @@ class PrefetchTest {
             createStub(IndexRecovery.class),
             createStub(HistoryFence.class),
             new EvaluationMemory(loop, memory, 1),
-            () -> Integer.MAX_VALUE,
+            () -> SessionLimits.MAX,
             new EvaluationWorkspace(),
             memory.openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1),
             new RequestMetrics(loop),
@@ -82,7 +82,8 @@ class PrefetchTest {
         new BucketRows(
             context, index, StoredState.ofEmptyBucket(), createStub(Changelog.class), () -> {});
     rows.updateReadiness();
-    return new BucketLeader(context, createStub(Replica.class), new LogState(), rows, TABLE, 0);
+    return new BucketLeader(
+        context, createStub(Replica.class), new LogState(), rows, TABLE, 0, false);
   }
 
   private Object callIndex(Method method, Object[] arguments) {
@@ -110,7 +111,20 @@ class PrefetchTest {
     leader.submit(
         createStub(Responder.class),
         new WriteRun(
-            0, TABLE.getGroupId(0), 1, 1, 1, 0, 0, firstId, RUN_LENGTH, array, 0, array.length));
+            0,
+            TABLE.getGroupId(0),
+            1,
+            1,
+            1,
+            0,
+            0,
+            0,
+            0,
+            firstId,
+            RUN_LENGTH,
+            array,
+            0,
+            array.length));
   }
 
   private static <T> T createStub(Class<T> type) {

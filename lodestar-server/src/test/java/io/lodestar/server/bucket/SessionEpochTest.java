@@ -12,19 +12,23 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What a new epoch keeps of the sessions. */
 class SessionEpochTest {
+  private static final Schema SCHEMA = Schema.parse("id BIGINT", "id");
   private static final long NOW_MICROS = 1_000_000_000;
   private static final long FINGERPRINT = 7;
 
   private final MemoryAccount keyMemory =
       new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1);
   private LogState state = new LogState();
+  private long nowNanos;
 
   @Test
   void keptLogKeepsEveryResult() {
@@ -60,15 +64,16 @@ class SessionEpochTest {
   void lostSessionOfClientWhoseClockIsAheadCannotOpen() {
     apply(sealEpoch(40, false));
     copyState(state.getPosition());
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    var sessions = createOverlay();
     long laterMicros = 3 * NOW_MICROS;
     assertThat(
             sessions
-                .check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), laterMicros)
+                .check(newRun(1, 2 * NOW_MICROS, WriteFingerprints.NONE), SCHEMA, laterMicros)
                 .refusal())
         .isEqualTo(Refusal.SESSION_EXPIRED);
     long newStamp = sessions.getNewStamp(laterMicros);
-    assertThat(sessions.check(newRun(2, newStamp, WriteFingerprints.NONE), laterMicros)).isNull();
+    assertThat(sessions.check(newRun(2, newStamp, WriteFingerprints.NONE), SCHEMA, laterMicros))
+        .isNull();
   }
 
   @Test
@@ -87,7 +92,7 @@ class SessionEpochTest {
     commitKey(1);
     commitKey(2);
     var entry = new EntryBuilder(state.getPosition());
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    var sessions = createOverlay();
     assertThat(sessions.admit(newRun(2, NOW_MICROS, FINGERPRINT), entry).nextSequence).isEqualTo(1);
     apply(entry.seal(NOW_MICROS));
     commitKey(3);
@@ -97,16 +102,17 @@ class SessionEpochTest {
 
   @Test
   void fullKeyTableRefusesOnlyNewKeysAndEvictsNone() {
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    var sessions = createOverlay();
     int keyCount = 0;
-    while (sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS) == null) {
+    while (sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS) == null) {
       commitKey(++keyCount);
     }
     assertThat(keyCount).isGreaterThan(1_100_000);
-    assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), NOW_MICROS).refusal())
+    assertThat(sessions.check(newRun(-1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).refusal())
         .isEqualTo(Refusal.OVERLOADED);
-    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(-1, NOW_MICROS, WriteFingerprints.NONE), NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(-1, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
+        .isNull();
     assertThat(LongStream.rangeClosed(1, keyCount).filter(key -> findKey(key).offset() != key - 1))
         .isEmpty();
   }
@@ -115,11 +121,67 @@ class SessionEpochTest {
   void fullMemoryBudgetRefusesOnlyNewKeys() {
     commitKey(1);
     keyMemory.acquire(keyMemory.getLimitBytes());
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
-    assertThat(sessions.check(newRun(2, NOW_MICROS, FINGERPRINT), NOW_MICROS).message())
+    var sessions = createOverlay();
+    assertThat(sessions.check(newRun(2, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS).message())
         .contains("idempotency keys", String.valueOf(keyMemory.getLimitBytes()));
-    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), NOW_MICROS)).isNull();
-    assertThat(sessions.check(newRun(2, NOW_MICROS, WriteFingerprints.NONE), NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(1, NOW_MICROS, FINGERPRINT), SCHEMA, NOW_MICROS)).isNull();
+    assertThat(sessions.check(newRun(2, NOW_MICROS, WriteFingerprints.NONE), SCHEMA, NOW_MICROS))
+        .isNull();
+  }
+
+  @Test
+  void repetitionInFullTableTakesNoSpaceAndOutlastsTheOtherKeys() {
+    for (int key = 1; state.getSessions().getKeys().getByteCount() < KeyTable.MAX_BYTES; key++) {
+      commitKey(key);
+    }
+    expireKeys();
+    long byteCount = state.getSessions().getKeys().getByteCount();
+
+    nowNanos = TimeUnit.SECONDS.toNanos(599);
+    var entry = new EntryBuilder(state.getPosition());
+    WriteRun repetition = newRun(1, NOW_MICROS, FINGERPRINT);
+    assertThat(createOverlay().check(repetition, SCHEMA, NOW_MICROS)).isNull();
+    assertThat(createOverlay().admit(repetition, entry).nextSequence).isEqualTo(1);
+    apply(entry.seal(NOW_MICROS));
+    assertThat(state.getSessions().getKeys().getByteCount()).isEqualTo(byteCount);
+    copyState(state.getPosition());
+
+    nowNanos *= 2;
+    expireKeys();
+    assertThat(listKeysWithResult()).containsExactly(1L);
+    nowNanos *= 2;
+    expireKeys();
+    assertThat(state.getSessions().getKeys().isEmpty()).isTrue();
+  }
+
+  @Test
+  void repetitionThatIsDelayedInTransitUntilItsKeyExpiresIsRefused() {
+    commitKey(1);
+    expireKeys();
+    nowNanos = TimeUnit.SECONDS.toNanos(640);
+    expireKeys();
+
+    var delayed =
+        new WriteRun(
+            0, 0, 0, 1, 2 * NOW_MICROS, FINGERPRINT, 0, 595_000, 0, 0, 1, new byte[0], 0, 0);
+    assertThat(createOverlay().check(delayed, SCHEMA, NOW_MICROS).refusal())
+        .isEqualTo(Refusal.POSSIBLY_DELAYED);
+  }
+
+  private void expireKeys() {
+    KeyOverlay keys = createOverlay().getKeys();
+    var entry = new EntryBuilder(state.getPosition());
+    while (keys.logExpiry(entry)) {
+      apply(entry.seal(NOW_MICROS));
+    }
+  }
+
+  private SessionOverlay createOverlay() {
+    return new SessionOverlay(
+        state.getSessions(),
+        () -> SessionLimits.MAX,
+        keyMemory,
+        new KeyExpiry(state.getSessions(), () -> nowNanos, 600_000));
   }
 
   private KeyResult findKey(long id) {
@@ -127,7 +189,7 @@ class SessionEpochTest {
   }
 
   private static WriteRun newRun(long sessionId, long stamp, long fingerprint) {
-    return new WriteRun(0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 1, new byte[0], 0, 0);
+    return new WriteRun(0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 0, 0, 1, new byte[0], 0, 0);
   }
 
   private List<Long> listKeysWithResult() {
@@ -138,7 +200,7 @@ class SessionEpochTest {
   }
 
   private void commitKey(long sessionId) {
-    var sessions = new SessionOverlay(state.getSessions(), () -> Integer.MAX_VALUE, keyMemory);
+    var sessions = createOverlay();
     var entry = new EntryBuilder(state.getPosition());
     entry.startSession(newRun(sessionId, sessions.getNewStamp(NOW_MICROS), FINGERPRINT), 0);
     entry.addResult(WriteStatus.APPLIED, entry.getEndOffset(), -1, "");
@@ -154,7 +216,7 @@ class SessionEpochTest {
   }
 
   private void apply(byte[] payload) {
-    boolean unused = state.apply(state.getPosition().index() + 1, payload, 0);
+    boolean unused = state.apply(state.getPosition().index() + 1, payload, nowNanos);
   }
 
   private void copyState(LogPosition logStart) {

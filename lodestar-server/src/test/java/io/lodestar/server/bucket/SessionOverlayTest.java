@@ -3,17 +3,26 @@ package io.lodestar.server.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.history.UnreliableTimes;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.server.replication.Replica;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SessionOverlayTest {
+  private static final Schema SCHEMA = Schema.parse("id BIGINT", "id");
   private static final long NOW_MICROS = 1_000_000_000;
+  private static final String LONG_MESSAGE = "x".repeat(2000);
   private static final long NOW_NANOS = 5_000;
 
   private final LogState state = new LogState();
@@ -21,8 +30,9 @@ class SessionOverlayTest {
   private final SessionOverlay sessions =
       new SessionOverlay(
           state.getSessions(),
-          () -> Integer.MAX_VALUE,
-          new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1));
+          () -> SessionLimits.MAX,
+          new MemoryBudget(1 << 30).openAccount(MemoryPool.IDEMPOTENCY_KEYS, 1),
+          new KeyExpiry(state.getSessions(), () -> NOW_NANOS, 1000));
 
   @Test
   void onlyTheNextSequenceOrAConfirmedGapIsAdmitted() {
@@ -42,7 +52,7 @@ class SessionOverlayTest {
     assertThat(checkRun(unapplied, NOW_MICROS)).isNull();
     assertThat(sessions.admit(unapplied, entry).nextSequence).isZero();
 
-    RunRefusal refusal = sessions.check(newRun(100_001, 500, 0, 0), NOW_MICROS);
+    RunRefusal refusal = sessions.check(newRun(100_001, 500, 0, 0), SCHEMA, NOW_MICROS);
 
     assertThat(refusal.refusal()).isEqualTo(Refusal.OVERLOADED);
     assertThat(refusal.message()).contains("100000 sessions");
@@ -51,8 +61,8 @@ class SessionOverlayTest {
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 1, new byte[0], 0, 0);
-    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 1, new byte[0], 0, 0);
+    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 0, 0, 1, new byte[0], 0, 0);
     SessionOverlay.ActiveSession active = sessions.admit(first, entry);
     assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);
@@ -102,15 +112,85 @@ class SessionOverlayTest {
     assertThat(Entries.isSuccessor(state.getPosition(), otherLog.seal(NOW_MICROS))).isFalse();
   }
 
+  @Test
+  void stateWithAllSessionsResultsKeysAndColumnsFitsIntoSnapshot() {
+    entry.addSchema(
+        Schema.parse(
+            IntStream.range(0, 1000)
+                .mapToObj("c%0127d INT"::formatted)
+                .collect(Collectors.joining(",")),
+            "c%0127d".formatted(0)));
+    for (int id = 1; id <= 100_000; id++) {
+      WriteRun run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
+      if (checkRun(run, NOW_MICROS) != null) {
+        run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
+      }
+      assertThat(checkRun(run, NOW_MICROS)).isNull();
+      SessionOverlay.ActiveSession active = sessions.admit(run, entry);
+      sessions.startResults(run, active, entry);
+      for (int index = 0; index < run.count(); index++) {
+        entry.addResult(WriteStatus.REJECTED, 0, -1, LONG_MESSAGE);
+      }
+      commitEntry();
+      var response = new ByteWriter();
+      sessions.answerRun(
+          newRun(id, 500, 0, 0),
+          active,
+          Reflection.newProxy(Responder.class, (_, _, _) -> response));
+      assertThat(response.getLength()).as("a rejection with a message").isBetween(50, 600);
+    }
+    SessionTable table = state.getSessions();
+    for (long id = 1; table.getKeys().getByteCount() < KeyTable.MAX_BYTES; id++) {
+      table.putKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
+      table.renewKey(1, KeyResult.ofUnknownOutcome(id, 2), 500);
+    }
+
+    byte[] snapshot = state.capture(0).get();
+    assertThat(table.getResultBytes()).isLessThan(100 << 20);
+    assertThat(snapshot.length).isLessThan(Replica.MAX_STORED_SNAPSHOT_BYTES / 2);
+    SessionTable decoded = LogState.read(new ByteReader(snapshot), _ -> List.of()).getSessions();
+    assertThat(decoded.getResultBytes()).isEqualTo(table.getResultBytes());
+    assertThat(decoded.getKeyAges().getRenewedIds().equals(table.getKeyAges().getRenewedIds()))
+        .isTrue();
+  }
+
+  @Test
+  void bucketsShareTheMemoryForResultsOnceHalfOfItIsUsed() {
+    MemoryAccount memory = MemoryAccount.withFixedLimit(64 << 20);
+    assertThat(SessionLimits.computeShare(memory, 64)).isEqualTo(SessionLimits.MAX);
+    memory.acquire(32 << 20);
+    assertThat(SessionLimits.computeShare(memory, 64))
+        .isEqualTo(new SessionLimits(100_000, 512 << 10, 48 << 20));
+    memory.acquire(32 << 20);
+    assertThat(SessionLimits.computeShare(memory, 64))
+        .isEqualTo(new SessionLimits(4096, 512 << 10, 1 << 20));
+  }
+
+  @Test
+  void writeWithAdvancedStampCannotApplyAgainAfterTheExpiry() {
+    commitWrite(newRun(1, 500, 0, 0));
+    WriteRun advanced = newRun(1, 900, 1, 1);
+    SessionOverlay.ActiveSession active = sessions.admit(advanced, entry);
+    sessions.startResults(advanced, active, entry);
+    entry.addResult(WriteStatus.NOT_FOUND, 0, -1, "");
+    commitEntry();
+    assertThat(checkRun(newRun(1, Long.MAX_VALUE, 2, 2), NOW_MICROS))
+        .isEqualTo(Refusal.SESSION_EXPIRED);
+    entry.addExpiry(1);
+    commitEntry();
+
+    assertThat(state.getSessions().getStampFloor()).isEqualTo(900);
+  }
+
   private Refusal checkRun(WriteRun run, long nowMicros) {
-    RunRefusal refusal = sessions.check(run, nowMicros);
+    RunRefusal refusal = sessions.check(run, SCHEMA, nowMicros);
     return refusal == null ? null : refusal.refusal();
   }
 
   private static WriteRun newRun(
       long sessionId, long stamp, long confirmedSequence, long sequence) {
     return new WriteRun(
-        0, 0, 0, sessionId, stamp, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
+        0, 0, 0, sessionId, stamp, 0, 0, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
   }
 
   private void commitWrite(WriteRun run) {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.core.history.HistoryRpcs.TableReference;
 import io.lodestar.core.stream.ReaderRpcs;
+import io.lodestar.server.replication.Replica;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReaderStateTest {
@@ -101,5 +105,32 @@ class ReaderStateTest {
     state.installSnapshot(snapshot);
     assertThat(state.createSnapshot()).isEqualTo(snapshot);
     return applied;
+  }
+
+  @Test
+  void mostReadersAndOffsetsTakeAnEighthOfSnapshot() {
+    var full = new ReaderState();
+    Map<Integer, Long> offsets =
+        IntStream.range(0, ReaderState.MAX_OFFSET_COUNT / ReaderState.MAX_READER_COUNT)
+            .boxed()
+            .collect(Collectors.toMap(bucket -> bucket, _ -> 1L << 60));
+    for (int id = 1; id <= ReaderState.MAX_READER_COUNT; id++) {
+      String name = "r%0127d".formatted(id);
+      var commit =
+          new ReaderRpcs.Commit(new TableReference(1, new UUID(0, 1)), name, offsets, Map.of(), 0);
+      assertThat(
+              full.applyEdit(
+                  ReaderState.encodeCommit(
+                      commit, offsets.size(), new Committer(name, false, false), 0),
+                  _ -> true))
+          .isTrue();
+    }
+
+    byte[] snapshot = full.createSnapshot();
+    var decoded = new ReaderState();
+    decoded.installSnapshot(snapshot);
+
+    assertThat(snapshot.length).isLessThan(Replica.MAX_STORED_SNAPSHOT_BYTES / 8);
+    assertThat(Arrays.mismatch(decoded.createSnapshot(), snapshot)).isEqualTo(-1);
   }
 }

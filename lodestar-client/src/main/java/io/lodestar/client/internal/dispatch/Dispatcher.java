@@ -282,7 +282,7 @@ public final class Dispatcher {
   }
 
   private boolean deactivateIfEmpty(BucketQueue queue) {
-    if (!queue.isEmpty()) {
+    if (!queue.isEmpty() || (queue instanceof WriteQueue writes && writes.tickConfirmation())) {
       return false;
     }
     queue.deactivate();
@@ -296,7 +296,15 @@ public final class Dispatcher {
   private void stop() {
     stopped = true;
     LodestarException failure = ClientContext.newClosedException();
+    for (BucketQueue queue : activeQueues) {
+      queue.failAll(failure);
+      if (queue instanceof WriteQueue writes) {
+        writes.requestConfirmation();
+      }
+    }
+    links.values().forEach(ShardLink::flush);
     links.values().forEach(link -> link.disconnect(failure.getMessage()));
+    // Ends the confirmations that could not be sent.
     activeQueues.forEach(queue -> queue.failAll(failure));
     publishReleasedBytes();
   }

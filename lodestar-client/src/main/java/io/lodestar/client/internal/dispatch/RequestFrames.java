@@ -55,7 +55,7 @@ final class RequestFrames {
     if (lookupCount > 0) {
       connection.send(lookupFrame);
     }
-    if (writeCount > 0) {
+    if (writeFrame.getLength() > 1) {
       connection.send(writeFrame);
     }
     int sentWriteCount = writeCount;

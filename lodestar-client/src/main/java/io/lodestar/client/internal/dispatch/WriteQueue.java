@@ -11,6 +11,7 @@ import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
+import io.lodestar.core.schema.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +29,17 @@ final class WriteQueue extends BucketQueue {
   /** With the cost of the smallest write, this stays far below the limit on unconfirmed writes. */
   private static final int MAX_WINDOW_BYTES = 1 << 20;
 
+  /** Holds fewer writes than {@link Limits#SMALL_WINDOW_WRITE_COUNT}. */
   private static final int MIN_WINDOW_BYTES = 4 << 10;
+
   private static final int STALL_TICK_COUNT = 50;
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An idle queue confirms its results after this many ticks, and gives up after twice as many. */
+  private static final int CONFIRMATION_TICK_COUNT = 10;
+
+  /** Well below the least {@code session.timeout}. A new stamp costs a few bytes in the log. */
+  private static final long STAMP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   final long id;
 
@@ -57,6 +66,24 @@ final class WriteQueue extends BucketQueue {
   private final long fingerprint;
   private long sessionId;
   private long sessionStamp;
+
+  /** The monotonic time to which {@link #sessionStamp} corresponds. */
+  private long stampNanos;
+
+  /**
+   * With an idempotency key: the start of the call, or the last time that the key was known to be
+   * new.
+   */
+  private long callStartNanos;
+
+  private long transmissionNanos;
+
+  /** The confirmed sequence of the last run. The bucket keeps the results from there on. */
+  private long sentConfirmedSequence;
+
+  private long lastRejectedSequence = -1;
+  private int idleTickCount;
+  private boolean confirmationDue;
   private int windowBytes = MAX_WINDOW_BYTES;
   private int inFlightBytes;
   private int stalledTickCount;
@@ -72,9 +99,18 @@ final class WriteQueue extends BucketQueue {
             ? dispatcher.getLoop().getRandom().nextLong()
             : Hashing.sha256().hashString(key, StandardCharsets.UTF_8).asLong();
     sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
+    stampNanos = dispatcher.getLoop().getNanoTime();
+    callStartNanos = getSubmissionNanos(first);
   }
 
   void add(WriteRequest write) {
+    if (isEmpty()) {
+      idleTickCount = 0;
+      confirmationDue = false;
+      if (getSubmissionNanos(write) - stampNanos > STAMP_INTERVAL_NANOS) {
+        moveStamp(getSubmissionNanos(write));
+      }
+    }
     if (tailSequence - headSequence == writes.length) {
       WriteRequest[] grown = new WriteRequest[2 * writes.length];
       for (long sequence = headSequence; sequence < tailSequence; sequence++) {
@@ -97,7 +133,7 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   boolean canSend() {
-    return sendSequence < tailSequence && inFlightBytes < windowBytes;
+    return confirmationDue || (sendSequence < tailSequence && inFlightBytes < windowBytes);
   }
 
   @Override
@@ -108,6 +144,9 @@ final class WriteQueue extends BucketQueue {
   @Override
   int countUnsentCost(int maxBytes) {
     int cost = CreditRequest.OVERHEAD_BYTES;
+    if (confirmationDue) {
+      return cost;
+    }
     long sequence = sendSequence;
     do {
       cost += getWrite(sequence++).getEncodedLength();
@@ -120,7 +159,7 @@ final class WriteQueue extends BucketQueue {
     long firstSequence = sendSequence;
     int count = 0;
     int byteCount = 0;
-    while (canSend() && frames.hasWriteSpace(count, byteCount)) {
+    while (!confirmationDue && canSend() && frames.hasWriteSpace(count, byteCount)) {
       WriteRequest write = getWrite(sendSequence);
       if (!credit.canConsume(CreditRequest.OVERHEAD_BYTES + byteCount + write.getEncodedLength())) {
         break;
@@ -131,8 +170,13 @@ final class WriteQueue extends BucketQueue {
       byteCount += write.getEncodedLength();
       count++;
     }
-    if (count == 0) {
+    if (count == 0 && !confirmationDue) {
       return;
+    }
+    confirmationDue = false;
+    sentConfirmedSequence = headSequence;
+    if (idempotent) {
+      transmissionNanos = dispatcher.getLoop().getNanoTime();
     }
     credit.consume(CreditRequest.OVERHEAD_BYTES + byteCount);
     ByteWriter frame = frames.getWriteFrame();
@@ -144,6 +188,8 @@ final class WriteQueue extends BucketQueue {
         sessionId,
         sessionStamp,
         fingerprint,
+        TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
+        target.getMinNodeMillis(),
         headSequence,
         firstSequence,
         count);
@@ -162,6 +208,9 @@ final class WriteQueue extends BucketQueue {
     recordSuccess();
     stalledTickCount = 0;
     windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + 2 * write.getCost());
+    if (status == WriteStatus.REJECTED) {
+      lastRejectedSequence = sequence;
+    }
     write.complete(status, offset, error);
     removeCompletedWrites();
     requestSend();
@@ -176,6 +225,9 @@ final class WriteQueue extends BucketQueue {
       long detail,
       String message) {
     long endSequence = Math.min(firstSequence + count, tailSequence);
+    if (refusal == Refusal.POSSIBLY_DELAYED) {
+      source.recordNodeTime(detail);
+    }
     if (refusal != Refusal.LEADERSHIP_LOST) {
       for (long sequence = Math.max(firstSequence, headSequence);
           sequence < endSequence;
@@ -194,6 +246,13 @@ final class WriteQueue extends BucketQueue {
       }
       requestSend();
     } else if (refusal != Refusal.SESSION_EXPIRED) {
+      if (idempotent
+          && refusal == Refusal.OVERLOADED
+          && detail == Refusal.NEW_KEY_DETAIL
+          && getWrite(headSequence).openTransmissionCount == 0) {
+
+        callStartNanos = transmissionNanos;
+      }
       handleRefusal(source, refusal, detail, message);
     } else if (endSequence >= sendSequence) {
       replaceSession(detail);
@@ -240,9 +299,50 @@ final class WriteQueue extends BucketQueue {
 
   @Override
   void failAll(LodestarException failure) {
+    confirmationDue = false;
     while (!isEmpty()) {
       abandonHead(failure);
     }
+  }
+
+  /** Ticks an empty queue, and returns whether it has yet to confirm its results. */
+  boolean tickConfirmation() {
+    if (++idleTickCount == CONFIRMATION_TICK_COUNT) {
+      requestConfirmation();
+    }
+    boolean isPending = needsConfirmation() && idleTickCount < 2 * CONFIRMATION_TICK_COUNT;
+    confirmationDue &= isPending;
+    return isPending;
+  }
+
+  /**
+   * Sends a run without writes, which lets the bucket forget the results. It is not repeated, since
+   * the results also expire.
+   */
+  void requestConfirmation() {
+    if (needsConfirmation()) {
+      confirmationDue = true;
+      requestSend();
+    }
+  }
+
+  /** A few results without messages cost the bucket less than another log entry. */
+  private boolean needsConfirmation() {
+    return !idempotent
+        && (headSequence - sentConfirmedSequence > Limits.SMALL_WINDOW_WRITE_COUNT
+            || lastRejectedSequence >= sentConfirmedSequence);
+  }
+
+  /**
+   * Uses the monotonic clock, which keeps a stamp from the bucket independent of this wall clock.
+   */
+  private void moveStamp(long nanos) {
+    sessionStamp += TimeUnit.NANOSECONDS.toMicros(nanos - stampNanos);
+    stampNanos = nanos;
+  }
+
+  private long getSubmissionNanos(WriteRequest write) {
+    return write.deadlineNanos - dispatcher.getConfig().requestTimeout().toNanos();
   }
 
   /** Moves the writes that cannot have applied to a new session, and gives up the others. */
@@ -262,6 +362,7 @@ final class WriteQueue extends BucketQueue {
       }
     }
     sessionStamp = newStamp;
+    stampNanos = dispatcher.getLoop().getNanoTime();
     if (idempotent) {
       tailSequence = 0;
     } else {

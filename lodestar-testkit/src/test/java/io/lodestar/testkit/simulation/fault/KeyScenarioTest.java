@@ -60,20 +60,25 @@ class KeyScenarioTest {
   void replicaThatLostItsKeyBlocksGetsThemFromTheLeader() {
     awaitLogCuts();
     getWal(follower).dropGroup(GroupIds.getCompanion(groupId));
-    var synced = new CompletableFuture<Void>();
-    getWal(follower).sync(() -> synced.complete(null));
-    await(synced);
-    follower.kill();
-    follower.start();
-    cluster.awaitHealthy();
-    cluster.pollUntil(
-        follower + " leads",
-        () -> {
-          cluster
-              .findLeader(groupId)
-              .ifPresent(node -> getReplica(node).transferLeadership(follower.getId()));
-          return getReplica(follower).isLeader();
-        });
+    restartFollower();
+    transferLeadershipToFollower();
+
+    assertThat(writeKeys()).isEqualTo(originalResults);
+  }
+
+  @Test
+  void indexThatNamesLostKeyBlocksIsNotAcceptedAtTheNextRestart() {
+    // Without tiering, only the index names blocks.
+    cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    simulation.runFor(Duration.ofSeconds(1));
+    follower.listBuckets().getFirst().requestFlush();
+    simulation.runFor(Duration.ofSeconds(1));
+    GroupLog blocks = getKeyBlocks(follower);
+    blocks.truncateSuffix(blocks.getLastIndex() - 20);
+
+    restartFollower();
+    restartFollower();
+    transferLeadershipToFollower();
 
     assertThat(writeKeys()).isEqualTo(originalResults);
   }
@@ -93,6 +98,26 @@ class KeyScenarioTest {
     follower.start();
     cluster.awaitHealthy();
     assertThat(writeKeys()).doesNotContainAnyElementsOf(originalResults);
+  }
+
+  private void restartFollower() {
+    var synced = new CompletableFuture<Void>();
+    getWal(follower).sync(() -> synced.complete(null));
+    await(synced);
+    follower.kill();
+    follower.start();
+    cluster.awaitHealthy();
+  }
+
+  private void transferLeadershipToFollower() {
+    cluster.pollUntil(
+        follower + " leads",
+        () -> {
+          cluster
+              .findLeader(groupId)
+              .ifPresent(node -> getReplica(node).transferLeadership(follower.getId()));
+          return getReplica(follower).isLeader();
+        });
   }
 
   /** Waits until the keys' entries are gone, and only their blocks are left. */

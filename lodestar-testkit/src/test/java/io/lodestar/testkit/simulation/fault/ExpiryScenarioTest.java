@@ -1,0 +1,211 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Field;
+import io.lodestar.client.NumericField;
+import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.WriteResult;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions and idempotency keys around a {@code session.timeout} of 60 s. */
+class ExpiryScenarioTest {
+  private static final NumericField<Long> ID = Field.ofLong("id");
+  private static final NumericField<Long> TOTAL = Field.ofLong("total");
+  private static final Field<String> NOTE = Field.ofString("note");
+  private static final Write INCREMENT = Write.update(Row.of(ID, 1L), TOTAL.addValue(1L));
+
+  private final Simulation simulation = new Simulation(1);
+  private SimulatedCluster cluster;
+  private SimulatedClient client;
+  private Table table;
+  private Map<String, String> settings =
+      Map.of("session.timeout", "60s", "wal.max-size", "512KiB", "wal.retained-size", "0");
+
+  @Test
+  void repetitionThatIsDelayedWithinTheMarginGetsItsResult() {
+    startCluster(3);
+    WriteResult original = increment("key");
+    runSeconds(59);
+
+    assertThat(incrementDuringPartition("key", 2)).isEqualTo(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3600})
+  void repetitionThatIsDelayedUntilItsKeyExpiresStaysUnknown(int clockOffsetSeconds) {
+    startCluster(3);
+    increment("key");
+    runSeconds(55);
+    simulation
+        .getNetwork()
+        .getHost(client.hostName())
+        .setClockOffset(Duration.ofSeconds(clockOffsetSeconds));
+
+    assertThatThrownBy(() -> incrementDuringPartition("key", 20))
+        .hasRootCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> increment("key"))
+        .hasRootCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(increment("new")).isEqualTo(new WriteResult.Applied(0, 1));
+  }
+
+  @Test
+  void repetitionThatFailsWithoutLeaderKeepsItsKey() {
+    startCluster(3);
+    WriteResult original = increment("key");
+    cluster.getNodes().forEach(cluster::partitionFromNodes);
+    runSeconds(40);
+    assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
+    simulation.getNetwork().heal();
+    runSeconds(20);
+
+    assertThat(increment("key")).isEqualTo(original);
+  }
+
+  @Test
+  void repetitionThatFullWalRefusesKeepsItsKey() {
+    startCluster(1);
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    WriteResult original = increment("key");
+    await(table.writeAsync(Write.upsert(Row.of(ID, 2L).withValue(NOTE, "x".repeat(900_000)))));
+    runSeconds(40);
+    assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("wal.max-size");
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    runSeconds(25);
+
+    assertThat(increment("key")).isEqualTo(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keysExpireOnTimeAfterRollingRestart(int nodeCount) {
+    startCluster(nodeCount);
+    WriteResult old = increment("old");
+    runSeconds(40);
+    WriteResult recent = increment("recent");
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      node.start();
+      cluster.awaitHealthy();
+    }
+    runSeconds(40);
+
+    assertThat(increment("recent")).isEqualTo(recent);
+    assertThat(increment("old")).isNotEqualTo(old);
+  }
+
+  @Test
+  void writesOfIdleClientSurviveFailover() {
+    startCluster(3);
+    writeBurst(table, 1);
+    runSeconds(70);
+    increment("another writer");
+    cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow().getProcess().pause();
+
+    writeBurst(table, 500);
+
+    assertThat(increment("last")).isEqualTo(new WriteResult.Applied(0, 502));
+  }
+
+  @Test
+  void idleAndClosedClientsLeaveNoResultsAndIdleBucketExpiresTheirSessions() {
+    startCluster(3);
+    writeBurst(table, 2000);
+    assertThat(getMaxSessionBytes()).isGreaterThan(4000);
+    runSeconds(3);
+    assertThat(getMaxSessionBytes()).isEqualTo(256);
+
+    writeBurst(table, 2000);
+    client.client().close();
+    runSeconds(3);
+    assertThat(getMaxSessionBytes()).isEqualTo(256);
+
+    runSeconds(60);
+    assertThat(getMaxSessionBytes()).isZero();
+  }
+
+  @Test
+  void resultsOfKilledClientsAreBoundedAndLockOutNoWriter() {
+    // Sessions then have their least pool, of 4 MiB.
+    settings = Map.of("memory.budget", "1MiB");
+    startCluster(1);
+    for (int job = 0; job < 160; job++) {
+      SimulatedClient killed = cluster.startClient(Duration.ofSeconds(30));
+      writeBurst(await(killed.client().openTableAsync("totals")), 2000);
+      killed.process().kill();
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(getMaxSessionBytes()).isBetween(2048L << 10, 2500L << 10);
+  }
+
+  private void startCluster(int nodeCount) {
+    cluster = new SimulatedCluster(simulation, nodeCount, settings);
+    client = cluster.startClient(Duration.ofSeconds(30));
+    table =
+        await(
+            client
+                .client()
+                .createTableAsync(
+                    TableSpec.of("totals", ID, TOTAL, NOTE)
+                        .withPrimaryKey(ID)
+                        .withBucketCount(1)
+                        .withReplicaCount(nodeCount)));
+    cluster.awaitHealthy();
+  }
+
+  private long getMaxSessionBytes() {
+    return cluster.getNodes().stream()
+        .mapToLong(node -> node.listBuckets().getFirst().estimateSessionBytes())
+        .max()
+        .orElseThrow();
+  }
+
+  private void writeBurst(Table target, int writeCount) {
+    IntStream.range(0, writeCount)
+        .mapToObj(_ -> target.writeAsync(INCREMENT))
+        .toList()
+        .forEach(this::await);
+  }
+
+  @CanIgnoreReturnValue
+  private WriteResult incrementDuringPartition(String key, int seconds) {
+    simulation
+        .getNetwork()
+        .partition(
+            client.hostName(),
+            cluster.getNodes().stream().map(SimulatedNode::getHostName).toList());
+    simulation.schedule(Duration.ofSeconds(seconds), simulation.getNetwork()::heal);
+    return increment(key);
+  }
+
+  @CanIgnoreReturnValue
+  private WriteResult increment(String key) {
+    return await(table.writeAsync(INCREMENT, key));
+  }
+
+  private void runSeconds(int seconds) {
+    simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("a request completes", SimulatedCluster.TIMEOUT, future);
+  }
+}
