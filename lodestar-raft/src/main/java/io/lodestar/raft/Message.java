@@ -63,6 +63,8 @@ public sealed interface Message {
    * @param committed the newest configuration known to be committed
    * @param latest the newest configuration in the log
    * @param lostNodes the nodes that the sender knows to be declared lost
+   * @param recreatedVersion the version of the sender's placement if its replica has lost or
+   *     deleted a log and is still recovering, so that it may have forgotten configurations; else 0
    */
   record RecoveryResponse(
       long term,
@@ -71,6 +73,7 @@ public sealed interface Message {
       boolean dataLost,
       Configuration committed,
       Configuration latest,
-      List<Integer> lostNodes)
+      List<Integer> lostNodes,
+      long recreatedVersion)
       implements Message {}
 }

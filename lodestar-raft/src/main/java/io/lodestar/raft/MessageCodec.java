@@ -94,6 +94,7 @@ public final class MessageCodec {
         response.committed().writeTo(out);
         response.latest().writeTo(out);
         Configuration.writeNodeIds(out, response.lostNodes());
+        out.writeVarLong(response.recreatedVersion());
       }
     }
   }
@@ -169,7 +170,8 @@ public final class MessageCodec {
               in.readBoolean(),
               Configuration.readFrom(in),
               Configuration.readFrom(in),
-              Configuration.readNodeIds(in));
+              Configuration.readNodeIds(in),
+              in.readVarLong());
       default -> throw new MalformedDataException("unknown Raft message type=" + type);
     };
   }

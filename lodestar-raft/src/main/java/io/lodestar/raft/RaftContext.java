@@ -39,6 +39,9 @@ public interface RaftContext {
   /** Returns the nodes that an operator has declared lost. */
   Set<Integer> getLostNodes();
 
+  /** Returns whether the placement is known to have every change from before this process. */
+  boolean isPlacementCurrent();
+
   /** Returns false while the state machine cannot serve requests, as during an index rebuild. */
   boolean canServe();
 

@@ -170,6 +170,11 @@ public final class RaftReplica {
     roles.onPeerReset(nodeId);
   }
 
+  /** Reports that {@link RaftContext#isPlacementCurrent} has become true. */
+  public void onPlacementCurrent() {
+    recovery.onPlacementCurrent();
+  }
+
   /** Reports a change of {@link RaftContext#getLostNodes}. */
   public void onLostNodesChanged() {
     state.membership.updateQuorum();

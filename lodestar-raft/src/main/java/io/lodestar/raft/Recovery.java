@@ -86,6 +86,12 @@ final class Recovery {
     }
   }
 
+  void onPlacementCurrent() {
+    if (roundOpen) {
+      completeRoundIfAnswered();
+    }
+  }
+
   /** Starts the round that {@link #trustsQuorum} waits for, unless it has started. */
   void checkReducedQuorum() {
     if (!trustsQuorum() && !roundOpen) {
@@ -218,6 +224,7 @@ final class Recovery {
     Set<Integer> members = listMembers();
     if (members.isEmpty()
         || members.stream().anyMatch(this::isAwaited)
+        || needsNewerPlacement(members)
         || !listMajorityWithLostData().isEmpty()) {
       return;
     }
@@ -271,17 +278,52 @@ final class Recovery {
 
   /**
    * Returns the nodes that must answer. A successor of a configuration is always known to another
-   * of its members, unless that member is lost or there is none; the placement then names them.
+   * of its members, unless that member is lost or re-created or there is none; the placement then
+   * names them.
    */
   private Set<Integer> listMembers() {
     Set<Integer> members = new TreeSet<>();
     listConfigurations().forEach(configuration -> members.addAll(configuration.listMembers()));
-    if (members.size() == 1 || !Collections.disjoint(members, state.context.getLostNodes())) {
+    if (members.size() == 1
+        || !Collections.disjoint(members, state.context.getLostNodes())
+        || findRequiredPlacementVersion() > 0) {
       members.addAll(state.placement.voters());
       members.addAll(state.placement.leaving());
     }
     members.addAll(members.isEmpty() ? List.of() : state.membership.getSurvivors());
     return members;
+  }
+
+  /**
+   * Returns the version of the placement that must name the group's hosts, or 0 if the known
+   * configurations do. A member that was removed and added again has forgotten their successors,
+   * but the placement that added it is newer than they are.
+   */
+  private long findRequiredPlacementVersion() {
+    long recreatedVersion = 0;
+    long knownVersion = 0;
+    for (Configuration configuration : listConfigurations()) {
+      knownVersion = Math.max(knownVersion, configuration.placementVersion());
+      for (int nodeId : configuration.listMembers()) {
+        RecoveryResponse answer = answers.get(nodeId);
+        if (nodeId == state.selfId) {
+          recreatedVersion = Math.max(recreatedVersion, getRecreatedVersion());
+        } else if (answer != null) {
+          recreatedVersion = Math.max(recreatedVersion, answer.recreatedVersion());
+        }
+      }
+    }
+    return recreatedVersion > knownVersion ? recreatedVersion : 0;
+  }
+
+  private long getRecreatedVersion() {
+    return state.recovering && !state.unproven ? state.placement.version() : 0;
+  }
+
+  /** A sole member has only its placement to go by, and an old disk has an old placement too. */
+  private boolean needsNewerPlacement(Set<Integer> members) {
+    return state.placement.version() < findRequiredPlacementVersion()
+        || (members.size() == 1 && state.unproven && !state.context.isPlacementCurrent());
   }
 
   /** Returns the newest committed configuration and every later one. */
@@ -323,6 +365,7 @@ final class Recovery {
         state.dataLost,
         state.membership.getCommitted(state.commitIndex),
         state.membership.getLatest(),
-        state.context.getLostNodes().stream().sorted().toList());
+        state.context.getLostNodes().stream().sorted().toList(),
+        getRecreatedVersion());
   }
 }

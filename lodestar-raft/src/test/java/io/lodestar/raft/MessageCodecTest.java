@@ -37,7 +37,8 @@ class MessageCodecTest {
               true,
               Configuration.UNKNOWN,
               CONFIGURATION,
-              List.of(8)));
+              List.of(8),
+              12));
 
   @Test
   void decodesWhatItEncodes() {

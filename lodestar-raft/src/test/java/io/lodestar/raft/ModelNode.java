@@ -197,6 +197,11 @@ final class ModelNode implements RaftContext {
   }
 
   @Override
+  public boolean isPlacementCurrent() {
+    return true;
+  }
+
+  @Override
   public boolean isDiskHealthy() {
     return diskHealthy;
   }

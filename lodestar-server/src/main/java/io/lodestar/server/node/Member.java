@@ -10,6 +10,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.LeaderClient;
+import io.lodestar.server.history.MemberRegistry;
 import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +32,14 @@ final class Member {
   private final Services services;
   private final List<Shard> shards;
   private final HeartbeatSender heartbeats;
+  private final SoleControllerVerifier soleControllerVerifier;
   private Set<Integer> lostNodes = Set.of();
   private boolean closed;
 
   private Member(
       NodeContext node,
       MetadataCache cache,
+      MemberRegistry registry,
       StorageOpener.ReplicatedLog controllerLog,
       Controller controller,
       Services services,
@@ -56,6 +59,8 @@ final class Member {
     var localSync = new LocalMetadataSync(node.self().id(), controller, cache);
     var completeNodes = new CompleteNodeClient(node);
     completeNodes.registerRpcs();
+    soleControllerVerifier =
+        new SoleControllerVerifier(node, cache, registry, controllerLog.host());
     heartbeats = new HeartbeatSender(node, cache, localSync, reporter, onReady);
     new AdminService(node, cache, heartbeats, completeNodes).registerRpcs(reporter);
     new NodeRemover(node, cache, localSync, completeNodes).registerRpcs();
@@ -67,8 +72,9 @@ final class Member {
       NodeResources resources,
       LeaderClient leaderClient,
       MetadataCache cache,
+      MemberRegistry registry,
       Runnable onReady) {
-    var opener = new StorageOpener(node, resources);
+    var opener = new StorageOpener(node, resources, cache);
     return opener
         .openControllerLog()
         .thenCompose(
@@ -83,13 +89,21 @@ final class Member {
                   .thenApplyAsync(
                       opened ->
                           new Member(
-                              node, cache, controllerLog, controller, services, opened, onReady),
+                              node,
+                              cache,
+                              registry,
+                              controllerLog,
+                              controller,
+                              services,
+                              opened,
+                              onReady),
                       node.controlLoop());
             });
   }
 
   void start() {
     publishMetadata();
+    soleControllerVerifier.verifyMetadata();
     heartbeats.start(
         current -> {
           cache.markCurrent();
@@ -167,6 +181,7 @@ final class Member {
   CompletableFuture<?> close() {
     closed = true;
     heartbeats.stop();
+    soleControllerVerifier.stop();
     services.close();
     controller.close();
     controllerLog.host().close();

@@ -76,6 +76,20 @@ final class MetadataCache {
     return metadata.version() < highestEarlierVersion;
   }
 
+  /** Durably records that the disk has lost data, and so possibly metadata. */
+  CompletableFuture<Empty> markRolledBack() {
+    highestEarlierVersion = NodeStore.UNKNOWN_VERSION;
+    return Futures.callBlocking(
+        storeExecutor,
+        loop,
+        () -> {
+          if (store.getHighestVersion() != NodeStore.UNKNOWN_VERSION) {
+            store.writeHighestVersion(NodeStore.UNKNOWN_VERSION);
+          }
+          return Empty.INSTANCE;
+        });
+  }
+
   /** Records that the view has everything that was committed before this process started. */
   void markCurrent() {
     if (mayBeRolledBack()) {

@@ -291,7 +291,7 @@ public final class Node {
     new ClockSynchronizer(
             context.self().id(), loop, context.rpcClient(), context.metadata(), context.clock())
         .start(context.rpcServer());
-    return Member.open(context, resources, leaderClient, newCache, this::markReady);
+    return Member.open(context, resources, leaderClient, newCache, registry, this::markReady);
   }
 
   private void startMember(Member opened) {

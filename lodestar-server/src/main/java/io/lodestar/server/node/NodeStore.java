@@ -32,7 +32,7 @@ final class NodeStore {
   private static final Logger LOG = LoggerFactory.getLogger(NodeStore.class);
   private static final int FORMAT_VERSION = 2;
   private static final int MIN_REWRITE_BYTES = 64 << 10;
-  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+  static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
   /** Which member of which cluster the data directory belongs to. */
   record Identity(UUID clusterId, int nodeId, Address address, int shardCount) {}
@@ -46,8 +46,11 @@ final class NodeStore {
   private final Path versionFile;
   private final Path lostNodesFile;
 
-  /** No replica has acted on a later version of the metadata. */
-  private volatile long highestVersion;
+  /**
+   * No replica has acted on a later version of the metadata. A new directory may replace one that
+   * has.
+   */
+  private volatile long highestVersion = UNKNOWN_VERSION;
 
   /** How many more bytes may be appended to the metadata file before it is rewritten. */
   private long appendBudgetBytes;

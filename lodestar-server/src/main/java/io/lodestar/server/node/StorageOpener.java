@@ -1,5 +1,7 @@
 package io.lodestar.server.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
@@ -43,11 +45,13 @@ final class StorageOpener {
 
   private final NodeContext node;
   private final NodeResources resources;
+  private final MetadataCache cache;
   private final ServerConfig config;
   private final Executor executor;
   private final IndexFactory indexFactory;
 
-  StorageOpener(NodeContext node, NodeResources resources) {
+  StorageOpener(NodeContext node, NodeResources resources, MetadataCache cache) {
+    this.cache = cache;
     this.node = node;
     this.resources = resources;
     config = node.config();
@@ -112,6 +116,13 @@ final class StorageOpener {
             loop);
   }
 
+  /** Precedes the replica host, whose new witness would hide the loss from the next start. */
+  private CompletableFuture<Wal> recordDataLoss(Wal wal, EventLoop loop) {
+    return completedFuture(wal)
+        .thenComposeAsync(_ -> cache.markRolledBack(), node.controlLoop())
+        .thenApplyAsync(_ -> wal, loop);
+  }
+
   /** Called on {@code loop}. */
   private CompletableFuture<ReplicatedLog> openLog(
       EventLoop loop, int endpoint, WalConfig walConfig, ReplicationMemory memory) {
@@ -128,10 +139,11 @@ final class StorageOpener {
                     resources
                         .witnesses()
                         .apply(walConfig.directory())
-                        .withOwner(identity.clusterId(), node.self().id()),
+                        .withOwner(identity.clusterId(), node.self().id(), endpoint),
                     environment,
                     loop,
                     startId))
+        .thenCompose(wal -> wal.hasLostData() ? recordDataLoss(wal, loop) : completedFuture(wal))
         .thenApply(
             wal ->
                 new ReplicatedLog(

@@ -76,6 +76,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private boolean syncing;
   private boolean stopping;
   private int stoppingTicks;
+  private boolean placementsCurrent;
   private boolean closed;
 
   /**
@@ -168,6 +169,18 @@ public final class RaftReplicaHost implements ReplicaHost {
       notifyReplicas(RaftReplica::onLostNodesChanged);
       peers.closeLinksOfLostNodes();
     }
+  }
+
+  @Override
+  public void markPlacementsCurrent() {
+    placementsCurrent = true;
+    if (!closed) {
+      notifyReplicas(RaftReplica::onPlacementCurrent);
+    }
+  }
+
+  boolean arePlacementsCurrent() {
+    return placementsCurrent;
   }
 
   @Override

@@ -126,6 +126,11 @@ final class ReplicaContext implements RaftContext {
   }
 
   @Override
+  public boolean isPlacementCurrent() {
+    return host.arePlacementsCurrent();
+  }
+
+  @Override
   public boolean isDiskHealthy() {
     return host.getDisk().isHealthy();
   }

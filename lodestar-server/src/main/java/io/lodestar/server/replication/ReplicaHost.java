@@ -52,6 +52,12 @@ public interface ReplicaHost {
    */
   void setLostNodes(Set<Integer> nodeIds);
 
+  /**
+   * Reports that the replicas' placements have every change from before this process. Until then, a
+   * group's only replica does not lead on an unproven disk.
+   */
+  void markPlacementsCurrent();
+
   /** Returns the worst state among the open replicas, or data loss if the WAL showed any. */
   DiskState getDiskState(LongPredicate isGroupMoving);
 

@@ -121,6 +121,7 @@ final class StoredGroups {
             false,
             tombstone.committed(),
             tombstone.latest(),
-            List.copyOf(lostNodes));
+            List.copyOf(lostNodes),
+            /* recreatedVersion= */ 0);
   }
 }

@@ -74,7 +74,7 @@ public final class Shard {
   private long metadataVersion = -1;
   private int lastTableIdAtStart;
   private int lastEarlierTableId = Integer.MAX_VALUE;
-  private boolean orphansRemoved;
+  private boolean mayBeRolledBack = true;
   private boolean closed;
 
   /**
@@ -208,7 +208,7 @@ public final class Shard {
    * before in this process.
    *
    * @param mayBeRolledBack whether an earlier process may have had newer metadata, in which case
-   *     only the replicas of removed tables are deleted
+   *     only the replicas of removed tables are deleted, and no empty replica counts as new
    */
   public void updateMetadata(ClusterMetadata metadata, boolean mayBeRolledBack) {
     if (closed) {
@@ -226,12 +226,13 @@ public final class Shard {
     if (metadataVersion < 0) {
       lastTableIdAtStart = metadata.lastTableId();
     }
-    if (!orphansRemoved && !mayBeRolledBack) {
-      orphansRemoved = true;
+    boolean endsRollback = this.mayBeRolledBack && !mayBeRolledBack;
+    this.mayBeRolledBack = mayBeRolledBack;
+    if (endsRollback) {
       removeOrphans(metadata);
     }
     for (TableMetadata table : metadata.tables().values()) {
-      if (table.version() > metadataVersion) {
+      if (table.version() > metadataVersion || endsRollback) {
         updateTable(metadata, table);
       }
     }
@@ -248,6 +249,7 @@ public final class Shard {
   public void onMetadataCurrent(ClusterMetadata metadata) {
     lastEarlierTableId = metadata.lastTableId();
     reportSurvivors(metadata);
+    host.markPlacementsCurrent();
   }
 
   public boolean isClosed() {
@@ -306,6 +308,10 @@ public final class Shard {
       Bucket bucket = buckets.get(groupId);
       if (bucket == null) {
         discardIfKeysAreLost(groupId);
+        if (mayBeRolledBack && placement.bootstrap() && wal.getGroup(groupId) == null) {
+          // The group may have had a leader since, and must not start again with empty logs.
+          continue;
+        }
         // Once the metadata is current, a stored group that is not open is a tombstone.
         boolean isEmpty = wal.getGroup(groupId) == null || isMetadataCurrent();
         bucket =
@@ -344,7 +350,7 @@ public final class Shard {
     int tableId = bucket.getTable().id();
     if (placement.bootstrap() && tableId > lastEarlierTableId) {
       bucket.getReplica().markFirstIncarnation();
-    } else if (isMetadataCurrent() || (tableId > lastTableIdAtStart && !wal.hasLostData())) {
+    } else if (isMetadataCurrent() || (tableId > lastTableIdAtStart && !mayBeRolledBack)) {
       // The group is moving here, or started while this node was down or cut off.
       bucket.getReplica().clearKnownDataLoss();
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,9 +63,19 @@ final class WalRecovery {
           damagedGroupIds);
     }
     witness.migrateLegacyFile(this::hasStartId);
+    witness.claimOwner();
+    witness.recordStart(
+        segments.isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(segments.getLast().header.startId()),
+        startId);
     Witness.State state = witness.read();
     long provenStartId = isIntact && state != null && isConfirmedBy(state) ? state.startId() : 0;
-    boolean hasLostData = !isIntact || (state != null && provenStartId == 0);
+    // A WAL that is ahead of the witness has run without it, as on another machine.
+    boolean isBehind =
+        state != null
+            && (segments.isEmpty() || segments.getLast().getEndPosition() < state.position());
+    boolean hasLostData = !isIntact || isBehind;
     if (hasLostData) {
       witness.recordDataLoss();
     } else if (provenStartId == 0) {

@@ -3,6 +3,7 @@ package io.lodestar.storage.wal;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.security.auth.module.UnixSystem;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -16,6 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +36,20 @@ public final class Witness {
 
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final String OWNER_PREFIX = "owner";
   private static final int VERSION = 1;
   private static final int SIZE = 28;
   private static final State DATA_LOSS = new State(Long.MIN_VALUE, Long.MAX_VALUE);
 
   private final Disk disk;
   private final Path path;
+  private final StartList starts;
 
   /** Where release 0.2.0 kept this witness. Other nodes may have used that file too. */
   private final @Nullable Witness legacy;
+
+  /** The file that names the owner's last witness, whatever the path of its WAL was. */
+  private final @Nullable Path ownerFile;
 
   /** If set, no file is accessed, and the witness is always absent. */
   private final boolean disabled;
@@ -50,25 +60,32 @@ public final class Witness {
 
   /** Keeps the witness in {@code path}, which must not be backed up or restored. */
   public Witness(Disk disk, Path path) {
-    this(disk, path, null, /* disabled= */ false);
+    this(disk, path, null, null, /* disabled= */ false);
   }
 
-  private Witness(Disk disk, Path path, @Nullable Witness legacy, boolean disabled) {
+  private Witness(
+      Disk disk, Path path, @Nullable Witness legacy, @Nullable Path ownerFile, boolean disabled) {
+    this.ownerFile = ownerFile;
     this.disabled = disabled;
     this.disk = disk;
     this.path = path;
     this.legacy = legacy;
+    starts = new StartList(disk, path.resolveSibling(path.getFileName() + "-starts"));
   }
 
   /**
    * Returns the witness whose name also has these ids. Containers can share {@code /dev/shm} while
    * the same path names a different WAL in each.
+   *
+   * @param walNumber distinguishes the WALs of one node
    */
-  public Witness withOwner(UUID clusterId, int nodeId) {
+  public Witness withOwner(UUID clusterId, int nodeId, int walNumber) {
+    String suffix = "-" + clusterId + "-" + nodeId;
     return new Witness(
         disk,
-        path.resolveSibling(path.getFileName() + "-" + clusterId + "-" + nodeId),
+        path.resolveSibling(path.getFileName() + suffix),
         this,
+        path.resolveSibling(OWNER_PREFIX + suffix + "-" + walNumber),
         disabled);
   }
 
@@ -81,18 +98,32 @@ public final class Witness {
       return new Witness(new LocalDisk(), getDefaultPath(walDirectory));
     } catch (IOException | UnsupportedOperationException e) {
       LOG.warn("No WAL witness, so replicas will recover from their peers after a restart", e);
-      return new Witness(new LocalDisk(), SHARED_MEMORY, null, /* disabled= */ true);
+      return new Witness(new LocalDisk(), SHARED_MEMORY, null, null, /* disabled= */ true);
     }
   }
 
   /** Deletes the witnesses of {@code walDirectory} of every owner, as a reboot does. */
   public static void deleteDefault(Path walDirectory) throws IOException {
     Path path = getDefaultPath(walDirectory);
-    try (var files = Files.newDirectoryStream(path.resolveSibling(""), path.getFileName() + "*")) {
-      for (Path file : files) {
-        Files.deleteIfExists(file);
+    String name = path.getFileName().toString();
+    for (String deletedName : deleteFiles(path.resolveSibling(""), name + "*")) {
+      if (!deletedName.equals(name)) {
+        deleteFiles(
+            path.resolveSibling(""), OWNER_PREFIX + deletedName.substring(name.length()) + "-*");
       }
     }
+  }
+
+  @CanIgnoreReturnValue
+  private static List<String> deleteFiles(Path directory, String glob) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(directory, glob)) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+        names.add(file.getFileName().toString());
+      }
+    }
+    return names;
   }
 
   /** Returns the file that {@link #openDefault} uses, after creating its private directory. */
@@ -124,6 +155,39 @@ public final class Witness {
       legacy.delete();
     } else if (isOwnStartId.test(state.startId())) {
       disk.renameFile(legacy.path, path);
+    }
+  }
+
+  /**
+   * Makes this the owner's last witness. If another was, the owner has since run on a copy of the
+   * WAL at another path, and this one is deleted, because it would still prove the outdated
+   * original.
+   */
+  synchronized void claimOwner() throws IOException {
+    if (disabled || ownerFile == null) {
+      return;
+    }
+    byte[] name = path.getFileName().toString().getBytes(StandardCharsets.UTF_8);
+    boolean exists = disk.exists(ownerFile);
+    if (exists && !Arrays.equals(disk.readFile(ownerFile), name)) {
+      delete();
+    }
+    try {
+      disk.createDirectories(path.resolveSibling(""));
+      // The names have one length, and an overwrite needs no space.
+      try (DiskFile output = exists ? disk.openFile(ownerFile) : disk.createFile(ownerFile)) {
+        output.write(0, name, 0, name.length);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}", ownerFile, e);
+    }
+  }
+
+  /** Deletes a witness that {@link StartList} shows to be another WAL's. */
+  synchronized void recordStart(OptionalLong lastStartId, long startId) throws IOException {
+    if (!disabled && starts.addStart(lastStartId, startId)) {
+      delete();
+      starts.delete();
     }
   }
 
@@ -187,6 +251,9 @@ public final class Witness {
     delete();
     if (legacy != null) {
       legacy.delete();
+    }
+    if (!disabled) {
+      starts.delete();
     }
     revoked = true;
   }

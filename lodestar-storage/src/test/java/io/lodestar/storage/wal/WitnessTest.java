@@ -2,8 +2,10 @@ package io.lodestar.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,8 +67,68 @@ class WitnessTest {
     assertThat(fixture.wal.hasLostData()).isTrue();
   }
 
+  @Test
+  void originalIsUnprovenAfterRunOnCopyAtAnotherPath() throws IOException {
+    runOnCopy(new Witness(fixture.witnessDisk, Path.of("/shm/copy")));
+    assertThat(fixture.wal.isCurrent()).isFalse();
+    assertThat(fixture.wal.hasLostData()).isFalse();
+
+    markCurrent(fixture);
+    openAtOriginalPath();
+    assertThat(fixture.wal.isCurrent()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "original-directory-on-former-machine",
+      symptom = "the outdated original is proven")
+  void originalIsUnprovenAfterRunOnCopyOnAnotherMachine() throws IOException {
+    runOnCopy(new Witness(new MemoryDisk(), Path.of("/shm/copy")));
+    assertThat(fixture.wal.isCurrent()).as("the outdated original is proven").isFalse();
+  }
+
+  @Test
+  void originalIsOnlyUnprovenAfterStartsOnEmptyDisk() throws IOException {
+    MemoryDisk original = fixture.disk.copy();
+    fixture.disk = new MemoryDisk();
+    for (int start = 0; start < 3; start++) {
+      fixture.open();
+      markCurrent(fixture);
+    }
+    fixture.disk = original;
+    fixture.open();
+    assertThat(fixture.wal.isCurrent()).isFalse();
+    assertThat(fixture.wal.hasLostData()).isFalse();
+  }
+
+  @Test
+  void walIsOnlyUnprovenAfterStartsWithAnotherWitness() throws IOException {
+    fixture.open(new Witness(new MemoryDisk(), Path.of("/shm/other")));
+    markCurrent(fixture);
+    fixture.open();
+    assertThat(fixture.wal.isCurrent()).isFalse();
+    assertThat(fixture.wal.hasLostData()).isFalse();
+  }
+
+  /** Appends to a copy of the WAL, and then opens the original again. */
+  private void runOnCopy(Witness witness) throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk original = fixture.disk.copy();
+    fixture.open(witness.withOwner(CLUSTER_ID, 1, 0));
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    markCurrent(fixture);
+    fixture.disk = original;
+    openAtOriginalPath();
+  }
+
+  private void openAtOriginalPath() throws IOException {
+    fixture.open(
+        new Witness(fixture.witnessDisk, Path.of("/shm/data")).withOwner(CLUSTER_ID, 1, 0));
+  }
+
   private static void openAsNode(WalFixture node, UUID clusterId, int nodeId) throws IOException {
-    node.open(node.newWitness().withOwner(clusterId, nodeId));
+    node.open(node.newWitness().withOwner(clusterId, nodeId, 0));
   }
 
   private static void markCurrent(WalFixture node) {

@@ -1,0 +1,121 @@
+package io.lodestar.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.raft.DiskState;
+import io.lodestar.server.concurrent.Futures;
+import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.controller.NodeRpcs;
+import io.lodestar.server.history.MemberRegistry;
+import io.lodestar.server.replication.ReplicaHost;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the controller's only replica lead on an unproven disk, once no other node has newer
+ * metadata. The disk may be a backup from before those nodes joined, so the blob store names them.
+ */
+final class SoleControllerVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(SoleControllerVerifier.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int ATTEMPTS_PER_LOG_LINE = 20;
+
+  private final NodeContext node;
+  private final MetadataCache cache;
+  private final MemberRegistry registry;
+  private final ReplicaHost host;
+  private int attemptCount;
+  private boolean stopped;
+
+  SoleControllerVerifier(
+      NodeContext node, MetadataCache cache, MemberRegistry registry, ReplicaHost host) {
+    this.node = node;
+    this.cache = cache;
+    this.registry = registry;
+    this.host = host;
+  }
+
+  /** Repeats until the controller's replica no longer lacks the proof. */
+  void verifyMetadata() {
+    if (stopped || host.getDiskState(_ -> false) != DiskState.UNPROVEN) {
+      return;
+    }
+    if (!cache.getMetadata().controller().getHosts().equals(List.of(node.self().id()))) {
+      node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
+      return;
+    }
+    registry
+        .findFormerPeers(node.self().address())
+        .thenCompose(
+            clusters ->
+                fetchFromPeers(clusters.getOrDefault(cache.getMetadata().clusterId(), List.of())))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                host.markPlacementsCurrent();
+                return;
+              }
+              if (attemptCount++ % ATTEMPTS_PER_LOG_LINE == 0) {
+                LOG.warn(
+                    "Node {} cannot prove that its disk is current, and waits for the blob store and all other nodes: {}. If the disk is the original and no restored copy, run 'lodestar node confirm-disk {}'",
+                    node.self().id(),
+                    RpcException.from(failure).getMessage(),
+                    node.self().id());
+              }
+              node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
+            });
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private CompletableFuture<List<Empty>> fetchFromPeers(List<Address> registered) {
+    Set<Address> peers = new LinkedHashSet<>(registered);
+    ClusterMetadata metadata = cache.getMetadata();
+    // The registry keeps the nodes that have left, whose addresses members may have taken since.
+    metadata.nodes().values().forEach(known -> peers.remove(known.info().address()));
+    metadata.getMembers().stream()
+        .filter(member -> !cache.getLostNodes().contains(member.info().id()))
+        .forEach(member -> peers.add(member.info().address()));
+    peers.remove(node.self().address());
+    return Futures.collectAll(peers.stream().map(this::fetchFromPeer).toList());
+  }
+
+  private CompletableFuture<Empty> fetchFromPeer(Address peer) {
+    return NodeRpcs.describeNodeWithDelta(
+            node.rpcClient(),
+            node.controlLoop().getRandom(),
+            peer,
+            cache.createRequest(node.self().id()))
+        .thenCompose(
+            description ->
+                cache.getMetadata().clusterId().equals(description.clusterId())
+                    ? adoptMetadata(peer, description)
+                    : completedFuture(Empty.INSTANCE));
+  }
+
+  private CompletableFuture<Empty> adoptMetadata(Address peer, NodeRpcs.Description description) {
+    return cache
+        .applyDelta(description.delta())
+        .thenApply(
+            empty -> {
+              if (cache.getMetadata().version() < description.metadataVersion()) {
+                throw new RpcException(
+                    RpcError.UNAVAILABLE,
+                    peer + " cannot send its metadata version " + description.metadataVersion());
+              }
+              return empty;
+            });
+  }
+}

@@ -1,0 +1,65 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class FormerSoleVoterScenarioTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1, Map.of());
+  private final Workload workload = Workload.createOnHealthyCluster(cluster, 1, 1);
+  private final SimulatedNode first = cluster.getNode(1);
+
+  @Test
+  void backupFromBeforeTheClusterGrewLeadsNothing() {
+    workload.writeToEveryBucket();
+    MemoryDisk backup = first.getDisk().copy();
+    for (int count = 0; count < 3; count++) {
+      cluster.addNodeThroughSoleSeed();
+    }
+    cluster.awaitHealthy();
+    var drain = new AdminRpcs.DrainNode(new UUID(0, 1), first.getId(), false, Long.MAX_VALUE);
+    simulation.await(
+        "the drain starts",
+        SimulatedCluster.TIMEOUT,
+        getContext(workload.getAdminClient()).call(AdminRpcs.DRAIN_NODE, drain));
+    cluster.pollUntil(
+        "replicas have moved",
+        () -> first.listBuckets().isEmpty() && first.findReplica(GroupIds.CONTROLLER).isEmpty());
+    workload.writeToEveryBucket();
+
+    first.cutPower(/* keepsWitness= */ false);
+    first.replaceDisk(backup);
+    cluster.partitionFromNodes(first);
+    first.start();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(first.findReplica(GroupIds.CONTROLLER).orElseThrow().isLeader()).isFalse();
+    assertThat(first.findReplica(workload.getGroupId(0)).orElseThrow().isLeader()).isFalse();
+
+    simulation.getNetwork().heal();
+    workload.verify();
+  }
+
+  @Test
+  void onlyNodeServesAfterReboot() {
+    workload.writeToEveryBucket();
+    first.cutPower(/* keepsWitness= */ false);
+    first.start();
+    simulation.runUntil(
+        "the bucket has a leader",
+        Duration.ofSeconds(5),
+        () -> cluster.findLeader(workload.getGroupId(0)).isPresent());
+    workload.verify();
+  }
+}
