@@ -11,6 +11,7 @@ tests:
       - {series: lodestar_nodes_down, values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="blob_store_down"}', values: 0x20 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="restore_failing"}', values: _x21 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
       - {series: lodestar_clock_offset_seconds, values: 0.01x20 -30x20}
@@ -39,6 +40,7 @@ tests:
           - {labels: '{alertname="LodestarNodesDown"}', value: 1}
           - {labels: '{alertname="LodestarBlobStoreDown"}', value: 1}
           - {labels: '{alertname="LodestarHistoryLag"}', value: 1}
+          - {labels: '{alertname="LodestarRestoreFailing"}', value: 1}
           - {labels: '{alertname="LodestarRecoveringReplicaWaits"}', value: 1}
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}
           - {labels: '{alertname="LodestarClockUnverified"}', value: 1}

@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "The history of table {{ $labels.table }} is more than three tiering intervals behind."
 
+      - alert: LodestarRestoreFailing
+        expr: max by (table) (lodestar_problem{kind="restore_failing"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The restore of table {{ $labels.table }} keeps failing; 'lodestar table list-restores' has the cause."
+
       - alert: LodestarRecoveringReplicaWaits
         expr: lodestar_replicas_recovering > 0 and lodestar_replicas_leaderless > 0
         for: 2m

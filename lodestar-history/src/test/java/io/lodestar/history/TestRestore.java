@@ -1,5 +1,6 @@
 package io.lodestar.history;
 
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.history.maintenance.RestorePoint;
@@ -29,7 +30,7 @@ public final class TestRestore {
     var linker = new HistoryLinker(source.reader.getStore(), point, uuid);
     head = linker.createEmptyHead(source.nowMicros);
     while (!linker.isFinished(head)) {
-      runStep(linker.planStep(head));
+      runStep(linker.planStep(head), linker.getNextDefinition(head));
     }
   }
 
@@ -62,6 +63,10 @@ public final class TestRestore {
   }
 
   private void runStep(RestoreStep step) throws IOException {
+    runStep(step, head.table());
+  }
+
+  private void runStep(RestoreStep step, TableInfo table) throws IOException {
     List<MaintenanceTask.Result> results = new ArrayList<>();
     for (MaintenanceTask task : step.tasks()) {
       results.add(source.runTask(task));
@@ -70,7 +75,7 @@ public final class TestRestore {
         new Commit.Context(
             store,
             source.options.baseMinChanges(),
-            head.table(),
+            table,
             source.nowMicros,
             source.nowMicros,
             source.random.nextLong());

@@ -11,7 +11,9 @@ import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.row.Timestamps;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -62,7 +64,9 @@ final class DroppedTableCommands {
 
   @Command(name = "purge", description = "Deletes a dropped table permanently.")
   static final class Purge extends Subcommand {
-    @Parameters(paramLabel = "TABLE", description = "The name or UUID of the dropped table.")
+    @Parameters(
+        paramLabel = "TABLE",
+        description = "The name or UUID of the dropped table, or the UUID of a preparing restore.")
     String reference = "";
 
     @Option(names = "--yes", description = "Confirms the deletion.")
@@ -78,6 +82,9 @@ final class DroppedTableCommands {
                           || table.uuid().toString().equalsIgnoreCase(reference))
               .toList();
       if (matches.isEmpty()) {
+        matches = findPreparingRestores(admin);
+      }
+      if (matches.isEmpty()) {
         throw new LodestarException(
             ErrorCode.NOT_FOUND, "no dropped table has the name or UUID '" + reference + "'");
       }
@@ -92,6 +99,27 @@ final class DroppedTableCommands {
           reference);
       admin.purgeTable(matches.getFirst());
       return matches;
+    }
+
+    /** Only the UUID cancels a restore, since its source often has the same name. */
+    private List<DroppedTable> findPreparingRestores(Admin admin) {
+      if (!reference.contains("-")) {
+        return List.of();
+      }
+      return admin.listIncompleteRestores().stream()
+          .filter(
+              restore ->
+                  restore.state() == IncompleteRestore.State.PREPARING
+                      && restore.uuid().toString().equalsIgnoreCase(reference))
+          .map(
+              restore ->
+                  new DroppedTable(
+                      restore.name(),
+                      restore.uuid(),
+                      DroppedTable.State.RESTORABLE,
+                      Timestamps.toMicros(Instant.now()),
+                      null))
+          .toList();
     }
   }
 }

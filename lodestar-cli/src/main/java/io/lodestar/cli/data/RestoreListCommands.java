@@ -33,7 +33,13 @@ final class RestoreListCommands {
       }
       try (ResultPrinter printer =
           output.openPrinter(
-              "name", "uuid", "state", "last_change", "changelog_bytes", "borrowed_bytes")) {
+              "name",
+              "uuid",
+              "state",
+              "last_change",
+              "changelog_bytes",
+              "borrowed_bytes",
+              "error")) {
         for (RestorableTable table : tables) {
           Long lastChangeMicros = table.lastChangeMicros();
           printer.print(
@@ -42,7 +48,8 @@ final class RestoreListCommands {
               table.state().name().toLowerCase(Locale.ROOT),
               lastChangeMicros == null ? null : Timestamps.toInstant(lastChangeMicros),
               table.changelogBytes(),
-              table.borrowedBytes());
+              table.borrowedBytes(),
+              table.error());
         }
       }
       return ExitCodes.SUCCESS;

@@ -19,6 +19,7 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     NO_CONTROLLER(ClusterHealth.DEGRADED),
     BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
     HISTORY_LAG(ClusterHealth.DEGRADED),
+    RESTORE_FAILING(ClusterHealth.DEGRADED),
     UNDER_REPLICATED(ClusterHealth.DEGRADED),
     NODES_DOWN(ClusterHealth.DEGRADED),
     DISK_FULL(ClusterHealth.DEGRADED);

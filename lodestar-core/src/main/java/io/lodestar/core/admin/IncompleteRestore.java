@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A restored table that does not own every file yet.
  *
- * @param pinned whether the source belongs to this cluster, which then keeps its files
+ * @param pinned whether the source's cluster keeps its files for this restore
  * @param remainingBytes the length of the files to copy, or null while that is unknown
- * @param error why the last copy failed, or null. It is repeated.
+ * @param error why the last attempt failed, or null. It is repeated.
  */
 public record IncompleteRestore(
     String name,
@@ -20,7 +20,7 @@ public record IncompleteRestore(
     @Nullable String error) {
   /** The progress of the restore. */
   public enum State {
-    /** The current rows are being copied. The table does not exist yet. */
+    /** The current rows are being copied, or loaded into the indexes. */
     PREPARING,
     /** The table serves, and reads its older history from the source's files. */
     SERVING,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastChangeMicros the timestamp of its newest tiered change, or null if it has none
  * @param changelogBytes the length of its changelog files
  * @param borrowedBytes the length of the files that its own restore has yet to copy
+ * @param error why its newest commit is unreadable, or null. The lengths are then 0.
  */
 public record RestorableTable(
     String name,
@@ -16,7 +17,8 @@ public record RestorableTable(
     State state,
     @Nullable Long lastChangeMicros,
     long changelogBytes,
-    long borrowedBytes) {
+    long borrowedBytes,
+    @Nullable String error) {
   /** What this cluster knows of the table. */
   public enum State {
     LIVE,

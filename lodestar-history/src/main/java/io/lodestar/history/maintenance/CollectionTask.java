@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.lodestar.history.HistoryReader;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -41,6 +42,17 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
     for (String root : Iterables.concat(List.of(head), pinnedHeads)) {
       store.forEachReachable(root, name -> reachable.add(hashName(name)));
     }
+    new ExternalPins(store)
+        .readPins()
+        .forEach(
+            (location, pin) -> {
+              String pinnedHead = pin.head();
+              checkState(
+                  pinnedHead != null && store.getBlobStore().exists(store.getBlobName(pinnedHead)),
+                  "the pin %s of another cluster's restore names no stored head",
+                  location);
+              store.forEachReachable(pinnedHead, name -> reachable.add(hashName(name)));
+            });
     Iterable<String> garbage =
         Iterables.filter(
             store.listAll(),

@@ -19,6 +19,7 @@ import io.lodestar.history.metadata.FileRange;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.TimeSearch;
@@ -97,6 +98,8 @@ public record FindRestorePointTask(
         candidates.add(new Commit(headName, table.readHead(headName)));
       }
     }
+    candidates.removeIf(
+        candidate -> PartialHeads.isPartial(candidate.head(), sourceUuid == null ? source : null));
     checkArgument(
         !candidates.isEmpty(), "%s has no history of a table '%s'", store.getBlobStore(), source);
     checkArgument(

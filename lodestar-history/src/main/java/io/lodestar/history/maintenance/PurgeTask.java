@@ -6,14 +6,14 @@ import java.util.UUID;
 /**
  * Deletes the objects of a dropped table.
  *
- * @param keepsFiles whether to delete only its name and markers, because a restore has pinned it
+ * @param keepsFiles whether to delete only its markers
  */
 public record PurgeTask(String tableName, UUID tableUuid, boolean keepsFiles)
     implements MaintenanceTask {
   @Override
   public Result run(HistoryReader reader, long seed) {
     if (keepsFiles) {
-      reader.getStore().unregisterTable(tableName, tableUuid);
+      reader.getStore().unregisterTable(tableUuid);
     } else {
       reader.getStore().deleteTable(tableName, tableUuid);
     }

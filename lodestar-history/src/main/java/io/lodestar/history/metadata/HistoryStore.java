@@ -2,6 +2,7 @@ package io.lodestar.history.metadata;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.BlobStore;
 import java.util.ArrayList;
@@ -84,15 +85,23 @@ public final class HistoryStore {
     return registrations;
   }
 
-  /** Deletes a dropped table's name and markers, after which it cannot be restored. */
-  public void unregisterTable(String tableName, UUID tableUuid) {
-    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
-    blobs.deleteDirectory(getTable(tableUuid).getBlobName(ObjectNames.MARKER_DIRECTORY));
+  /**
+   * Deletes a dropped table's markers, after which it cannot be restored. The newest goes last, so
+   * that no older one passes for it. The name stays, for a backup that has saved the markers.
+   */
+  public void unregisterTable(UUID tableUuid) {
+    TableStore table = getTable(tableUuid);
+    String directory = table.getBlobName(ObjectNames.MARKER_DIRECTORY);
+    String newestName = table.getBlobName(ObjectNames.getMarkerName(table.findLatestSequence()));
+    blobs.delete(
+        Streams.stream(blobs.list(directory)).filter(name -> !name.equals(newestName)).toList());
+    blobs.deleteDirectory(directory);
   }
 
   /** Deletes a dropped table. Its markers go first, so that a remainder cannot be restored. */
   public void deleteTable(String tableName, UUID tableUuid) {
-    unregisterTable(tableName, tableUuid);
+    blobs.delete(List.of(getNameObject(tableName, tableUuid)));
+    unregisterTable(tableUuid);
     blobs.deleteDirectory(getTable(tableUuid).getDirectory());
   }
 

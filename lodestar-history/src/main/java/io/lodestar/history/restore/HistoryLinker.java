@@ -16,6 +16,7 @@ import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.Segment;
 import io.lodestar.history.plan.RangeIndex;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ public final class HistoryLinker {
 
   /** Returns whether {@code head} has all of the history. Does no I/O. */
   public boolean isFinished(Head head) {
-    boolean finished = head.sequence() > segments.size() + pageBatches.size();
+    boolean finished = isLinked(head.sequence());
     checkState(
         !finished || Arrays.equals(head.tiered().offsets(), point.endOffsets()),
         "the copy of table '%s' does not end at the expected offsets",
@@ -89,6 +90,15 @@ public final class HistoryLinker {
     return index < segments.size()
         ? linkSegment(segments.get(index))
         : linkBases(pageBatches.get(index - segments.size()));
+  }
+
+  /** Returns the table's definition in the commit that follows {@code head}. Does no I/O. */
+  public TableInfo getNextDefinition(Head head) {
+    return PartialHeads.markDefinition(head.table(), isLinked(head.sequence() + 1));
+  }
+
+  private boolean isLinked(long sequence) {
+    return sequence > segments.size() + pageBatches.size();
   }
 
   private RestoreStep linkSegment(Segment segment) {

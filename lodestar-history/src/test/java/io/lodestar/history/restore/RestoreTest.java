@@ -12,13 +12,16 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.history.maintenance.RestorePoint;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.history.metadata.MarkerTracker;
+import io.lodestar.history.metadata.ObjectNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +146,33 @@ class RestoreTest {
 
     assertThat(task.run(reader, 2).restorePoint().endOffsets())
         .isEqualTo(source.getHead().tiered().offsets());
+  }
+
+  @Test
+  void interruptedPurgeLeavesNoOlderMarkerAsTheNewest() throws IOException {
+    var source = new TestTable(io.openStore(), 2, 11, Map.of());
+    for (int round = 0; round < 5; round++) {
+      source.tierChanges();
+    }
+    io.setFaultInjector(
+        (operation, location) ->
+            operation == MemoryFileIO.Operation.DELETE
+                && location.endsWith(ObjectNames.getMarkerName(2)));
+
+    assertThatThrownBy(() -> purgeTable(source, source.info)).isInstanceOf(RuntimeException.class);
+
+    assertThat(source.store.findLatestSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void externalPinWithoutHeadStopsCollection() throws IOException {
+    var source = new TestTable(io.openStore(), 2, 11, Map.of());
+    var pinId = new UUID(1, 2);
+    new ExternalPins(source.store).writePin(pinId, null);
+
+    assertThatThrownBy(() -> runLaterDays(source)).hasMessageContaining(pinId.toString());
+
+    assertThat(source.store.hasMarker(1)).isTrue();
   }
 
   @Test

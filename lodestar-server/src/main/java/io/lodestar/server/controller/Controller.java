@@ -145,7 +145,10 @@ public final class Controller {
 
   private ClusterStatus buildStatus(Leadership leadership) {
     return StatusBuilder.buildStatus(
-        leadership.getMetadata(), leadership.getTracker(), node.self().id());
+        leadership.getMetadata(),
+        leadership.getTracker(),
+        node.self().id(),
+        state.getModules().stream().flatMap(module -> module.listProblems().stream()).toList());
   }
 
   private <Q, R> void registerRpc(
@@ -241,6 +244,25 @@ public final class Controller {
       return leader == null
           ? failedFuture(replica.createNotLeaderException())
           : leader.tables().createTable(request);
+    }
+
+    @Override
+    public CompletableFuture<Empty> checkCreatable(AdminRpcs.CreateTable request) {
+      return leader == null
+          ? failedFuture(replica.createNotLeaderException())
+          : leader.tables().checkCreatable(request);
+    }
+
+    @Override
+    public boolean hasNameChanged(String name, long baseVersion) {
+      String subject = ChangeVersions.getNameSubject(name);
+      return state.getChangeVersions().hasRecordedChange(subject)
+          && state.getChangeVersions().findConflict(subject, baseVersion).isPresent();
+    }
+
+    @Override
+    public boolean isTableServing(TableInfo table) {
+      return leader != null && leader.leadership().getTracker().isTableServing(table);
     }
 
     @Override

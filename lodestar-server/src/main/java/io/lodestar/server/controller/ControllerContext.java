@@ -46,6 +46,18 @@ public interface ControllerContext {
   /** Creates a table in this node's current term. The request is never forwarded to a leader. */
   CompletableFuture<TableInfo> createTable(AdminRpcs.CreateTable request);
 
+  /** Fails if {@link #createTable} would refuse {@code request} even with every node running. */
+  CompletableFuture<Empty> checkCreatable(AdminRpcs.CreateTable request);
+
+  /**
+   * Returns whether a table named {@code name} is known to have been created or dropped after
+   * {@code baseVersion}.
+   */
+  boolean hasNameChanged(String name, long baseVersion);
+
+  /** Returns whether each bucket of {@code table} has reported a leader whose index serves. */
+  boolean isTableServing(TableInfo table);
+
   /** Deletes any replicas that a dropped table still has, without tiering their changes. */
   CompletableFuture<Empty> purgeReplicas(String name, UUID uuid);
 

@@ -1,7 +1,9 @@
 package io.lodestar.server.controller;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.metadata.TableInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -43,6 +45,11 @@ public interface ControllerModule {
 
   /** Called after the proposals in progress have failed. */
   default void onLeadershipLost() {}
+
+  /** Returns the module's part of the cluster's health. Asked on the leader. */
+  default List<HealthProblem> listProblems() {
+    return List.of();
+  }
 
   /** Throws {@code RpcException} on the leader if no further dropped table can stay restorable. */
   default void checkRetentionCapacity() {}

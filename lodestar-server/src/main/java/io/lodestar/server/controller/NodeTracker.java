@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
@@ -19,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes have reported since this tracker was created. None of it is replicated. */
@@ -161,6 +163,16 @@ public final class NodeTracker {
   @Nullable LeaderReport findLeaderReport(long groupId) {
     ReportedLeader leader = leaders.get(groupId);
     return leader == null ? null : leader.report();
+  }
+
+  boolean isTableServing(TableInfo table) {
+    return IntStream.range(0, table.bucketCount())
+        .mapToLong(table::getGroupId)
+        .allMatch(
+            groupId -> {
+              LeaderReport report = findLeaderReport(groupId);
+              return report != null && report.indexedVoters().contains(getLeader(groupId));
+            });
   }
 
   /** Returns whether a bucket of the table has reported that it was dropped. */

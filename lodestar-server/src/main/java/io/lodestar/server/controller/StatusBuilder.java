@@ -62,10 +62,18 @@ public final class StatusBuilder {
 
   public static ClusterStatus buildStatus(
       ClusterMetadata metadata, NodeTracker tracker, int controllerLeaderId) {
-    return new StatusBuilder(metadata, tracker).buildStatus(controllerLeaderId);
+    return buildStatus(metadata, tracker, controllerLeaderId, List.of());
   }
 
-  private ClusterStatus buildStatus(int controllerLeaderId) {
+  static ClusterStatus buildStatus(
+      ClusterMetadata metadata,
+      NodeTracker tracker,
+      int controllerLeaderId,
+      List<HealthProblem> moduleProblems) {
+    return new StatusBuilder(metadata, tracker).buildStatus(controllerLeaderId, moduleProblems);
+  }
+
+  private ClusterStatus buildStatus(int controllerLeaderId, List<HealthProblem> moduleProblems) {
     List<TableStatus> tables =
         metadata.tables().values().stream()
             .map(table -> buildTableStatus(table, controllerLeaderId != NodeInfo.NO_NODE))
@@ -103,6 +111,8 @@ public final class StatusBuilder {
         "Less than " + MIN_FREE_MEBIBYTES + " MiB of free disk, which can stall writes",
         nodes.stream()
             .filter(node -> node.live() && node.diskFreeBytes() < (MIN_FREE_MEBIBYTES << 20)));
+    problems.addAll(moduleProblems);
+    problems.sort(Comparator.comparing(HealthProblem::kind));
     ClusterHealth health =
         problems.stream()
             .map(problem -> problem.kind().getHealth())

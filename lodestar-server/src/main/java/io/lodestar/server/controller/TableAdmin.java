@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.NodeMetadata;
@@ -84,6 +85,16 @@ final class TableAdmin {
                     "Created",
                     creation,
                     editor -> addTable(editor, request, options, runningNodes)));
+  }
+
+  /** See {@link ControllerContext#checkCreatable}. */
+  CompletableFuture<Empty> checkCreatable(AdminRpcs.CreateTable request) {
+    Map<String, String> options = mergeOptions(Map.of(), checkOptions(request.options()));
+    return leadership.editMetadata(
+        editor -> {
+          ClusterMetadata base = editor.getBase();
+          addTable(new MetadataEditor(base), request, options, base.nodes().keySet());
+        });
   }
 
   /** Marks the table as dropped. {@link TableDropper} does the rest. */
@@ -191,6 +202,7 @@ final class TableAdmin {
             });
   }
 
+  @CanIgnoreReturnValue
   private TableInfo addTable(
       MetadataEditor editor,
       AdminRpcs.CreateTable request,

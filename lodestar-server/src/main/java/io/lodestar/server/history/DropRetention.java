@@ -22,11 +22,13 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Lists the dropped tables and ends their retention, on the controller's leader. */
 final class DropRetention {
@@ -47,6 +49,8 @@ final class DropRetention {
 
   /** Nothing expires while {@code restoring}, since the restore may be reading that table. */
   void poll(boolean restoring) {
+    new TreeMap<>(context.getState().getPurges().getRequests())
+        .forEach((uuid, name) -> runOnce(uuid, () -> completePurge(uuid, name)));
     long ageMicros = controller.getAgeMicros();
     context
         .getState()
@@ -55,9 +59,10 @@ final class DropRetention {
             (uuid, table) -> {
               Long startAgeMicros = table.startAgeMicros();
               if (startAgeMicros == null) {
-                proposeOnce(uuid, new HistoryCommand.RetainTable(uuid, ageMicros));
+                runOnce(
+                    uuid, () -> context.propose(new HistoryCommand.RetainTable(uuid, ageMicros)));
               } else if (ageMicros - startAgeMicros >= retentionMicros && !restoring) {
-                proposeOnce(uuid, new HistoryCommand.PurgeTable(uuid));
+                runOnce(uuid, () -> runPurge(uuid, table.name()));
               }
             });
   }
@@ -70,23 +75,47 @@ final class DropRetention {
                 new AdminRpcs.DroppedTableList(
                     describeTables().stream()
                         .filter(table -> caller.canDescribe(table.name()))
+                        .filter(table -> !context.getState().isPurged(table.uuid()))
                         .sorted(Comparator.comparingLong(DroppedTable::droppedAtMicros))
                         .toList()));
   }
 
-  /** The replicas come first, because a table is retained only once it has none. */
   CompletableFuture<Empty> purgeTable(AdminRpcs.PurgeTable request) {
-    checkArgument(request.tableUuid() != null, "the request has no tableUuid");
+    UUID uuid = request.tableUuid();
+    checkArgument(uuid != null, "the request has no tableUuid");
     return controller
-        .purgeReplicas(request.table(), request.tableUuid())
+        .confirmLeadership()
         .thenCompose(
-            _ -> {
-              RetainedTable table = context.getState().getRetainedTables().get(request.tableUuid());
-              // The caller's permission was checked against the name.
-              return table != null && table.name().equals(request.table())
-                  ? context.propose(new HistoryCommand.PurgeTable(request.tableUuid()))
-                  : completedFuture(Empty.INSTANCE);
-            });
+            _ ->
+                // The caller's permission was checked against the name.
+                describeTables().stream()
+                        .anyMatch(
+                            table ->
+                                table.uuid().equals(uuid) && table.name().equals(request.table()))
+                    ? runPurge(uuid, request.table())
+                    : completedFuture(Empty.INSTANCE));
+  }
+
+  /** Purges a dropped table, or a pending restore whose runner has stopped. */
+  CompletableFuture<Empty> runPurge(UUID uuid, String name) {
+    return context
+        .propose(new HistoryCommand.RequestPurge(uuid, name))
+        .thenCompose(
+            _ ->
+                completePurge(uuid, name)
+                    .exceptionally(
+                        failure -> {
+                          throw new RpcException(
+                              RpcError.OUTCOME_UNKNOWN,
+                              "the purge has begun: " + RpcException.from(failure).getMessage());
+                        }));
+  }
+
+  /** The replicas come first, because a table is retained only once it has none. */
+  private CompletableFuture<Empty> completePurge(UUID uuid, String name) {
+    return controller
+        .purgeReplicas(name, uuid)
+        .thenCompose(_ -> context.propose(new HistoryCommand.PurgeTable(uuid)));
   }
 
   /**
@@ -158,9 +187,9 @@ final class DropRetention {
         context.getLoop().getCurrentTimeMicros() - elapsedMicros, retentionMicros);
   }
 
-  private void proposeOnce(UUID tableUuid, HistoryCommand command) {
+  private void runOnce(UUID tableUuid, Supplier<CompletableFuture<?>> change) {
     if (changingTables.add(tableUuid)) {
-      context.propose(command).whenComplete((_, _) -> changingTables.remove(tableUuid));
+      change.get().whenComplete((_, _) -> changingTables.remove(tableUuid));
     }
   }
 }

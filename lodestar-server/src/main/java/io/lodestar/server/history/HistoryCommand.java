@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryCommand.StartRestore.class, name = "startRestore"),
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceRestore.class, name = "advanceRestore"),
   @JsonSubTypes.Type(value = HistoryCommand.AbortRestore.class, name = "abortRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.RequestPurge.class, name = "requestPurge"),
+  @JsonSubTypes.Type(
+      value = HistoryCommand.RecordUnregistration.class,
+      name = "recordUnregistration"),
+  @JsonSubTypes.Type(value = HistoryCommand.PinExternalHead.class, name = "pinExternalHead"),
+  @JsonSubTypes.Type(value = HistoryCommand.RestartRestore.class, name = "restartRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.RetainRestore.class, name = "retainRestore"),
+  @JsonSubTypes.Type(value = HistoryCommand.FinishLoading.class, name = "finishLoading"),
+  @JsonSubTypes.Type(value = HistoryCommand.ScheduleRelease.class, name = "scheduleRelease"),
   @JsonSubTypes.Type(value = HistoryCommand.PinSource.class, name = "pin"),
   @JsonSubTypes.Type(value = HistoryCommand.ReleasePins.class, name = "release")
 })
@@ -63,28 +72,59 @@ sealed interface HistoryCommand {
   /** Starts the time for which a dropped table stays restorable, at the controller's age. */
   record RetainTable(UUID tableUuid, long ageMicros) implements HistoryCommand {}
 
-  /** Ends that time, after which the table's objects are deleted. */
+  /**
+   * Decides to purge a dropped table or a pending restore; any later leader completes that. A
+   * forced recovery discards the request, because it also applies entries that were never
+   * committed.
+   */
+  record RequestPurge(UUID tableUuid, String name) implements HistoryCommand {}
+
+  /**
+   * Has the table's objects deleted. Proposed only after its {@link RequestPurge} has committed.
+   */
   record PurgeTable(UUID tableUuid) implements HistoryCommand {}
+
+  /** Records the controller's age by which a purged table's markers were deleted. */
+  record RecordUnregistration(UUID tableUuid, long ageMicros) implements HistoryCommand {}
 
   /** Records that the objects of a dropped table are gone. */
   record ForgetTable(UUID tableUuid) implements HistoryCommand {}
 
   /**
    * Records a restore and pins its source, which has the id {@code sourceId} if it has replicas.
+   *
+   * @param external whether the source belongs to another cluster
    */
-  record StartRestore(PendingRestore restore, @Nullable Integer sourceId)
+  record StartRestore(PendingRestore restore, @Nullable Integer sourceId, boolean external)
       implements HistoryCommand {}
+
+  /** Chooses the head of an external source, unless the restore {@code tableUuid} has one. */
+  record PinExternalHead(UUID tableUuid, String head) implements HistoryCommand {}
+
+  /**
+   * Replaces the pending restore {@code tableUuid}, whose objects are deleted, by {@code restore}.
+   */
+  record RestartRestore(UUID tableUuid, PendingRestore restore) implements HistoryCommand {}
+
+  /** Ends a pending restore, and keeps its copy as a dropped table. */
+  record RetainRestore(UUID tableUuid, long timeMicros) implements HistoryCommand {}
+
+  /** Records that every bucket of a restored table has served. */
+  record FinishLoading(UUID tableUuid) implements HistoryCommand {}
 
   /** Publishes the next commit of a restore whose table does not exist yet. */
   record AdvanceRestore(UUID tableUuid, PendingRestore.Progress progress)
       implements HistoryCommand {}
 
-  /** Ends a restore, unless its table was created, and has its objects deleted if {@code purge}. */
+  /** Ends a restore, unless its table was created. Only build 4e0750cc logged {@code purge}. */
   record AbortRestore(UUID tableUuid, boolean purge) implements HistoryCommand {}
 
   /** Pins the source of a restored table again, after a forced recovery has lost its pins. */
-  record PinSource(UUID tableUuid, UUID sourceUuid, @Nullable Integer sourceId)
+  record PinSource(UUID tableUuid, UUID sourceUuid, @Nullable Integer sourceId, boolean external)
       implements HistoryCommand {}
+
+  /** Starts the plan lifetime before {@link ReleasePins}, at the controller's age. */
+  record ScheduleRelease(UUID tableUuid, long ageMicros) implements HistoryCommand {}
 
   /** Ends the pins of a restored table that borrows no file any more. */
   record ReleasePins(UUID tableUuid) implements HistoryCommand {}

@@ -1,5 +1,6 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
@@ -40,7 +41,7 @@ final class HistoryLeader {
     restorer =
         new TableRestorer(
             context, dispatcher, new TieringAwaiter(context, this::getPublisher), dropRetention);
-    pins = new RestorePins(context, purger, this::getStatus);
+    pins = new RestorePins(context, purger, restorer, this::getStatus);
     timer = context.getLoop().schedule(0, this::tick);
   }
 
@@ -50,6 +51,11 @@ final class HistoryLeader {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return getWork(table.info()).publisher();
+  }
+
+  /** Purges a dropped table, or cancels a restore whose table does not exist yet. */
+  CompletableFuture<Empty> purgeTable(AdminRpcs.PurgeTable request) {
+    return dropRetention.purgeTable(request).thenCompose(_ -> restorer.cancelRestore(request));
   }
 
   DropRetention getDropRetention() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -15,6 +16,7 @@ import io.lodestar.history.Retention;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +68,7 @@ final class HistoryModule implements ControllerModule {
         AdminRpcs.LIST_DROPPED_TABLES,
         (_, call) -> getLeader().getDropRetention().listTables(call.caller()));
     context.registerLeaderRpc(
-        AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().getDropRetention().purgeTable(request));
+        AdminRpcs.PURGE_TABLE, (request, _) -> getLeader().purgeTable(request));
     context.registerLeaderRpc(
         HistoryRpcs.RESTORE_TABLE, (request, _) -> getLeader().getRestorer().pollRestore(request));
     context.registerLeaderRpc(
@@ -118,6 +120,11 @@ final class HistoryModule implements ControllerModule {
   public Map<String, Consumer<String>> getTableOptions() {
     return Map.of(
         Retention.OPTION, Retention::parse, TableInfo.RESTORED_OPTION, HistoryModule::checkUuid);
+  }
+
+  @Override
+  public List<HealthProblem> listProblems() {
+    return leader == null ? List.of() : leader.getPins().listProblems();
   }
 
   @Override

@@ -89,7 +89,7 @@ public final class HistoryService {
         .register(
             ControllerHandover.PROBE_STORE,
             (request, _) -> storeProbe.checkUsableByController(request));
-    worker = new TaskWorker(node, reader);
+    worker = new TaskWorker(node, reader, storeProbe);
     node.rpcServer()
         .register(
             TaskWorker.RUN_TASK,

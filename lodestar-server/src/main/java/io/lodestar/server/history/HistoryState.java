@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
@@ -28,12 +29,14 @@ final class HistoryState {
       SortedMap<Integer, TableHistory.Snapshot> tables,
       SortedMap<UUID, String> droppedTables,
       @Nullable SortedMap<UUID, RetainedTable> retainedTables,
+      PurgeState.@Nullable Snapshot purges,
       RestoreState.@Nullable Snapshot restores) {}
 
   private final SortedMap<Integer, TableHistory> tables = new TreeMap<>();
   private final SortedMap<UUID, String> droppedTables = new TreeMap<>();
   private final SortedMap<UUID, RetainedTable> retainedTables = new TreeMap<>();
 
+  private final PurgeState purges = new PurgeState();
   private final RestoreState restores = new RestoreState();
   private @Nullable UUID storeId;
   private @Nullable StoreGeneration generation;
@@ -55,6 +58,10 @@ final class HistoryState {
       throw new RpcException(RpcError.NOT_FOUND, "no table has id " + tableId);
     }
     return table;
+  }
+
+  PurgeState getPurges() {
+    return purges;
   }
 
   RestoreState getRestores() {
@@ -94,36 +101,77 @@ final class HistoryState {
                       table.droppedAtMicros(),
                       retain.ageMicros(),
                       table.changeCount()));
+      case HistoryCommand.RequestPurge request ->
+          purges.addRequest(request.tableUuid(), request.name());
       case HistoryCommand.PurgeTable purge -> {
+        purges.removeRequest(purge.tableUuid());
+        purgeRestore(purge.tableUuid());
         RetainedTable table = retainedTables.remove(purge.tableUuid());
         if (table != null) {
           droppedTables.put(purge.tableUuid(), table.name());
         }
       }
-      case HistoryCommand.ForgetTable forget -> droppedTables.remove(forget.tableUuid());
+      case HistoryCommand.RecordUnregistration record ->
+          purges.recordUnregistration(record.tableUuid(), record.ageMicros());
+      case HistoryCommand.ForgetTable forget -> {
+        droppedTables.remove(forget.tableUuid());
+        purges.forgetTable(forget.tableUuid());
+      }
+      case HistoryCommand.PinExternalHead pin ->
+          restores.pinExternalHead(pin.tableUuid(), pin.head());
+      case HistoryCommand.RestartRestore restart -> {
+        restores.restart(restart.tableUuid(), restart.restore());
+        purgeRestore(restart.tableUuid());
+      }
+      case HistoryCommand.RetainRestore retain -> {
+        PendingRestore restore = restores.abort(retain.tableUuid());
+        if (restore != null) {
+          retainedTables.put(
+              restore.uuid(), new RetainedTable(restore.name(), retain.timeMicros(), null, 0));
+        }
+      }
+      case HistoryCommand.FinishLoading finish -> restores.finishLoading(finish.tableUuid());
       case HistoryCommand.StartRestore start -> {
         checkNotPurged(start.restore().point().table().uuid());
-        restores.start(start.restore(), findPublishedHead(start.sourceId()));
+        restores.start(start.restore(), findPublishedHead(start.sourceId()), start.external());
       }
       case HistoryCommand.AdvanceRestore advance ->
           restores.advance(advance.tableUuid(), advance.progress());
       case HistoryCommand.AbortRestore abort -> {
-        PendingRestore restore = restores.abort(abort.tableUuid());
-        if (restore != null && abort.purge()) {
-          droppedTables.put(restore.uuid(), restore.name());
+        if (abort.purge()) {
+          purgeRestore(abort.tableUuid());
+        } else {
+          restores.abort(abort.tableUuid());
         }
       }
       case HistoryCommand.PinSource pin ->
           restores.pinSource(
               pin.tableUuid(),
-              new RestoreState.Pin(pin.sourceUuid(), findPublishedHead(pin.sourceId())));
+              new RestoreState.Pin(
+                  pin.sourceUuid(),
+                  findPublishedHead(pin.sourceId()),
+                  pin.external() ? pin.tableUuid() : null));
+      case HistoryCommand.ScheduleRelease schedule ->
+          restores.scheduleRelease(schedule.tableUuid(), schedule.ageMicros());
       case HistoryCommand.ReleasePins release -> restores.releasePins(release.tableUuid());
+    }
+  }
+
+  /** Returns whether the purge of a table has been decided, and it may still have objects. */
+  boolean isPurged(UUID tableUuid) {
+    return droppedTables.containsKey(tableUuid) || purges.getRequests().containsKey(tableUuid);
+  }
+
+  private void purgeRestore(UUID tableUuid) {
+    PendingRestore restore = restores.abort(tableUuid);
+    if (restore != null) {
+      droppedTables.put(tableUuid, restore.name());
     }
   }
 
   /** A purge discards the untiered changes, and a node may still have cached an earlier commit. */
   private void checkNotPurged(UUID tableUuid) {
-    if (droppedTables.containsKey(tableUuid)) {
+    if (isPurged(tableUuid)) {
       throw new RpcException(
           RpcError.INVALID_ARGUMENT, "table " + tableUuid + " was purged, and has no history");
     }
@@ -137,6 +185,10 @@ final class HistoryState {
   }
 
   void updateTables(ClusterMetadata previous, ClusterMetadata current) {
+    if (MetadataVersions.countRecoveries(current.version())
+        > MetadataVersions.countRecoveries(previous.version())) {
+      purges.discardRequests();
+    }
     previous
         .tables()
         .forEach(
@@ -144,6 +196,7 @@ final class HistoryState {
               // A forced recovery can replace an uncommitted table with another of the same id.
               TableMetadata currentTable = current.tables().get(id);
               if (currentTable == null || !currentTable.info().uuid().equals(table.info().uuid())) {
+                restores.finishLoading(table.info().uuid());
                 recordRemoval(table, tables.remove(id), current.version() > previous.version() + 1);
               }
             });
@@ -153,6 +206,9 @@ final class HistoryState {
             (id, table) -> {
               tables.computeIfAbsent(id, _ -> new TableHistory(table.info().bucketCount()));
               restores.recordCreation(table.info().uuid());
+              // A forced recovery can apply an uncommitted end of a restore whose table exists.
+              droppedTables.remove(table.info().uuid());
+              retainedTables.remove(table.info().uuid());
             });
   }
 
@@ -188,6 +244,7 @@ final class HistoryState {
             snapshots,
             droppedTables,
             retainedTables,
+            purges.createSnapshot(),
             restores.createSnapshot()));
   }
 
@@ -206,6 +263,7 @@ final class HistoryState {
     if (snapshot.retainedTables() != null) {
       retainedTables.putAll(snapshot.retainedTables());
     }
+    purges.installSnapshot(snapshot.purges());
     restores.installSnapshot(snapshot.restores());
     droppedTables.clear();
     droppedTables.putAll(snapshot.droppedTables());

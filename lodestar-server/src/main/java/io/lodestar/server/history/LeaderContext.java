@@ -13,6 +13,7 @@ import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.commit.Commit;
 import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
@@ -114,6 +115,18 @@ final class LeaderContext {
         .filter(table -> table.info().uuid().equals(uuid))
         .findAny()
         .orElse(null);
+  }
+
+  /** Returns whether the table {@code uuid} is not, or no longer, known to this cluster. */
+  boolean isExternal(UUID uuid) {
+    return findTable(uuid) == null
+        && !state.getRetainedTables().containsKey(uuid)
+        && !state.getDroppedTables().containsKey(uuid)
+        && !state.getRestores().getPending().containsKey(uuid);
+  }
+
+  ExternalPins getExternalPins(UUID tableUuid) {
+    return new ExternalPins(service.getReader().getStore().getTable(tableUuid));
   }
 
   @Nullable Integer findTableId(UUID uuid) {

@@ -1,6 +1,13 @@
 package io.lodestar.server.history;
 
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.units.Units;
+import io.lodestar.history.Retention;
 import io.lodestar.history.maintenance.RestorePoint;
+import io.lodestar.history.metadata.PartialHeads;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uuid the UUID that the table gets
  * @param replicaCount 0 for that of the source
- * @param baseVersion as in {@code AdminRpcs.CreateTable}
+ * @param baseVersion a metadata version at which {@code name} was free
  * @param progress null before the first commit
  */
 record PendingRestore(
@@ -31,6 +38,31 @@ record PendingRestore(
 
   long getSequence() {
     return progress == null ? 0 : progress.sequence();
+  }
+
+  /** Returns this restore without its progress, for the directory of {@code newUuid}. */
+  PendingRestore createSuccessor(UUID newUuid, long newBaseVersion) {
+    return new PendingRestore(requestId, name, newUuid, replicaCount, newBaseVersion, point, null);
+  }
+
+  /**
+   * Returns the request that creates the table with the schema and the options of {@code source}.
+   */
+  AdminRpcs.CreateTable createRequest(TableInfo source, long requestBaseVersion) {
+    Map<String, String> options = new TreeMap<>(source.options());
+    // A stored ambiguous retention has no effect, and a new table may not have one.
+    options.computeIfPresent(
+        Retention.OPTION, (_, text) -> Units.isAmbiguousDuration(text) ? null : text);
+    options.remove(PartialHeads.LINKED_OPTION);
+    options.put(TableInfo.RESTORED_OPTION, point.table().uuid().toString());
+    return new AdminRpcs.CreateTable(
+        uuid,
+        name,
+        source.schema(),
+        source.bucketCount(),
+        replicaCount == 0 ? source.replicaCount() : replicaCount,
+        options,
+        requestBaseVersion);
   }
 
   PendingRestore withPoint(RestorePoint newPoint) {

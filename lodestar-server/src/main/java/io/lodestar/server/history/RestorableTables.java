@@ -8,8 +8,10 @@ import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.history.HistoryRpcs.RestorablePage;
+import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.PartialHeads;
 import io.lodestar.history.metadata.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,17 +54,30 @@ final class RestorableTables {
     for (String registration : registrations) {
       int separator = registration.indexOf('/');
       UUID uuid = UUID.fromString(registration.substring(separator + 1));
-      Head head = store.getTable(uuid).withPrivateCache(0).findLatestHead();
-      if (head != null) {
+      String name = registration.substring(0, separator);
+      Head head;
+      try {
+        head = store.getTable(uuid).withPrivateCache(0).findLatestHead();
+      } catch (RuntimeException e) {
+        if (!DamagedObjects.isDamage(e)) {
+          throw e;
+        }
+        tables.add(
+            new RestorableTable(
+                name, uuid, RestorableTable.State.EXTERNAL, null, 0, 0, e.getMessage()));
+        continue;
+      }
+      if (head != null && !PartialHeads.isPartial(head, name)) {
         long lastTimestamp = Longs.max(head.tiered().timestamps());
         tables.add(
             new RestorableTable(
-                registration.substring(0, separator),
+                name,
                 uuid,
                 RestorableTable.State.EXTERNAL,
                 lastTimestamp == 0 ? null : lastTimestamp,
                 head.segments().stream().mapToLong(Segment::byteCount).sum(),
-                head.countBorrowedBytes()));
+                head.countBorrowedBytes(),
+                null));
       }
     }
     return new RestorablePage(
@@ -81,7 +96,8 @@ final class RestorableTables {
                 state,
                 table.lastChangeMicros(),
                 table.changelogBytes(),
-                table.borrowedBytes()));
+                table.borrowedBytes(),
+                table.error()));
       }
     }
     return new RestorablePage(tables, page.nextCursor());
@@ -89,6 +105,9 @@ final class RestorableTables {
 
   /** Returns null for a table that is being purged. */
   private RestorableTable.@Nullable State findState(UUID uuid) {
+    if (context.getState().isPurged(uuid)) {
+      return null;
+    }
     TableMetadata table = context.findTable(uuid);
     if (table != null) {
       TableDrop drop = table.drop();
@@ -97,9 +116,7 @@ final class RestorableTables {
       }
       return drop.purge() ? null : RestorableTable.State.DROPPED;
     }
-    if (context.getState().getDroppedTables().containsKey(uuid)) {
-      return null;
-    }
+
     return context.getState().getRetainedTables().containsKey(uuid)
         ? RestorableTable.State.DROPPED
         : RestorableTable.State.EXTERNAL;

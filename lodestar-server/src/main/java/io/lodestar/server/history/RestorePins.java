@@ -2,22 +2,29 @@ package io.lodestar.server.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Backoff;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +40,21 @@ final class RestorePins {
   private final LeaderContext context;
   private final RestoreState state;
   private final TablePurger purger;
+  private final TableRestorer restorer;
   private final Function<TableInfo, TableStatus> statuses;
   private final Backoff backoff;
 
   /** The borrowed bytes of restorable dropped tables, which no longer change. */
   private final Map<UUID, Long> droppedBorrowedBytes = new HashMap<>();
 
-  private final Map<UUID, Long> unneededSinceNanos = new HashMap<>();
   private final Set<UUID> busyTables = new HashSet<>();
 
   RestorePins(
-      LeaderContext context, TablePurger purger, Function<TableInfo, TableStatus> statuses) {
+      LeaderContext context,
+      TablePurger purger,
+      TableRestorer restorer,
+      Function<TableInfo, TableStatus> statuses) {
+    this.restorer = restorer;
     this.context = context;
     this.purger = purger;
     this.statuses = statuses;
@@ -59,9 +70,15 @@ final class RestorePins {
     if (backoff.isWaiting()) {
       return;
     }
-    unneededSinceNanos.keySet().retainAll(state.getPins().keySet());
+
     droppedBorrowedBytes.keySet().retainAll(state.getPins().keySet());
+    for (UUID uuid : List.copyOf(state.getLoading())) {
+      if (!restorer.isLoading(uuid)) {
+        runOnce(uuid, () -> context.propose(new HistoryCommand.FinishLoading(uuid)));
+      }
+    }
     listServingRestores().stream()
+        .filter(restore -> Objects.requireNonNullElse(restore.remainingBytes(), 0L) > 0)
         .filter(restore -> !state.getPins().containsKey(restore.uuid()))
         .forEach(
             restore ->
@@ -72,16 +89,63 @@ final class RestorePins {
                             new HistoryCommand.PinSource(
                                 restore.uuid(),
                                 restore.sourceUuid(),
-                                context.findTableId(restore.sourceUuid())))));
-    long now = context.getLoop().getNanoTime();
+                                context.findTableId(restore.sourceUuid()),
+                                context.isExternal(restore.sourceUuid())))));
+    long lifetimeMicros = TimeUnit.MICROSECONDS.convert(context.getOptions().planLifetime());
     for (UUID uuid : List.copyOf(state.getPins().keySet())) {
       if (mayBorrowFiles(uuid)) {
-        unneededSinceNanos.remove(uuid);
-      } else if (now - unneededSinceNanos.computeIfAbsent(uuid, _ -> now)
-          >= context.getOptions().planLifetime().toNanos()) {
-        runOnce(uuid, () -> context.propose(new HistoryCommand.ReleasePins(uuid)));
+        continue;
+      }
+      Long startAgeMicros = state.findUnneededAgeMicros(uuid);
+      if (startAgeMicros == null) {
+        runOnce(uuid, () -> scheduleRelease(uuid));
+      } else if (context.getController().getAgeMicros() - startAgeMicros >= lifetimeMicros) {
+        runOnce(uuid, () -> releasePins(uuid));
       }
     }
+  }
+
+  private CompletableFuture<Empty> scheduleRelease(UUID uuid) {
+    return context.propose(
+        new HistoryCommand.ScheduleRelease(uuid, context.getController().getAgeMicros()));
+  }
+
+  /** Another cluster's restore of the table {@code uuid} may borrow the files that it borrowed. */
+  private CompletableFuture<?> releasePins(UUID uuid) {
+    List<Runnable> deletions = new ArrayList<>();
+    for (RestoreState.Pin pin : requireNonNull(state.getPins().get(uuid))) {
+      UUID pinId = pin.externalId();
+      if (pinId == null) {
+        continue;
+      }
+      Set<UUID> otherHolders =
+          Maps.filterEntries(
+                  state.getPins(),
+                  held -> !held.getKey().equals(uuid) && held.getValue().contains(pin))
+              .keySet();
+      if (otherHolders.isEmpty()) {
+        ExternalPins sourcePins = context.getExternalPins(pin.tableUuid());
+        deletions.add(() -> sourcePins.deletePin(pinId));
+      } else if (!Collections.disjoint(otherHolders, busyTables)) {
+        // Of two concurrent releases, each would leave the deletion to the other.
+        return CompletableFuture.completedFuture(Empty.INSTANCE);
+      }
+    }
+    ExternalPins ownPins = context.getExternalPins(uuid);
+    return context
+        .runBlocking(
+            () -> {
+              boolean isPinned = !ownPins.readPins().isEmpty();
+              if (!isPinned) {
+                deletions.forEach(Runnable::run);
+              }
+              return isPinned;
+            })
+        .thenCompose(
+            isPinned ->
+                isPinned
+                    ? scheduleRelease(uuid)
+                    : context.propose(new HistoryCommand.ReleasePins(uuid)));
   }
 
   /** Also covers the time until a pin that a forced recovery has lost is taken again. */
@@ -99,16 +163,35 @@ final class RestorePins {
     return context
         .getController()
         .confirmLeadership()
-        .thenApply(
-            _ -> {
-              List<IncompleteRestore> restores = new ArrayList<>(listServingRestores());
-              state.getPins().keySet().forEach(uuid -> addUnservedRestore(uuid, restores));
-              restores.sort(Comparator.comparing(IncompleteRestore::name));
-              return new HistoryRpcs.RestoreList(restores);
-            });
+        .thenApply(_ -> new HistoryRpcs.RestoreList(describeRestores()));
   }
 
-  /** Has the restored tables with replicas that are known to borrow files. */
+  List<HealthProblem> listProblems() {
+    List<String> tables =
+        describeRestores().stream()
+            .filter(
+                restore ->
+                    restore.error() != null && restore.state() != IncompleteRestore.State.DROPPED)
+            .map(IncompleteRestore::name)
+            .distinct()
+            .toList();
+    return tables.isEmpty()
+        ? List.of()
+        : List.of(
+            new HealthProblem(
+                HealthProblem.Kind.RESTORE_FAILING,
+                "A restore fails and is retried; 'lodestar table list-restores' has the cause. Its table may not exist yet, or lack older history.",
+                tables));
+  }
+
+  private List<IncompleteRestore> describeRestores() {
+    List<IncompleteRestore> restores = new ArrayList<>(listServingRestores());
+    state.getPins().keySet().forEach(uuid -> addUnservedRestore(uuid, restores));
+    restores.sort(Comparator.comparing(IncompleteRestore::name));
+    return restores;
+  }
+
+  /** Has the restored tables with replicas that are loading, or known to borrow files. */
   private List<IncompleteRestore> listServingRestores() {
     List<IncompleteRestore> restores = new ArrayList<>();
     for (TableMetadata table : context.getController().getMetadata().tables().values()) {
@@ -119,7 +202,11 @@ final class RestorePins {
       }
       TableStatus status = statuses.apply(info);
       Head head = status.head();
-      if (head == null ? state.getPins().containsKey(info.uuid()) : head.countBorrowedBytes() > 0) {
+      boolean isLoading = restorer.isLoading(info.uuid());
+      if (isLoading
+          || (head == null
+              ? state.getPins().containsKey(info.uuid())
+              : head.countBorrowedBytes() > 0)) {
         UUID sourceUuid = UUID.fromString(source);
         restores.add(
             new IncompleteRestore(
@@ -128,8 +215,10 @@ final class RestorePins {
                 sourceUuid,
                 table.isDropped()
                     ? IncompleteRestore.State.DROPPED
-                    : IncompleteRestore.State.SERVING,
-                isLocal(sourceUuid),
+                    : isLoading
+                        ? IncompleteRestore.State.PREPARING
+                        : IncompleteRestore.State.SERVING,
+                isSourceKept(info.uuid(), sourceUuid),
                 head == null ? null : head.countBorrowedBytes(),
                 status.copyError()));
       }
@@ -148,9 +237,9 @@ final class RestorePins {
               uuid,
               sourceUuid,
               pending != null ? IncompleteRestore.State.PREPARING : IncompleteRestore.State.DROPPED,
-              isLocal(sourceUuid),
+              isSourceKept(uuid, sourceUuid),
               droppedBorrowedBytes.get(uuid),
-              null));
+              pending == null ? null : restorer.findError(pending)));
     }
   }
 
@@ -180,10 +269,11 @@ final class RestorePins {
         .thenAccept(head -> droppedBorrowedBytes.put(uuid, head.countBorrowedBytes()));
   }
 
-  private boolean isLocal(UUID uuid) {
-    return context.findTable(uuid) != null
-        || context.getState().getRetainedTables().containsKey(uuid)
-        || context.getState().getDroppedTables().containsKey(uuid);
+  /** Build 4e0750cc started restores of external tables without a pin in the blob store. */
+  private boolean isSourceKept(UUID uuid, UUID sourceUuid) {
+    List<RestoreState.Pin> pins = state.getPins().get(uuid);
+    return !context.isExternal(sourceUuid)
+        || (pins != null && pins.getFirst().externalId() != null);
   }
 
   private void runOnce(UUID uuid, Supplier<CompletableFuture<?>> step) {

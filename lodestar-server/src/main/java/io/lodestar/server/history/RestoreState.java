@@ -1,13 +1,22 @@
 package io.lodestar.server.history;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.maintenance.RestorePoint;
+import io.lodestar.history.metadata.ExternalPins;
 import io.lodestar.history.metadata.ObjectNames;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +26,34 @@ final class RestoreState {
   /**
    * Keeps a table from being purged, and what {@code head} reaches from being collected.
    *
-   * @param head null for a table that has no collection, because it is dropped or not known
+   * @param head null for a table that has no collection, because it is dropped, and until that of
+   *     an external table is chosen
+   * @param externalId names the pin among the table's {@link ExternalPins}, if another cluster has
+   *     it
    */
-  record Pin(UUID tableUuid, @Nullable String head) {}
+  record Pin(UUID tableUuid, @Nullable String head, @Nullable UUID externalId) {}
 
-  /** The stored form. Both maps are by the UUID of the restored table. */
-  record Snapshot(SortedMap<UUID, PendingRestore> pending, SortedMap<UUID, List<Pin>> pins) {}
+  /** The stored form. The maps are by the UUID of the restored table. */
+  record Snapshot(
+      SortedMap<UUID, PendingRestore> pending,
+      SortedMap<UUID, List<Pin>> pins,
+      @Nullable SortedSet<UUID> loading,
+      @Nullable SortedMap<UUID, Long> unneededAgeMicros) {}
 
   private final SortedMap<UUID, PendingRestore> pending = new TreeMap<>();
   private final SortedMap<UUID, List<Pin>> pins = new TreeMap<>();
+
+  private final SortedMap<UUID, Long> unneededAgeMicros = new TreeMap<>();
+  private final SortedSet<UUID> loading = new TreeSet<>();
+
+  /** Returns the restored tables that are not yet recorded to have served in every bucket. */
+  SortedSet<UUID> getLoading() {
+    return Collections.unmodifiableSortedSet(loading);
+  }
+
+  void finishLoading(UUID tableUuid) {
+    loading.remove(tableUuid);
+  }
 
   SortedMap<UUID, PendingRestore> getPending() {
     return Collections.unmodifiableSortedMap(pending);
@@ -48,7 +76,7 @@ final class RestoreState {
    * Starts {@code restore} from the newer of its head and {@code publishedHead}, the source's. A
    * collection that was issued before the pin spares all that the published head reaches.
    */
-  void start(PendingRestore restore, @Nullable String publishedHead) {
+  void start(PendingRestore restore, @Nullable String publishedHead, boolean external) {
     if (pins.containsKey(restore.uuid())) {
       return;
     }
@@ -58,7 +86,30 @@ final class RestoreState {
       point = point.withHead(publishedHead);
     }
     pending.put(restore.uuid(), restore.withPoint(point));
-    pinSource(restore.uuid(), new Pin(point.table().uuid(), point.head()));
+    UUID sourceUuid = point.table().uuid();
+    pinSource(
+        restore.uuid(),
+        external
+            ? new Pin(sourceUuid, null, restore.uuid())
+            : new Pin(sourceUuid, point.head(), null));
+  }
+
+  void pinExternalHead(UUID restoredUuid, String head) {
+    PendingRestore restore = pending.get(restoredUuid);
+    List<Pin> held = new ArrayList<>(pins.getOrDefault(restoredUuid, List.of()));
+    if (restore != null && held.getFirst().head() == null) {
+      held.set(0, new Pin(held.getFirst().tableUuid(), head, held.getFirst().externalId()));
+      pins.put(restoredUuid, List.copyOf(held));
+      pending.put(restoredUuid, restore.withPoint(restore.point().withHead(head)));
+    }
+  }
+
+  /** Starts {@code successor} with the pins of {@code restoredUuid}, if that is pending. */
+  void restart(UUID restoredUuid, PendingRestore successor) {
+    if (pending.containsKey(restoredUuid)) {
+      pending.put(successor.uuid(), successor);
+      pins.put(successor.uuid(), requireNonNull(pins.get(restoredUuid)));
+    }
   }
 
   /**
@@ -89,34 +140,60 @@ final class RestoreState {
    */
   void recordCreation(UUID tableUuid) {
     PendingRestore restore = pending.remove(tableUuid);
-    PendingRestore.Progress progress = restore == null ? null : restore.progress();
-    if (progress != null && progress.linked() && !progress.borrowsFiles()) {
+    if (restore == null) {
+      return;
+    }
+    loading.add(tableUuid);
+    PendingRestore.Progress progress = restore.progress();
+    // An external pin stays until its object has been deleted.
+    if (progress != null
+        && progress.linked()
+        && !progress.borrowsFiles()
+        && pins.getOrDefault(tableUuid, List.of()).stream()
+            .allMatch(pin -> pin.externalId() == null)) {
       pins.remove(tableUuid);
     }
   }
 
   /** Returns the restore that it ends, or null if its table was created. Its pins stay. */
+  @CanIgnoreReturnValue
   @Nullable PendingRestore abort(UUID restoredUuid) {
     return pending.remove(restoredUuid);
   }
 
+  /** Returns the controller's age since which the pins of a table have not been needed, or null. */
+  @Nullable Long findUnneededAgeMicros(UUID restoredUuid) {
+    return unneededAgeMicros.get(restoredUuid);
+  }
+
+  void scheduleRelease(UUID restoredUuid, long ageMicros) {
+    if (pins.containsKey(restoredUuid)) {
+      unneededAgeMicros.put(restoredUuid, ageMicros);
+    }
+  }
+
   void releasePins(UUID restoredUuid) {
     if (!pending.containsKey(restoredUuid)) {
+      unneededAgeMicros.remove(restoredUuid);
       pins.remove(restoredUuid);
     }
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(pending, pins);
+    return new Snapshot(pending, pins, loading, unneededAgeMicros);
   }
 
   /** {@code snapshot} is null before format version 3. */
   void installSnapshot(@Nullable Snapshot snapshot) {
     pending.clear();
     pins.clear();
+    loading.clear();
+    unneededAgeMicros.clear();
     if (snapshot != null) {
       pending.putAll(snapshot.pending());
       pins.putAll(snapshot.pins());
+      unneededAgeMicros.putAll(Objects.requireNonNullElse(snapshot.unneededAgeMicros(), Map.of()));
+      loading.addAll(Objects.requireNonNullElse(snapshot.loading(), List.of()));
     }
   }
 

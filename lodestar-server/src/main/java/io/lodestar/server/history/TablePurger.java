@@ -3,26 +3,34 @@ package io.lodestar.server.history;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.maintenance.PurgeTask;
 import io.lodestar.server.concurrent.Backoff;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Frees the blob space of purged tables: at once, and again after a plan lifetime, for the uploads
- * that were in progress at the drop. A table that a restore has pinned loses only its name and
- * markers until the pin ends.
+ * Frees the blob space of purged tables. The markers go at once. The files stay for a plan
+ * lifetime, like all that a published head reaches, since a backup may have saved the markers, and
+ * for as long as a restore pins them. A second deletion follows after another plan lifetime, for
+ * the uploads that were in progress.
  */
 final class TablePurger {
+  private static final Logger LOG = LoggerFactory.getLogger(TablePurger.class);
+
   private final LeaderContext context;
   private final TaskDispatcher dispatcher;
   private final Predicate<UUID> pinTester;
   private final Backoff backoff;
-  private final Map<UUID, Long> purgedAtNanos = new HashMap<>();
+  private final Map<UUID, Long> attemptedAtNanos = new HashMap<>();
   private final Set<UUID> unregisteredTables = new HashSet<>();
+  private final Set<UUID> emptiedTables = new HashSet<>();
   private final Set<UUID> purgingTables = new HashSet<>();
 
   TablePurger(LeaderContext context, TaskDispatcher dispatcher, Predicate<UUID> pinTester) {
@@ -43,45 +51,79 @@ final class TablePurger {
     if (backoff.isWaiting()) {
       return;
     }
-    long now = context.getLoop().getNanoTime();
-    long lifetimeNanos = context.getOptions().planLifetime().toNanos();
+
     context
         .getState()
         .getDroppedTables()
         .forEach(
             (uuid, name) -> {
-              Long purgedAt = purgedAtNanos.get(uuid);
-              boolean isPinned = pinTester.test(uuid);
-              boolean isDue =
-                  isPinned
-                      ? !hasDeleted(uuid)
-                      : purgedAt == null || now - purgedAt >= lifetimeNanos;
-              if (isDue && purgingTables.add(uuid)) {
-                purgeTable(uuid, name, isPinned);
+              if ((!hasDeleted(uuid) || isDeletionDue(uuid)) && purgingTables.add(uuid)) {
+                (hasDeleted(uuid) ? deleteUnlessPinned(uuid, name) : unregisterTable(uuid, name))
+                    .whenComplete(
+                        (_, failure) -> {
+                          purgingTables.remove(uuid);
+                          backoff.recordOutcome(failure);
+                        });
               }
             });
   }
 
-  private void purgeTable(UUID uuid, String name, boolean keepsFiles) {
-    dispatcher
-        .submitTask(new PurgeTask(name, uuid, keepsFiles))
+  private boolean isDeletionDue(UUID uuid) {
+    Duration lifetime = context.getOptions().planLifetime();
+    Long startAgeMicros = context.getState().getPurges().findUnregistrationAgeMicros(uuid);
+    Long attemptedAt = attemptedAtNanos.get(uuid);
+    return startAgeMicros != null
+        && context.getController().getAgeMicros() - startAgeMicros
+            >= TimeUnit.MICROSECONDS.convert(lifetime)
+        && (attemptedAt == null
+            || context.getLoop().getNanoTime() - attemptedAt >= lifetime.toNanos())
+        && !pinTester.test(uuid);
+  }
+
+  private CompletableFuture<?> unregisterTable(UUID uuid, String name) {
+    return dispatcher
+        .submitTask(new PurgeTask(name, uuid, /* keepsFiles= */ true))
+        .thenCompose(
+            _ ->
+                context.propose(
+                    new HistoryCommand.RecordUnregistration(
+                        uuid, context.getController().getAgeMicros())))
+        .thenRun(() -> unregisteredTables.add(uuid));
+  }
+
+  private CompletableFuture<?> deleteUnlessPinned(UUID uuid, String name) {
+    return context
+        .runBlocking(context.getExternalPins(uuid)::readPins)
+        .thenCompose(
+            pins -> {
+              if (pins.isEmpty()) {
+                return deleteFiles(uuid, name);
+              }
+              LOG.warn(
+                  "The files of purged table '{}' stay while other clusters' restores hold the pins {}",
+                  name,
+                  pins.keySet());
+              return delayNextAttempt(uuid);
+            });
+  }
+
+  private CompletableFuture<Empty> deleteFiles(UUID uuid, String name) {
+    return dispatcher
+        .submitTask(new PurgeTask(name, uuid, /* keepsFiles= */ false))
         .thenCompose(
             _ -> {
-              unregisteredTables.add(uuid);
-              if (keepsFiles) {
-                return CompletableFuture.completedFuture(Empty.INSTANCE);
+              if (emptiedTables.add(uuid)) {
+                return delayNextAttempt(uuid);
               }
-              if (purgedAtNanos.remove(uuid) != null) {
-                unregisteredTables.remove(uuid);
-                return context.propose(new HistoryCommand.ForgetTable(uuid));
-              }
-              purgedAtNanos.put(uuid, context.getLoop().getNanoTime());
-              return CompletableFuture.completedFuture(Empty.INSTANCE);
-            })
-        .whenComplete(
-            (_, failure) -> {
-              purgingTables.remove(uuid);
-              backoff.recordOutcome(failure);
+              emptiedTables.remove(uuid);
+              unregisteredTables.remove(uuid);
+              attemptedAtNanos.remove(uuid);
+              return context.propose(new HistoryCommand.ForgetTable(uuid));
             });
+  }
+
+  private CompletableFuture<Empty> delayNextAttempt(UUID uuid) {
+    attemptedAtNanos.put(uuid, context.getLoop().getNanoTime());
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 }

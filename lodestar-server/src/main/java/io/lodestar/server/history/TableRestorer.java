@@ -1,7 +1,9 @@
 package io.lodestar.server.history;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs.RestoreStatus;
@@ -15,6 +17,7 @@ import io.lodestar.core.schema.Column;
 import io.lodestar.history.maintenance.FindRestorePointTask;
 import io.lodestar.history.maintenance.RestorePoint;
 import io.lodestar.server.concurrent.Futures;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -34,6 +37,7 @@ final class TableRestorer {
   private final TieringAwaiter tiering;
   private final DropRetention drops;
   private final Map<UUID, CompletableFuture<TableInfo>> restores = new LinkedHashMap<>();
+  private final Map<UUID, RestoreRunner> runnersByRequestId = new HashMap<>();
 
   /**
    * Up to this metadata version, attempts absent from {@link #restores} may have created tables.
@@ -67,7 +71,47 @@ final class TableRestorer {
                 context
                     .getController()
                     .confirmLeadership()
-                    .thenApply(_ -> resolveFailure(request, RpcException.from(failure))));
+                    .thenApply(_ -> resolveFailure(request, RpcException.from(failure))))
+        .thenApply(
+            status ->
+                status.table() != null && isLoading(status.table().uuid())
+                    ? new RestoreStatus(null, null)
+                    : status);
+  }
+
+  /**
+   * Returns whether the restored table {@code uuid} exists, but has yet to serve in some bucket.
+   */
+  boolean isLoading(UUID uuid) {
+    TableMetadata table =
+        context.getState().getRestores().getLoading().contains(uuid)
+            ? context.findTable(uuid)
+            : null;
+    return table != null
+        && !table.isDropped()
+        && !context.getController().isTableServing(table.info());
+  }
+
+  /** Returns why the last attempt of {@code restore} failed, or null. */
+  @Nullable String findError(PendingRestore restore) {
+    RestoreRunner runner = runnersByRequestId.get(restore.requestId());
+    return runner == null ? null : runner.findError();
+  }
+
+  /** Does nothing unless {@code request} names a pending restore. */
+  CompletableFuture<Empty> cancelRestore(AdminRpcs.PurgeTable request) {
+    PendingRestore restore = context.getState().getRestores().getPending().get(request.tableUuid());
+    if (isLoading(request.tableUuid())) {
+      throw RestoreRunner.createTooLateException(request.tableUuid());
+    }
+    if (restore == null || !restore.name().equals(request.table())) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    RestoreRunner runner = runnersByRequestId.get(restore.requestId());
+    if (runner == null) {
+      throw new RpcException(RpcError.UNAVAILABLE, "restore " + restore.uuid() + " is starting");
+    }
+    return runner.cancel();
   }
 
   /** Throws {@code failure}, unless an earlier attempt has or may have created the table. */
@@ -176,26 +220,42 @@ final class TableRestorer {
   }
 
   private CompletableFuture<UUID> recordRestore(RestoreTable request, RestorePoint point) {
-    // A request whose restore was aborted can start again, while its directory is being purged.
-    var uuid =
-        new UUID(
-            request.requestId().getMostSignificantBits(), context.getLoop().getRandom().nextLong());
+    var restore =
+        new PendingRestore(
+            request.requestId(),
+            request.table(),
+            RestoreRunner.generateUuid(context, request.requestId()),
+            request.replicaCount(),
+            context.getController().getMetadata().version(),
+            point,
+            null);
+    UUID sourceUuid = point.table().uuid();
+    checkArgument(
+        !context.getState().getRestores().getPending().containsKey(sourceUuid),
+        "the restore of table %s is still preparing",
+        sourceUuid);
     var start =
         new HistoryCommand.StartRestore(
-            new PendingRestore(
-                request.requestId(),
-                request.table(),
-                uuid,
-                request.replicaCount(),
-                request.baseVersion(),
-                point,
-                null),
-            context.findTableId(point.table().uuid()));
-    return context.retryInTerm(() -> context.propose(start)).thenApply(_ -> uuid);
+            restore, context.findTableId(sourceUuid), context.isExternal(sourceUuid));
+    return context
+        .retryInTerm(
+            () ->
+                context
+                    .getController()
+                    .checkCreatable(restore.createRequest(point.table(), request.baseVersion())))
+        .thenRun(
+            () ->
+                context.getController().checkNameUnchanged(request.table(), request.baseVersion()))
+        .thenCompose(_ -> context.retryInTerm(() -> context.propose(start)))
+        .thenApply(_ -> restore.uuid());
   }
 
   private CompletableFuture<TableInfo> runRestore(UUID uuid) {
-    return new RestoreRunner(context, dispatcher, uuid).run();
+    UUID requestId =
+        requireNonNull(context.getState().getRestores().getPending().get(uuid)).requestId();
+    var runner = new RestoreRunner(context, dispatcher, drops, uuid);
+    runnersByRequestId.put(requestId, runner);
+    return runner.run().whenComplete((_, _) -> runnersByRequestId.remove(requestId));
   }
 
   /** Refuses a time up to which another cluster may not have tiered its table. */

@@ -7,6 +7,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.security.Permission;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.blob.StoreGeneration;
+import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.maintenance.MaintenanceTask;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
@@ -26,7 +27,8 @@ final class TaskWorker {
 
   /**
    * Fails with {@code UNAVAILABLE} while the node runs another task, and with {@code
-   * FAILED_PRECONDITION} if it cannot reach the cluster's blob store.
+   * FAILED_PRECONDITION} if it cannot use the cluster's blob store. {@code NOT_FOUND} means that an
+   * object is missing or damaged.
    */
   static final RpcMethod<RunTask, MaintenanceTask.Result> RUN_TASK =
       RpcMethod.of("history.runTask", RunTask.class, MaintenanceTask.Result.class, Permission.NODE);
@@ -38,6 +40,7 @@ final class TaskWorker {
 
   private final EventLoop loop;
   private final HistoryReader reader;
+  private final StoreProbe probe;
   private final Executor executor;
   private final LongAdder compactedFileCount = new LongAdder();
   private final LongAdder baseCount = new LongAdder();
@@ -45,7 +48,8 @@ final class TaskWorker {
   private long lastEndNanos;
   private volatile long busySinceNanos;
 
-  TaskWorker(NodeContext node, HistoryReader reader) {
+  TaskWorker(NodeContext node, HistoryReader reader, StoreProbe probe) {
+    this.probe = probe;
     this.reader = reader;
     loop = node.controlLoop();
     lastEndNanos = loop.getNanoTime() - MIN_PAUSE_NANOS;
@@ -68,6 +72,25 @@ final class TaskWorker {
             (_, _) -> {
               busy = false;
               lastEndNanos = loop.getNanoTime();
+            })
+        .exceptionallyCompose(this::explainFailure);
+  }
+
+  /** Lets the controller avoid a node that can read the blob store but not write to it. */
+  private CompletableFuture<MaintenanceTask.Result> explainFailure(Throwable failure) {
+    RpcException cause = RpcException.from(failure);
+    if (cause.getError() != RpcError.INTERNAL) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return probe
+        .checkWritable()
+        .handle(
+            (_, probeFailure) -> {
+              throw probeFailure == null
+                  ? cause
+                  : new RpcException(
+                      RpcError.FAILED_PRECONDITION,
+                      "cannot write to the blob store: " + cause.getMessage());
             });
   }
 
@@ -88,12 +111,17 @@ final class TaskWorker {
       return result;
     } catch (IOException e) {
       checkStoreReachable();
-      throw new RpcException(
-          RpcError.INTERNAL, Objects.requireNonNullElse(e.getMessage(), e.toString()));
+      throw convertFailure(e);
     } catch (RuntimeException e) {
       checkStoreReachable();
-      throw e;
+      throw DamagedObjects.isDamage(e) ? convertFailure(e) : e;
     }
+  }
+
+  private static RpcException convertFailure(Exception failure) {
+    return new RpcException(
+        DamagedObjects.isDamage(failure) ? RpcError.NOT_FOUND : RpcError.INTERNAL,
+        Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
   }
 
   private void checkStoreReachable() {

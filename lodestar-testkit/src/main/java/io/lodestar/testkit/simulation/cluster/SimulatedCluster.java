@@ -58,13 +58,20 @@ public final class SimulatedCluster {
           "1s");
 
   private final Simulation simulation;
-  private final MemoryFileIO blobs = new MemoryFileIO();
+  private final MemoryFileIO blobs;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<String, String> settings = new TreeMap<>(DEFAULT_SETTINGS);
   private int clientCount;
 
   /** Starts {@code nodeCount} nodes with {@code overrides} as settings, and waits for them. */
   public SimulatedCluster(Simulation simulation, int nodeCount, Map<String, String> overrides) {
+    this(simulation, nodeCount, overrides, new MemoryFileIO());
+  }
+
+  /** Starts a cluster on {@code blobs}, which one in another simulation may use too. */
+  public SimulatedCluster(
+      Simulation simulation, int nodeCount, Map<String, String> overrides, MemoryFileIO blobs) {
+    this.blobs = blobs;
     this.simulation = simulation;
     settings.putAll(overrides);
     for (int i = 0; i < nodeCount; i++) {

@@ -232,7 +232,15 @@ class DropScenarioTest {
 
   @Test
   void droppedTableExpiresByElapsedTimeAcrossRestartsAndClockJumps() {
-    startCluster(3, Map.of("history.drop-retention", "100s", "controller.snapshot-entries", "3"));
+    startCluster(
+        3,
+        Map.of(
+            "history.drop-retention",
+            "100s",
+            "history.plan-lifetime",
+            "5s",
+            "controller.snapshot-entries",
+            "3"));
     Table table = createTableWithKeys(2);
     admin.await(api.dropTableAsync(NAME));
     simulation.runFor(Duration.ofSeconds(50));
@@ -254,7 +262,7 @@ class DropScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void purgeDeletesOnlyTheDroppedTable(boolean isTiered) {
-    startCluster(3, Map.of());
+    startCluster(3, Map.of("history.plan-lifetime", "20s"));
     Table table = isTiered ? createTableWithKeys(1) : createTableWithUntieredKeys();
     admin.await(api.dropTableAsync(NAME));
     Table successor = createTableWithKeys(1);
@@ -269,6 +277,10 @@ class DropScenarioTest {
     awaitRemoval(table);
     cluster.getBlobs().setFaultInjector((_, _) -> false);
     assertThatThrownBy(() -> restoreTable(table)).hasMessageContaining("no history");
+    assertThat(listObjects(table))
+        .isNotEmpty()
+        .noneMatch(name -> name.toString().startsWith("commits/"));
+    simulation.runFor(Duration.ofSeconds(21));
     assertThat(listObjects(table)).isEmpty();
     assertThat(countKeys(successor, LongStream.range(0, 20))).isEqualTo(20);
   }

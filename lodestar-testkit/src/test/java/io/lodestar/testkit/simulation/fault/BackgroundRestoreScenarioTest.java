@@ -6,25 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Iterables;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.client.Admin;
-import io.lodestar.client.Lodestar;
 import io.lodestar.client.Row;
-import io.lodestar.client.Table;
-import io.lodestar.client.TableSpec;
-import io.lodestar.client.Write;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.admin.RestorableTable;
-import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.blob.MemoryFileIO.Operation;
 import io.lodestar.history.metadata.ObjectNames;
-import io.lodestar.testkit.simulation.Simulation;
-import io.lodestar.testkit.simulation.cluster.BlobChecker;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -33,10 +23,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,37 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A restored table borrows older history while its source changes. The simulated store fails the
  * test as soon as a node deletes a borrowed file.
  */
-class BackgroundRestoreScenarioTest {
-  private static final Map<String, String> SETTINGS =
-      Map.of(
-          "tiering.interval", "500ms",
-          "history.compaction-interval", "1s",
-          "history.base-interval", "2s",
-          "history.plan-lifetime", "2s",
-          "controller.snapshot-entries", "3");
-
-  private final Simulation simulation = new Simulation(Long.getLong("seed", 1));
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, SETTINGS);
-  private final Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
-  private final Admin admin = client.getAdmin();
-  private Table source;
-  private long[] endOffsets;
-  private List<String> expectedChanges;
-
-  @BeforeEach
-  void writeHistory() {
-    source =
-        await(
-            client.createTableAsync(
-                TableSpec.of("source", Schema.parse("id INT, amount INT", "id"))
-                    .withBucketCount(2)));
-    writeRows(8);
-    simulation.runFor(Duration.ofSeconds(4));
-    endOffsets = newChecker(source.getInfo()).getHead().tiered().offsets();
-    expectedChanges = newChecker(source.getInfo()).listChanges(endOffsets);
-    assertThat(expectedChanges).hasSize(80);
-  }
-
+class BackgroundRestoreScenarioTest extends RestoreScenario {
   @Test
   void pinOutlastsRetentionCollectionAndRestarts() {
     TableInfo copy = restoreWithStalledCopy("copy", "source");
@@ -252,110 +210,5 @@ class BackgroundRestoreScenarioTest {
 
     assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
     assertThat(newChecker(copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
-  }
-
-  private SimulatedNode getControllerLeader() {
-    return cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
-  }
-
-  private SimulatedNode findControllerFollower() {
-    return cluster.getNode(getControllerLeader().getId() % 3 + 1);
-  }
-
-  private Admin startAdmin(SimulatedNode firstNode) {
-    return cluster.startClient(SimulatedCluster.TIMEOUT, firstNode).client().getAdmin();
-  }
-
-  private void loseOtherControllers(SimulatedNode survivor) {
-    List<SimulatedNode> lost =
-        cluster.getNodes().stream().limit(3).filter(node -> !node.equals(survivor)).toList();
-    lost.forEach(SimulatedNode::destroy);
-    simulation.getNetwork().resetConnections(survivor.getHostName(), 1);
-    simulation.getNetwork().heal();
-    for (SimulatedNode node : lost) {
-      await(
-          getContext(cluster.startClient(SimulatedCluster.TIMEOUT, survivor).client())
-              .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), true)));
-    }
-  }
-
-  private boolean hasRestoreObject(String suffix) {
-    return cluster.getBlobs().getObjects().keySet().stream()
-        .anyMatch(
-            location ->
-                location.endsWith(suffix)
-                    && !location.contains(source.getInfo().uuid().toString()));
-  }
-
-  private void restartNodes(Set<SimulatedNode> nodes, SimulatedClient caller) {
-    caller.process().kill();
-    nodes.forEach(node -> node.cutPower(true));
-    nodes.forEach(SimulatedNode::start);
-    nodes.clear();
-  }
-
-  private Optional<TableInfo> findTable(String name) {
-    return cluster
-        .getNode(1)
-        .findMetadata()
-        .map(metadata -> metadata.findTable(name))
-        .map(TableMetadata::info);
-  }
-
-  /** Background copies have the stamp of a commit, and those before the creation have 0. */
-  private void stallBackgroundCopies() {
-    String sourceUuid = source.getInfo().uuid().toString();
-    cluster
-        .getBlobs()
-        .setFaultInjector(
-            (operation, location) ->
-                operation == Operation.WRITE
-                    && location.endsWith(".parquet")
-                    && !location.contains(sourceUuid)
-                    && !location.contains("/000000000000-"));
-  }
-
-  private TableInfo restoreWithStalledCopy(String name, String sourceName) {
-    stallBackgroundCopies();
-    TableInfo copy = await(admin.restoreTableAsync(name, sourceName, null, 0));
-    assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
-    return copy;
-  }
-
-  private void completeRestores() {
-    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
-    for (int second = 0; !await(admin.listIncompleteRestoresAsync()).isEmpty(); second++) {
-      assertThat(second).isLessThan(120);
-      simulation.runFor(Duration.ofSeconds(1));
-    }
-  }
-
-  private void verifyCopy(TableInfo copy) {
-    BlobChecker checker = newChecker(copy);
-    checker.checkHistory();
-    assertThat(checker.getHead().countBorrowedBytes()).isZero();
-    assertThat(checker.listChanges(endOffsets)).isEqualTo(expectedChanges);
-  }
-
-  private void writeRows(int secondCount) {
-    for (int index = 0; index < 10 * secondCount; index++) {
-      await(source.writeAsync(Write.upsert(Row.of("id", index % 10).withValue("amount", index))));
-      simulation.runFor(Duration.ofMillis(100));
-    }
-  }
-
-  private long countDataFiles(TableInfo table) {
-    return cluster.getBlobs().getObjects().keySet().stream()
-        .filter(location -> location.contains(table.uuid() + "/") && location.endsWith(".parquet"))
-        .count();
-  }
-
-  private BlobChecker newChecker(TableInfo table) {
-    return new BlobChecker(cluster, table);
-  }
-
-  @CanIgnoreReturnValue
-  private <T> T await(CompletableFuture<T> future) {
-    return simulation.await("the call ends", SimulatedCluster.TIMEOUT, future);
   }
 }

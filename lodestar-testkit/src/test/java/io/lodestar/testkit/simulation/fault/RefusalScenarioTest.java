@@ -8,8 +8,11 @@ import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Admin;
 import io.lodestar.client.ErrorCode;
+import io.lodestar.client.Lodestar;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.TableSpec;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.IncompleteRestore;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
@@ -45,10 +48,15 @@ class RefusalScenarioTest {
   @Test
   void deposedLeaderDoesNotCompleteRestoreThatItsSuccessorRefused() {
     SimulatedNode leader = getLeader();
+    Lodestar operator = startFollowerClient().client();
     var restore = startRestore(startFollowerClient(), 3);
     waitForCopy();
     cluster.partitionFromNodes(leader);
-    assertThatThrownBy(() -> await(restore)).hasMessageContaining("needs 3 running storage nodes");
+    IncompleteRestore pending = await(operator.getAdmin().listIncompleteRestoresAsync()).getFirst();
+    await(
+        getContext(operator)
+            .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("copy", pending.uuid())));
+    assertThatThrownBy(() -> await(restore)).hasMessageContaining("cancelled");
 
     simulation.getNetwork().heal();
     simulation.runFor(Duration.ofSeconds(70));

@@ -1,0 +1,150 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.collect.Maps;
+import io.lodestar.client.Admin;
+import io.lodestar.core.admin.RestorableTable;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.schema.Column;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores from another cluster's running table, and from the runbook's backup. */
+class ExternalRestoreScenarioTest extends RestoreScenario {
+  private final MemoryFileIO backup = new MemoryFileIO();
+  private SimulatedCluster target;
+  private Admin targetAdmin;
+
+  /** The target's simulation stands still while the source's runs. */
+  @ParameterizedTest
+  @ValueSource(strings = {"purge", "expiry", "column"})
+  void sourceClusterKeepsBorrowedFilesUntilTheyAreCopied(String change) {
+    startTarget(cluster.getBlobs());
+    stallBackgroundCopies();
+    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1));
+    assertThat(newChecker(copy).getHead().countBorrowedBytes()).isPositive();
+
+    switch (change) {
+      case "purge" -> await(admin.dropAndPurgeTableAsync("source"));
+      case "expiry" ->
+          await(admin.setTableOptionsAndExpireHistoryAsync("source", Map.of("retention", "1s")));
+      default -> await(admin.addColumnAsync("source", Column.parse("note STRING")));
+    }
+    if (!change.equals("purge")) {
+      writeRows(20);
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+
+    repairStore();
+    target.pollUntil(
+        "the copy owns its files", () -> newChecker(copy).getHead().countBorrowedBytes() == 0);
+    if (!change.equals("purge")) {
+      await(admin.dropAndPurgeTableAsync("source"));
+    }
+    target.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.pollUntil("the source is purged", () -> countDataFiles(source.getInfo()) == 0);
+    assertThat(newChecker(copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void backupOfPartlyLinkedRestoreIsNotRestorable(int markerCount) {
+    await(admin.dropTableAsync("source"));
+    CompletableFuture<TableInfo> restore = admin.restoreTableAsync("source", "source", null, 0);
+    simulation.runUntil(
+        "the restore has its markers",
+        SimulatedCluster.TIMEOUT,
+        () -> hasRestoreObject(ObjectNames.getMarkerName(markerCount)));
+    writeBackup(
+        () -> {
+          await(restore);
+          completeRestores();
+        });
+    startTarget(backup);
+
+    assertThatThrownBy(
+            () ->
+                awaitTarget(
+                    targetAdmin.restoreTableAsync(
+                        "copy", restore.join().uuid().toString(), null, 1)))
+        .hasMessageContaining("no history");
+    assertThat(awaitTarget(targetAdmin.listRestorableTablesAsync()))
+        .extracting(RestorableTable::uuid)
+        .containsExactly(source.getInfo().uuid());
+    verifyRestoreFromBackup();
+  }
+
+  @Test
+  void backupHasTableThatIsPurgedWhileItRuns() {
+    writeBackup(
+        () -> {
+          await(admin.dropAndPurgeTableAsync("source"));
+          cluster.pollUntil(
+              "the markers are deleted", () -> copyObjects(/* areMarkers= */ true).isEmpty());
+          simulation.runFor(Duration.ofSeconds(1));
+        });
+    startTarget(backup);
+
+    verifyRestoreFromBackup();
+    cluster.pollUntil("the source is purged", () -> countDataFiles(source.getInfo()) == 0);
+  }
+
+  @Test
+  void unreadableTableIsListedWithItsError() {
+    TableInfo damaged = await(admin.restoreTableAsync("damaged", "source", null, 0));
+    completeRestores();
+    writeBackup(() -> {});
+    backup
+        .getObjects()
+        .keySet()
+        .removeIf(location -> location.contains(damaged.uuid() + "/metadata/"));
+    startTarget(backup);
+
+    assertThat(awaitTarget(targetAdmin.listRestorableTablesAsync()))
+        .extracting(RestorableTable::name, table -> table.toString().contains(".head"))
+        .containsExactly(tuple("damaged", true), tuple("source", false));
+  }
+
+  private void verifyRestoreFromBackup() {
+    TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1));
+    assertThat(new BlobChecker(target, copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  /** Follows the runbook, and runs {@code interruption} after its first step. */
+  private void writeBackup(Runnable interruption) {
+    Map<String, byte[]> markers = copyObjects(/* areMarkers= */ true);
+    interruption.run();
+    backup.getObjects().putAll(copyObjects(/* areMarkers= */ false));
+    backup.getObjects().putAll(markers);
+  }
+
+  private Map<String, byte[]> copyObjects(boolean areMarkers) {
+    return Map.copyOf(
+        Maps.filterKeys(
+            cluster.getBlobs().getObjects(),
+            location ->
+                location.matches(".*/(tables|names)/.*")
+                    && location.contains("/commits/") == areMarkers));
+  }
+
+  private void startTarget(MemoryFileIO blobs) {
+    target = new SimulatedCluster(new Simulation(1000), 3, SETTINGS, blobs);
+    targetAdmin = target.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
+  }
+
+  private <T> T awaitTarget(CompletableFuture<T> future) {
+    return target.getSimulation().await("the call ends", SimulatedCluster.TIMEOUT, future);
+  }
+}

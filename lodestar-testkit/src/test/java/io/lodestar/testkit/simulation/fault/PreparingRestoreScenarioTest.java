@@ -1,0 +1,196 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.collect.Iterables;
+import io.lodestar.client.Admin;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.DroppedTable;
+import io.lodestar.core.admin.HealthProblem;
+import io.lodestar.core.admin.IncompleteRestore;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.history.blob.MemoryFileIO.Operation;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore waits out temporary faults with its pin, and never deletes the last copy of rows. */
+class PreparingRestoreScenarioTest extends RestoreScenario {
+  @Test
+  void restoreOfPurgedSourceWaitsForStoppedNode() {
+    Admin caller = startAdmin(getControllerLeader());
+    CompletableFuture<TableInfo> restore = startStalledRestore(caller, 0);
+    await(caller.dropAndPurgeTableAsync("source"));
+    SimulatedNode stopped = findControllerFollower();
+    stopped.kill();
+    repairStore();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertPreparing(caller, "needs 3 running storage nodes");
+    stopped.start();
+    verifyCompletion(restore);
+  }
+
+  @Test
+  void restoreWaitsWhileStoreRefusesWrites() {
+    CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
+    cluster.getBlobs().setFaultInjector((operation, _) -> operation == Operation.WRITE);
+    await(admin.dropAndPurgeTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertPreparing(admin, "injected WRITE failure");
+    repairStore();
+    verifyCompletion(restore);
+  }
+
+  @Test
+  void restoreThatLosesItsNameKeepsTheRowsOfPurgedSource() {
+    CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
+    await(admin.dropAndPurgeTableAsync("source"));
+    await(
+        admin.createTableAsync(
+            TableSpec.of("copy", Schema.parse("id INT", "id")).withBucketCount(1)));
+    repairStore();
+
+    assertThatThrownBy(() -> await(restore))
+        .hasMessageContainingAll("already exists", "dropped table");
+    simulation.runFor(Duration.ofSeconds(20));
+    DroppedTable kept = Iterables.getOnlyElement(await(admin.listDroppedTablesAsync()));
+    TableInfo second = await(admin.restoreTableAsync("second", kept.uuid().toString(), null, 0));
+    assertThat(newChecker(second).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  @Test
+  void missingSourceFileEndsRestoreAndDeletesItsCopy() {
+    await(admin.dropTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.getBlobs().getObjects().keySet().removeIf(location -> location.endsWith(".parquet"));
+
+    assertThatThrownBy(() -> await(admin.restoreTableAsync("copy", "source", null, 0)))
+        .hasMessageContaining("missing file");
+    cluster.pollUntil("the copy is deleted", () -> !hasRestoreObject(".head"));
+  }
+
+  @Test
+  void purgeCancelsPreparingRestore() {
+    CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
+    IncompleteRestore listed = Iterables.getOnlyElement(await(admin.listIncompleteRestoresAsync()));
+
+    await(
+        getContext(client)
+            .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("copy", listed.uuid())));
+
+    assertThatThrownBy(() -> await(restore)).hasMessageContaining("cancelled");
+    cluster.pollUntil("the copy is deleted", () -> !hasRestoreObject(".head"));
+    newChecker(source.getInfo()).checkHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreSurvivesForcedRecoveryAndLeavesOneCopy(boolean missesCommits) {
+    SimulatedNode survivor = findControllerFollower();
+    startStalledRestore(startAdmin(getControllerLeader()), 1);
+    if (missesCommits) {
+      cluster.partitionFromNodes(survivor);
+    }
+    simulation.runUntil(
+        "the restore has two markers",
+        SimulatedCluster.TIMEOUT,
+        () -> hasRestoreObject(ObjectNames.getMarkerName(2)));
+    loseOtherControllers(survivor);
+    repairStore();
+
+    cluster.pollUntil(
+        "the copy exists", () -> survivor.findMetadata().orElseThrow().findTable("copy") != null);
+    TableInfo copy = survivor.findMetadata().orElseThrow().findTable("copy").info();
+    cluster.pollUntil(
+        "the copy owns its files", () -> newChecker(copy).getHead().countBorrowedBytes() == 0);
+    verifyCopy(copy);
+    cluster.pollUntil(
+        "no third table has objects",
+        () ->
+            Iterables.all(
+                cluster.getBlobs().openStore().list("tables"),
+                name ->
+                    name.contains(copy.uuid().toString())
+                        || name.contains(source.getInfo().uuid().toString())));
+  }
+
+  @Test
+  void forcedRecoveryDiscardsUncommittedPurge() {
+    await(admin.dropTableAsync("source"));
+    simulation.runFor(Duration.ofSeconds(5));
+    SimulatedNode survivor = getControllerLeader();
+    Admin majority = startAdmin(findControllerFollower());
+    cluster.runAtNextControllerEntry(() -> cluster.partitionFromNodes(survivor));
+    SimulatedClient caller = cluster.startClient(SimulatedCluster.TIMEOUT, survivor);
+    getContext(caller.client())
+        .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("source", source.getInfo().uuid()));
+    simulation.runFor(Duration.ofMillis(200));
+    caller.process().kill();
+    simulation.runFor(Duration.ofSeconds(150));
+    assertThat(await(majority.listDroppedTablesAsync())).hasSize(1);
+
+    loseOtherControllers(survivor);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    TableInfo copy = await(startAdmin(survivor).restoreTableAsync("copy", "source", null, 1));
+    assertThat(newChecker(copy).listChanges(endOffsets)).isEqualTo(expectedChanges);
+  }
+
+  @Test
+  void restoreReturnsOnlyOnceTheIndexesAreLoaded() {
+    CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
+    simulation.runUntil(
+        "the copy exists", SimulatedCluster.TIMEOUT, () -> findTable("copy").isPresent());
+    cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    simulation.runFor(Duration.ofSeconds(10));
+    SimulatedNode leader = getControllerLeader();
+    leader.kill();
+    leader.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(restore).isNotDone();
+    assertThat(await(admin.listIncompleteRestoresAsync()))
+        .extracting(IncompleteRestore::state)
+        .containsExactly(IncompleteRestore.State.PREPARING);
+    repairStore();
+    await(restore);
+    Table copy = await(cluster.startClient(Duration.ofMillis(500)).client().openTableAsync("copy"));
+    for (int id = 0; id < 10; id++) {
+      assertThat(await(copy.lookupRowAsync(Row.of("id", id)))).isPresent();
+    }
+  }
+
+  private void assertPreparing(Admin caller, String expectedError) {
+    IncompleteRestore listed =
+        Iterables.getOnlyElement(await(caller.listIncompleteRestoresAsync()));
+    assertThat(listed.state()).isEqualTo(IncompleteRestore.State.PREPARING);
+    assertThat(listed.error()).contains(expectedError);
+    assertThat(
+            await(getContext(client).call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE)).problems())
+        .extracting(HealthProblem::kind, HealthProblem::tables)
+        .contains(tuple(HealthProblem.Kind.RESTORE_FAILING, List.of("copy")));
+  }
+
+  private void verifyCompletion(CompletableFuture<TableInfo> restore) {
+    TableInfo copy = await(restore);
+    completeRestores();
+    verifyCopy(copy);
+  }
+}
