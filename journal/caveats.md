@@ -30,7 +30,6 @@ scale or availability are not listed.
 | Bare offsets; `changes --reader` before a longer pipeline | The product cannot see their table, or their consumer. |
 | No consistent cut across buckets; a majority of wrong clocks | By design; no better source of time exists. |
 | A restore from a lost cluster lacks its untiered changes | They exist nowhere. |
-| The copy of a restore that is interrupted and never succeeds stays | A delayed call may still create its table, so deleting it could lose data. |
 | A restore's source is deleted by hand | Only the operator knows that its cluster is gone. |
 | A revoked caller's presigned URLs work until they expire | S3 cannot revoke one URL. They cover only files that the caller was allowed to fetch. |
 | Revocation needs a restart; no encryption at rest; a secret in `--set` is briefly visible; engines bypass grants | Each needs an operator's action, or access that the operator granted. |
