@@ -5,6 +5,7 @@ import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ final class TableHistory {
   /** Bounds the state while the blob store takes uploads but commits fail. */
   private static final int MAX_ACCEPTED_RANGE_COUNT = 200_000;
 
+  /** Bounds the accepted files of all tables. From half of it, a table may have only one. */
+  static final long MAX_TOTAL_ACCEPTED_BYTES = 64 << 20;
+
   private final List<ChangelogFile> acceptedFiles = new ArrayList<>();
   private final int[] epochs;
 
@@ -40,6 +44,7 @@ final class TableHistory {
   private long[] acceptedOffsets;
 
   private int acceptedRangeCount;
+  private long acceptedBytes;
 
   /** Invariant: {@code fence <= published.sequence()}, so a fresh stamp is never refused. */
   private long fence;
@@ -103,6 +108,24 @@ final class TableHistory {
     }
   }
 
+  /** Returns an upper bound of what the accepted files add to a snapshot. */
+  long getAcceptedBytes() {
+    return acceptedBytes;
+  }
+
+  /**
+   * Only the leader checks this, because a logged command must apply as it did in earlier releases.
+   */
+  void checkTotalCapacity(long totalBytes) {
+    long limitBytes = MAX_TOTAL_ACCEPTED_BYTES / (acceptedFiles.isEmpty() ? 1 : 2);
+    if (totalBytes >= limitBytes) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE,
+          "the ranges of all tables that await publication take %d bytes; the limit is %d"
+              .formatted(totalBytes, limitBytes));
+    }
+  }
+
   void acceptFile(ChangelogFile file, int[] rangeEpochs) {
     checkCapacity();
     checkStamp(ObjectNames.parseStamp(file.name()));
@@ -138,6 +161,7 @@ final class TableHistory {
     for (ChangelogFile file : files) {
       file.ranges().forEach(range -> tieredOffsets[range.bucket()] = range.endOffset());
       acceptedRangeCount -= file.ranges().size();
+      acceptedBytes -= estimateJsonBytes(file);
     }
     files.clear();
     published = new Marker(command.sequence(), command.head(), tieredOffsets);
@@ -157,6 +181,7 @@ final class TableHistory {
     published = marker;
     acceptedFiles.clear();
     acceptedRangeCount = 0;
+    acceptedBytes = 0;
     acceptedOffsets = marker.tieredOffsets().clone();
     // The lost commands may have raised the fence this far.
     fence = marker.sequence();
@@ -178,7 +203,19 @@ final class TableHistory {
   private void addFile(ChangelogFile file) {
     acceptedFiles.add(file);
     acceptedRangeCount += file.ranges().size();
+    acceptedBytes += estimateJsonBytes(file);
     file.ranges().forEach(range -> acceptedOffsets[range.bucket()] = range.endOffset());
+  }
+
+  private static long estimateJsonBytes(ChangelogFile file) {
+    return 128L
+        + file.name().length()
+        + 192L * file.ranges().size()
+        + file.logs().values().stream()
+            .map(LogSummary::unreliableTimes)
+            .mapToLong(
+                times -> 80L * (times.ranges().size() + (times.regression() == null ? 0 : 1)))
+            .sum();
   }
 
   private void checkStamp(long stamp) {

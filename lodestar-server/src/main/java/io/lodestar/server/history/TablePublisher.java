@@ -130,7 +130,7 @@ final class TablePublisher {
     return checkRecovered()
         .thenApply(
             _ -> {
-              state.checkCapacity();
+              checkCapacity();
               return new TieringRpcs.FileTerms(
                   state.getPublished().sequence(),
                   request.buckets().stream().mapToLong(state::getAcceptedOffset).toArray(),
@@ -143,9 +143,19 @@ final class TablePublisher {
     return checkRecovered()
         .thenCompose(_ -> checkVisible(request.file()))
         .thenCompose(
-            _ ->
-                context.propose(
-                    new HistoryCommand.AcceptFile(table.id(), request.file(), request.epochs())));
+            _ -> {
+              checkCapacity();
+              return context.propose(
+                  new HistoryCommand.AcceptFile(table.id(), request.file(), request.epochs()));
+            });
+  }
+
+  private void checkCapacity() {
+    state.checkCapacity();
+    state.checkTotalCapacity(
+        context.getController().getMetadata().tables().keySet().stream()
+            .mapToLong(tableId -> context.getState().getTable(tableId).getAcceptedBytes())
+            .sum());
   }
 
   CompletableFuture<HistoryFence.HistoryEnd> fenceBucket(TieringRpcs.FenceBucket request) {

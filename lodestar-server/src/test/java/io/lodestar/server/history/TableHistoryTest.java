@@ -3,12 +3,16 @@ package io.lodestar.server.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.LogSummary;
 import io.lodestar.history.metadata.Marker;
 import io.lodestar.history.metadata.ObjectNames;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class TableHistoryTest {
@@ -77,6 +81,30 @@ class TableHistoryTest {
     assertThat(snapshot).hasSizeLessThan(400);
     assertThat(Json.encode(restored.createSnapshot())).isEqualTo(snapshot);
     assertThat(restored.getAcceptedOffset(0)).isEqualTo(1005);
+  }
+
+  @Test
+  void acceptedFilesOfAllTablesAreBoundedAndLeaveSpaceForTablesThatPublish() {
+    var times = UnreliableTimes.NONE.openRange(Long.MIN_VALUE + 1);
+    for (int index = 0; index < 1000; index++) {
+      var range = new FileRange(0, (long) index << 50, (index + 1L) << 50, 1L << 51, 1L << 51);
+      history.acceptFile(
+          new ChangelogFile(new ObjectNames(0, 1).newChangelogName(), 1L << 40, 0, List.of(range))
+              .withLogs(new TreeMap<>(Map.of(0, new LogSummary(Long.MIN_VALUE, times)))),
+          new int[1]);
+    }
+    assertThat(history.getAcceptedBytes())
+        .isGreaterThan(Json.encode(history.createSnapshot()).length);
+    long limitBytes = TableHistory.MAX_TOTAL_ACCEPTED_BYTES;
+    assertThatThrownBy(() -> history.checkTotalCapacity(limitBytes / 2))
+        .hasMessageContaining("await publication");
+
+    publish(1, 1000, Long.MAX_VALUE);
+
+    assertThat(history.getAcceptedBytes()).isZero();
+    history.checkTotalCapacity(limitBytes - 1);
+    assertThatThrownBy(() -> history.checkTotalCapacity(limitBytes))
+        .hasMessageContaining("await publication");
   }
 
   private void acceptFile(long stamp, FileRange... ranges) {
