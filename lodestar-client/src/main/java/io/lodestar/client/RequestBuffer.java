@@ -9,6 +9,7 @@ import io.lodestar.client.internal.dispatch.WriteBatch;
 import io.lodestar.client.internal.dispatch.WriteRequest;
 import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.row.Condition;
 import io.lodestar.core.row.RowBuilder;
@@ -81,11 +82,24 @@ public final class RequestBuffer {
   /** Adds a write to which the rules of {@link Table#writeAsync(Write, String)} apply. */
   public void addIdempotentWrite(
       ByteWriter operation, String idempotencyKey, WriteCallback callback) {
-    add(new WriteRequest(table, operation.toByteArray(), idempotencyKey, callback));
+    add(
+        new WriteRequest(
+            table, operation.toByteArray(), KeyIds.ofOwnKey(idempotencyKey), callback));
   }
 
   public void addIdempotentWrite(byte[] operation, String idempotencyKey, WriteCallback callback) {
-    add(new WriteRequest(table, operation.clone(), idempotencyKey, callback));
+    add(new WriteRequest(table, operation.clone(), KeyIds.ofOwnKey(idempotencyKey), callback));
+  }
+
+  /**
+   * Adds a write with an idempotency key of another caller. Only a node's credentials can reach
+   * that caller's keys.
+   */
+  public void addForwardedWrite(
+      byte[] operation, String callerName, String idempotencyKey, WriteCallback callback) {
+    add(
+        new WriteRequest(
+            table, operation.clone(), KeyIds.ofForwardedKey(callerName, idempotencyKey), callback));
   }
 
   public void addLookup(RowBuilder key, LookupCallback callback) {

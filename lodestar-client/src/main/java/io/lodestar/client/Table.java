@@ -14,6 +14,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.core.schema.UnknownColumnException;
@@ -257,7 +258,7 @@ public final class Table {
             new WriteRequest(
                 context,
                 write.encode(schema),
-                idempotencyKey,
+                idempotencyKey == null ? null : KeyIds.ofOwnKey(idempotencyKey),
                 new FutureCallbacks.ForWrite(future)));
   }
 

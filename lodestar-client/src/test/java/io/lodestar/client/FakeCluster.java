@@ -29,6 +29,7 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.ManualEventLoop;
 import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.security.Caller;
 import java.io.Closeable;
 import java.net.ConnectException;
 import java.net.SocketException;
@@ -325,7 +326,7 @@ final class FakeCluster extends ManualEventLoop implements Environment, Network 
       int writeCount = 0;
       for (var input = new ByteReader(frame, 1, frame.length - 1); input.hasRemaining(); ) {
         if (frame[0] == FrameType.WRITE) {
-          WriteRun run = WriteRun.read(input);
+          WriteRun run = WriteRun.read(input, Caller.UNRESTRICTED);
           writeCount += run.count();
           serveRun(nodeId, run, response);
         } else {

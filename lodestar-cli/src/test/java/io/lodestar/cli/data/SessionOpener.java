@@ -68,6 +68,7 @@ final class SessionOpener implements ConnectionListener, Responses.Handler {
             sessionId,
             loop.getCurrentTimeMicros(),
             WriteFingerprints.NONE,
+            /* scopedKeyId= */ 0,
             /* ageMillis= */ 0,
             /* sentMillis= */ 0,
             /* confirmedSequence= */ 0,

@@ -41,16 +41,21 @@ public final class WriteFingerprints {
     return (hashWrite(schema, write, Arrays::compare) & ~1L) | 2;
   }
 
+  /** Returns whether a release up to transport version 2 computed {@code fingerprint}. */
+  public static boolean isLegacy(long fingerprint) {
+    return fingerprint % 2 != 0;
+  }
+
   /** Compares the single write of {@code run} with the one that has {@code storedFingerprint}. */
   public static Match compareRun(Schema schema, WriteRun run, long storedFingerprint) {
     if (run.fingerprint() == storedFingerprint) {
       return Match.SAME;
     }
-    if (storedFingerprint % 2 == 0) {
+    if (!isLegacy(storedFingerprint)) {
       return Match.DIFFERENT;
     }
     try {
-      return compareWithOddFingerprint(
+      return compareWithLegacy(
           schema,
           new ByteReader(run.frame(), run.operationsOffset(), run.operationsLength())
               .readSizedBytes(),
@@ -62,11 +67,10 @@ public final class WriteFingerprints {
   }
 
   /**
-   * Up to transport version 2, fingerprints were odd, and depended on the order of the conditions.
-   * Release 0.2.0 also rounded the constant of a comparison, which the current encoding no longer
-   * shows.
+   * Legacy fingerprints depend on the order of the conditions. Release 0.2.0 also rounded the
+   * constant of a comparison, which the current encoding no longer shows.
    */
-  private static Match compareWithOddFingerprint(Schema schema, byte[] write, long fingerprint) {
+  private static Match compareWithLegacy(Schema schema, byte[] write, long fingerprint) {
     List<Comparator<byte[]>> orders = new ArrayList<>();
     orders.add(Comparator.comparingInt(unused -> 0));
     for (List<Integer> fields : Collections2.permutations(CONDITION_FIELDS)) {

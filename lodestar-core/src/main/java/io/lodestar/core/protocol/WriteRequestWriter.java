@@ -8,7 +8,7 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <pre>
  * varlong tag, varlong groupId, varint schemaId, long sessionId, long sessionStamp,
- * varlong fingerprint, varlong ageMillis and long sentMillis (only with a fingerprint),
+ * varlong fingerprint, [long scopedKeyId, varlong ageMillis, long sentMillis] if that is not 0,
  * varlong confirmedSequence, varlong firstSequence, varint count, count × (varint length, operation)
  * </pre>
  *
@@ -23,17 +23,17 @@ import io.lodestar.core.bytes.ByteWriter;
  *
  * <p>A bucket expires an idle session through its log, and raises its stamp floor to that session's
  * stamp. An unknown session whose stamp is not above the floor gets {@link
- * Refusal#SESSION_EXPIRED}, so an expired session never reopens, whatever the clocks do. A write
+ * Refusal#SESSION_EXPIRED}, so its old writes never apply again, whatever the clocks do. A write
  * may move to a new session only if each of its transmissions was refused with no effect. Any other
  * write of that session has an unknown outcome. While a client awaits no result it may advance the
  * stamp, so that the session reopens if it has expired. The bucket keeps the greatest one.
  *
- * <p>A write with an idempotency key is a run of its own, with sequence 0 and a hash of the key as
- * session id. Its {@code fingerprint} comes from {@link WriteFingerprints}. A run whose fingerprint
- * differs from its session's gets {@link Refusal#INVALID}. A key that lost entries may have held
- * gets {@link Refusal#OUTCOME_UNKNOWN}. So does an unknown key that may have expired during its
- * call, which began {@code ageMillis} before the transmission. {@code sentMillis} is a lower bound
- * of the time of that, by the node's monotonic clock.
+ * <p>A write with an idempotency key is a run of its own, with sequence 0 and the unscoped one of
+ * its {@link KeyIds} as session id. Its {@code fingerprint} comes from {@link WriteFingerprints}. A
+ * run whose fingerprint differs from its session's gets {@link Refusal#INVALID}. A key that lost
+ * entries may have held gets {@link Refusal#OUTCOME_UNKNOWN}. So does an unknown key that may have
+ * expired during its call, which began {@code ageMillis} before the transmission. {@code
+ * sentMillis} is a lower bound of the time of that, by the node's monotonic clock.
  *
  * <p>Each write gets one result, unless its run is refused or its sequence is confirmed first. Both
  * echo {@code tag}, which the server does not interpret.
@@ -50,6 +50,7 @@ public final class WriteRequestWriter {
       long sessionId,
       long sessionStamp,
       long fingerprint,
+      long scopedKeyId,
       long ageMillis,
       long sentMillis,
       long confirmedSequence,
@@ -62,6 +63,7 @@ public final class WriteRequestWriter {
     frame.writeLong(sessionStamp);
     frame.writeVarLong(fingerprint);
     if (fingerprint != WriteFingerprints.NONE) {
+      frame.writeLong(scopedKeyId);
       frame.writeVarLong(ageMillis);
       frame.writeLong(sentMillis);
     }

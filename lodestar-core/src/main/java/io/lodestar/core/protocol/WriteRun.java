@@ -2,10 +2,12 @@ package io.lodestar.core.protocol;
 
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.MalformedDataException;
+import io.lodestar.core.security.Caller;
 
 /**
  * A decoded run of {@link WriteRequestWriter}. Its length-prefixed operations, which are not yet
- * validated, are in {@code frame[operationsOffset, operationsOffset + operationsLength)}.
+ * validated, are in {@code frame[operationsOffset, operationsOffset + operationsLength)}. With an
+ * idempotency key, {@code sessionId} is the scoped one of its {@link KeyIds}.
  */
 public record WriteRun(
     long tag,
@@ -14,6 +16,7 @@ public record WriteRun(
     long sessionId,
     long sessionStamp,
     long fingerprint,
+    long unscopedKeyId,
     long ageMillis,
     long sentMillis,
     long confirmedSequence,
@@ -25,15 +28,25 @@ public record WriteRun(
   private static final long MAX_SEQUENCE = Long.MAX_VALUE / 2;
 
   /** Decodes the next run, or throws {@link MalformedDataException}. */
-  public static WriteRun read(ByteReader input) {
+  public static WriteRun read(ByteReader input, Caller caller) {
     long tag = input.readVarLong();
     long groupId = input.readVarLong();
     int schemaId = input.readVarInt();
     long sessionId = input.readLong();
     long sessionStamp = input.readLong();
     long fingerprint = input.readVarLong();
-    long ageMillis = fingerprint == WriteFingerprints.NONE ? 0 : input.readVarLong();
-    long sentMillis = fingerprint == WriteFingerprints.NONE ? 0 : input.readLong();
+    long unscopedKeyId = sessionId;
+    long ageMillis = 0;
+    long sentMillis = 0;
+    if (fingerprint != WriteFingerprints.NONE) {
+      long scopedId = input.readLong();
+      sessionId =
+          scopedId != KeyIds.DERIVED && caller.isNode()
+              ? scopedId
+              : KeyIds.computeScopedId(caller.name(), unscopedKeyId);
+      ageMillis = input.readVarLong();
+      sentMillis = input.readLong();
+    }
     long confirmedSequence = input.readVarLong();
     long firstSequence = input.readVarLong();
     int count = input.readCount();
@@ -60,6 +73,7 @@ public record WriteRun(
         sessionId,
         sessionStamp,
         fingerprint,
+        unscopedKeyId,
         ageMillis,
         sentMillis,
         confirmedSequence,
@@ -68,6 +82,26 @@ public record WriteRun(
         input.getArray(),
         start,
         input.getPosition() - start);
+  }
+
+  /** Returns this run for a key that an earlier release has stored. */
+  public WriteRun withUnscopedKey() {
+    return new WriteRun(
+        tag,
+        groupId,
+        schemaId,
+        unscopedKeyId,
+        sessionStamp,
+        fingerprint,
+        unscopedKeyId,
+        ageMillis,
+        sentMillis,
+        confirmedSequence,
+        firstSequence,
+        count,
+        frame,
+        operationsOffset,
+        operationsLength);
   }
 
   public long getEndSequence() {

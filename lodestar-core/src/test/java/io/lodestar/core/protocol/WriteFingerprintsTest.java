@@ -51,6 +51,6 @@ class WriteFingerprintsTest {
     frame.writeSizedBytes(write);
     long fingerprint = WriteFingerprints.computeFingerprint(SCHEMA, write);
     return new WriteRun(
-        0, 0, 0, 1, 1, fingerprint, 0, 0, 0, 0, 1, frame.getArray(), 0, frame.getLength());
+        0, 0, 0, 1, 1, fingerprint, 0, 0, 0, 0, 0, 1, frame.getArray(), 0, frame.getLength());
   }
 }

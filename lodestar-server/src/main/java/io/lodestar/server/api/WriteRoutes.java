@@ -47,7 +47,8 @@ final class WriteRoutes {
           var callback = new WriteResponse(new CompletableFuture<>());
           RequestBuffer buffer = table.newRequestBuffer();
           if (key.isPresent()) {
-            buffer.addIdempotentWrite(operation, key.get(), callback);
+            buffer.addForwardedWrite(
+                operation.toByteArray(), call.getCaller().name(), key.get(), callback);
           } else {
             buffer.addWrite(operation, callback);
           }
@@ -73,7 +74,8 @@ final class WriteRoutes {
           for (byte[] write : writes) {
             var callback = new WriteResponse(new CompletableFuture<>());
             if (key.isPresent()) {
-              buffer.addIdempotentWrite(write, key.get() + "\n" + results.size(), callback);
+              buffer.addForwardedWrite(
+                  write, call.getCaller().name(), key.get() + "\n" + results.size(), callback);
             } else {
               buffer.addWrite(write, 0, write.length, callback);
             }
@@ -93,8 +95,7 @@ final class WriteRoutes {
                   "Idempotency-Key has %s characters; expected 1 to %s",
                   text.length(),
                   MAX_IDEMPOTENCY_KEY_LENGTH);
-              // The caller's name keeps one caller from reading or preempting another's results.
-              return call.getCaller().name() + "\n" + text;
+              return text;
             });
   }
 

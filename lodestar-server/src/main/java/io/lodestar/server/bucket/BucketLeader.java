@@ -115,7 +115,7 @@ final class BucketLeader implements Proposer.RunListener {
 
   /** Makes the idempotency key of a refused run count as used, if it has a known one. */
   void renewKey(WriteRun run) {
-    if (run.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(run.sessionId())) {
+    if (run.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(run)) {
       proposer.requestSeal();
     }
   }
@@ -257,6 +257,7 @@ final class BucketLeader implements Proposer.RunListener {
   }
 
   private boolean admitRun(PendingRun pending, long nowMicros) {
+    pending.run = sessions.getKeys().resolveKey(pending.run);
     RunRefusal refusal = sessions.check(pending.run, evaluator.getSchema(), nowMicros);
     if (refusal != null) {
       if (refusal.refusal() == Refusal.OUTCOME_UNKNOWN) {

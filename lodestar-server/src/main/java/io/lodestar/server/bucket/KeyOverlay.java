@@ -54,6 +54,14 @@ final class KeyOverlay {
     return expiry;
   }
 
+  /** Returns {@code run} with the id under which its key is stored, or will be. */
+  WriteRun resolveKey(WriteRun run) {
+    KeyResult stored = run.hasIdempotencyKey() ? table.getKeys().find(run.unscopedKeyId()) : null;
+    return stored != null && WriteFingerprints.isLegacy(stored.fingerprint())
+        ? run.withUnscopedKey()
+        : run;
+  }
+
   boolean isKnown(long id) {
     return pendingKeys.containsKey(id) || table.getKeys().find(id) != null;
   }
@@ -89,7 +97,8 @@ final class KeyOverlay {
    * Makes a known key count as used although its repetition gets no record. Returns whether {@link
    * #logRenewals} must follow.
    */
-  boolean renewKey(long id) {
+  boolean renewKey(WriteRun run) {
+    long id = resolveKey(run).sessionId();
     KeyResult committed = table.getKeys().find(id);
     if (committed == null
         || table.getKeyAges().getRenewedIds().contains(id)

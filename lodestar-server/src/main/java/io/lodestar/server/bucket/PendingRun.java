@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingRun {
   final Responder responder;
   final long startNanos;
-  final WriteRun run;
+  WriteRun run;
 
   /** Null until the run is admitted. */
   SessionOverlay.@Nullable ActiveSession session;

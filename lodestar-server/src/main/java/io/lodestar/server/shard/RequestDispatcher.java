@@ -94,7 +94,7 @@ final class RequestDispatcher {
     List<WriteRun> runs = new ArrayList<>();
     input.wrap(frame, 1, frame.length - 1);
     while (input.hasRemaining()) {
-      runs.add(WriteRun.read(input));
+      runs.add(WriteRun.read(input, client.getCaller()));
     }
     runs.removeIf(run -> !chargeOrRefuse(client, run));
     if (!runs.isEmpty()) {

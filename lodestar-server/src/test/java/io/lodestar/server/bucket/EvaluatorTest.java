@@ -244,7 +244,7 @@ class EvaluatorTest {
 
   private void evaluate(byte[] write) {
     entry.startSession(
-        new WriteRun(0, 0, 0, 1, 1, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
+        new WriteRun(0, 0, 0, 1, 1, 0, 0, 0, 0, 0, sequence, 1, write, 0, 0), sequence++);
     boolean evaluated = false;
     while (!evaluated) {
       evaluated =

@@ -120,6 +120,7 @@ class PrefetchTest {
             0,
             0,
             0,
+            0,
             firstId,
             RUN_LENGTH,
             array,

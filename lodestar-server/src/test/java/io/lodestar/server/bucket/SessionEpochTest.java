@@ -163,9 +163,21 @@ class SessionEpochTest {
 
     var delayed =
         new WriteRun(
-            0, 0, 0, 1, 2 * NOW_MICROS, FINGERPRINT, 0, 595_000, 0, 0, 1, new byte[0], 0, 0);
+            0, 0, 0, 1, 2 * NOW_MICROS, FINGERPRINT, 0, 0, 595_000, 0, 0, 1, new byte[0], 0, 0);
     assertThat(createOverlay().check(delayed, SCHEMA, NOW_MICROS).refusal())
         .isEqualTo(Refusal.POSSIBLY_DELAYED);
+  }
+
+  @Test
+  void keyOfEarlierReleaseIsFoundByItsUnscopedId() {
+    commitKey(1);
+
+    for (long unscopedId : List.of(1L, 2L)) {
+      var run =
+          new WriteRun(0, 0, 0, 9, NOW_MICROS, 2, unscopedId, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+      assertThat(createOverlay().getKeys().resolveKey(run).sessionId())
+          .isEqualTo(unscopedId == 1 ? 1 : 9);
+    }
   }
 
   private void expireKeys() {
@@ -189,7 +201,8 @@ class SessionEpochTest {
   }
 
   private static WriteRun newRun(long sessionId, long stamp, long fingerprint) {
-    return new WriteRun(0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    return new WriteRun(
+        0, 0, 0, sessionId, stamp, fingerprint, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
   }
 
   private List<Long> listKeysWithResult() {

@@ -61,8 +61,8 @@ class SessionOverlayTest {
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 0, 0, 1, new byte[0], 0, 0);
-    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
     SessionOverlay.ActiveSession active = sessions.admit(first, entry);
     assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);
@@ -121,9 +121,9 @@ class SessionOverlayTest {
                 .collect(Collectors.joining(",")),
             "c%0127d".formatted(0)));
     for (int id = 1; id <= 100_000; id++) {
-      WriteRun run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
+      WriteRun run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
       if (checkRun(run, NOW_MICROS) != null) {
-        run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
+        run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 32, new byte[0], 0, 0);
       }
       assertThat(checkRun(run, NOW_MICROS)).isNull();
       SessionOverlay.ActiveSession active = sessions.admit(run, entry);
@@ -190,7 +190,7 @@ class SessionOverlayTest {
   private static WriteRun newRun(
       long sessionId, long stamp, long confirmedSequence, long sequence) {
     return new WriteRun(
-        0, 0, 0, sessionId, stamp, 0, 0, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
+        0, 0, 0, sessionId, stamp, 0, 0, 0, 0, confirmedSequence, sequence, 1, new byte[0], 0, 0);
   }
 
   private void commitWrite(WriteRun run) {

@@ -143,7 +143,7 @@ class WriteSchedulerTest {
 
   private static WriteRun addFrame(WriteScheduler.Source source, long groupId, int cost) {
     int length = cost - CreditRequest.OVERHEAD_BYTES;
-    var run = new WriteRun(0, groupId, 1, 1, 1, 0, 0, 0, 0, 0, 1, new byte[0], 0, length);
+    var run = new WriteRun(0, groupId, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1, new byte[0], 0, length);
     source.addFrame(List.of(run), cost);
     return run;
   }

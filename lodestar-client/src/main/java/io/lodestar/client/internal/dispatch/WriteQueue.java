@@ -2,17 +2,16 @@ package io.lodestar.client.internal.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.protocol.CreditRequest;
+import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.RequestKind;
 import io.lodestar.core.protocol.WriteRequestWriter;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Limits;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +63,7 @@ final class WriteQueue extends BucketQueue {
   private int epoch;
 
   private final long fingerprint;
+  private final long scopedKeyId;
   private long sessionId;
   private long sessionStamp;
 
@@ -91,13 +91,11 @@ final class WriteQueue extends BucketQueue {
   WriteQueue(Dispatcher dispatcher, long id, WriteRequest first) {
     super(dispatcher, first.table, first.bucket);
     this.id = id;
-    String key = first.idempotencyKey;
+    KeyIds key = first.idempotencyKey;
     idempotent = key != null;
     fingerprint = first.fingerprint;
-    sessionId =
-        key == null
-            ? dispatcher.getLoop().getRandom().nextLong()
-            : Hashing.sha256().hashString(key, StandardCharsets.UTF_8).asLong();
+    sessionId = key == null ? dispatcher.getLoop().getRandom().nextLong() : key.unscopedId();
+    scopedKeyId = key == null ? KeyIds.DERIVED : key.scopedId();
     sessionStamp = dispatcher.getLoop().getCurrentTimeMicros();
     stampNanos = dispatcher.getLoop().getNanoTime();
     callStartNanos = getSubmissionNanos(first);
@@ -188,6 +186,7 @@ final class WriteQueue extends BucketQueue {
         sessionId,
         sessionStamp,
         fingerprint,
+        scopedKeyId,
         TimeUnit.NANOSECONDS.toMillis(transmissionNanos - callStartNanos) + 1,
         target.getMinNodeMillis(),
         headSequence,

@@ -10,6 +10,7 @@ import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.protocol.KeyIds;
 import io.lodestar.core.protocol.OperationWriter;
 import io.lodestar.core.protocol.WriteFingerprints;
 import io.lodestar.core.protocol.WriteStatus;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation or atomic batch. */
 public final class WriteRequest extends Request {
-  final @Nullable String idempotencyKey;
+  final @Nullable KeyIds idempotencyKey;
   final long fingerprint;
   private final WriteCallback callback;
 
@@ -40,7 +41,7 @@ public final class WriteRequest extends Request {
   public WriteRequest(
       TableContext table,
       byte[] operation,
-      @Nullable String idempotencyKey,
+      @Nullable KeyIds idempotencyKey,
       WriteCallback callback) {
     super(table, getBucket(table.getInfo(), operation, 0), operation.length);
     OperationWriter.checkOperationLength(operation.length);

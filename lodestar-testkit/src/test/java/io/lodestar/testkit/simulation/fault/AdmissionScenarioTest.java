@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.protocol.FrameType;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.security.Caller;
 import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.check.Operation.Kind;
@@ -63,7 +64,7 @@ class AdmissionScenarioTest {
   private byte[] recordTransmissions(String sourceHost, String targetHost, byte[] frame) {
     var input = new ByteReader(frame, 1, frame.length - 1);
     while (frame[0] == FrameType.WRITE && input.hasRemaining()) {
-      WriteRun run = WriteRun.read(input);
+      WriteRun run = WriteRun.read(input, Caller.UNRESTRICTED);
       for (long sequence = run.firstSequence(); sequence < run.getEndSequence(); sequence++) {
         boolean isFirst =
             transmissions.add(new Transmission(targetHost, run.sessionId(), sequence));
