@@ -12,6 +12,7 @@ import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.cluster.RecordingClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -134,6 +135,21 @@ class IdempotencyScenarioTest {
     assertThat(scenario.readStock(scenario.client))
         .withFailMessage("the write whose condition failed is in the table")
         .isNotEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unreached-repetition-applies-twice", symptom = "the write applied twice")
+  void repetitionThatReachesNoNodeKeepsItsKey() {
+    scenario.stopLoad();
+    WriteResult original = increment("key");
+    RecordingClient isolated = scenario.workload.addClient(Duration.ofSeconds(5));
+    scenario.network.partition(isolated.getClient().hostName(), List.of("node1", "node2", "node3"));
+    scenario.runMillis(40_000);
+    assertThatThrownBy(() -> scenario.await(isolated.getTable().writeAsync(INCREMENT, "key")))
+        .hasStackTraceContaining("timed out");
+    scenario.runMillis(40_000);
+
+    assertThat(increment("key")).withFailMessage("the write applied twice").isEqualTo(original);
   }
 
   @CanIgnoreReturnValue
