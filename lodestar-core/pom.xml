@@ -70,6 +70,7 @@
               <includes>
                 <include>**/DiscardingConnection*</include>
                 <include>**/ExpectedFailure*</include>
+                <include>**/ForkedJvm*</include>
                 <include>**/ManualEventLoop*</include>
               </includes>
               <!-- A build that skips the tests must still resolve this jar. -->
