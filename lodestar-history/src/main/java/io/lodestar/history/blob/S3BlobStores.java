@@ -6,20 +6,28 @@ import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.parquet.RangeSource;
 import java.net.URI;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.aws.s3.S3FileIO;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.util.ThreadPools;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.AuthLocation;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -27,10 +35,13 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
+import software.amazon.awssdk.services.s3.presigner.model.PresignedGetObjectRequest;
 
 /** Connects a {@link BlobStore} to an S3-compatible service. */
 final class S3BlobStores {
-  private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/]+)/?(.*)");
+  /** Iceberg ends a key at {@code ?} or {@code #}. */
+  private static final Pattern LOCATION_SYNTAX = Pattern.compile("s3://([^/?#]+)/?([^?#]*)");
+
   private static final Duration MAX_SIGNATURE_LIFETIME = Duration.ofDays(7);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
@@ -40,21 +51,55 @@ final class S3BlobStores {
   /** Leaves most connections to uploads, metadata and hedged requests. */
   private static final int READ_THREAD_COUNT = 16;
 
+  /** A {@code Date} header has whole seconds, and takes time to arrive. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
+
   /** {@code presigners} has one element for each index of {@code endpoints}. */
-  private record PresigningSigner(List<S3Presigner> presigners, EndpointSelector endpoints)
+  private record PresigningSigner(
+      List<S3Presigner> presigners,
+      EndpointSelector endpoints,
+      S3Clock clock,
+      AwsCredentialsProvider credentials,
+      Region region)
       implements BlobStore.Signer {
     @Override
     public String signLocation(String location, Duration lifetime) {
       Matcher parts = parseLocation(location);
-      return presigners
-          .get(endpoints.selectForClient())
-          .presignGetObject(
+      Duration signatureLifetime = Comparators.min(lifetime, MAX_SIGNATURE_LIFETIME);
+      PresignedGetObjectRequest presigned =
+          presigners
+              .get(endpoints.selectForClient())
+              .presignGetObject(
+                  request ->
+                      request
+                          .signatureDuration(signatureLifetime)
+                          .getObjectRequest(
+                              object -> object.bucket(parts.group(1)).key(parts.group(2))));
+      Instant serviceTime = clock.readTime();
+      return Duration.between(serviceTime, Instant.now()).abs().compareTo(CLOCK_TOLERANCE) <= 0
+          ? presigned.url().toString()
+          : replaceSignature(presigned.httpRequest(), serviceTime, signatureLifetime);
+    }
+
+    /** {@link S3Presigner} signs only with the local wall clock. */
+    private String replaceSignature(SdkHttpRequest presigned, Instant time, Duration lifetime) {
+      return AwsV4HttpSigner.create()
+          .sign(
               request ->
                   request
-                      .signatureDuration(Comparators.min(lifetime, MAX_SIGNATURE_LIFETIME))
-                      .getObjectRequest(
-                          object -> object.bucket(parts.group(1)).key(parts.group(2))))
-          .url()
+                      .identity(credentials.resolveCredentials())
+                      .request(presigned.toBuilder().clearQueryParameters().clearHeaders().build())
+                      .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, S3Client.SERVICE_NAME)
+                      .putProperty(AwsV4HttpSigner.REGION_NAME, region.id())
+                      .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                      .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                      .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                      .putProperty(AwsV4HttpSigner.AUTH_LOCATION, AuthLocation.QUERY_STRING)
+                      .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, lifetime)
+                      .putProperty(
+                          AwsV4HttpSigner.SIGNING_CLOCK, Clock.fixed(time, ZoneOffset.UTC)))
+          .request()
+          .getUri()
           .toString();
     }
 
@@ -80,6 +125,7 @@ final class S3BlobStores {
             .pathStyleAccessEnabled(!urls.isEmpty())
             .chunkedEncodingEnabled(false)
             .build();
+    var clock = new S3Clock();
     // Many S3-compatible services know only Content-MD5, not the SDK's newer checksums.
     S3ClientBuilder clientBuilder =
         S3Client.builder()
@@ -88,6 +134,7 @@ final class S3BlobStores {
             .serviceConfiguration(configuration)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(overrides -> overrides.addExecutionInterceptor(clock))
             .addPlugin(LegacyMd5Plugin.create())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
@@ -109,12 +156,23 @@ final class S3BlobStores {
       clientBuilder.endpointOverride(URI.create(urls.getFirst()));
     }
     var client = new HedgingS3Client(clientBuilder.build(), bucket, urls);
-    var io = new S3FileIO(() -> client);
-    io.initialize(Map.of("s3.checksum-enabled", "true"));
+    // Iceberg's pools register shutdown hooks on first use, which is an Error during a stop.
+    ThreadPools.getWorkerPool();
+    var io =
+        new S3FileIO(() -> client) {
+          private static final long serialVersionUID = 1L;
+
+          @Override
+          public OutputFile newOutputFile(String path) {
+            return new S3OutputFile(
+                client, bucket, parseLocation(path).group(2), newInputFile(path));
+          }
+        };
+    io.initialize(Map.of());
     return new BlobStore(
         io,
         location,
-        new PresigningSigner(presigners, client.getEndpoints()),
+        new PresigningSigner(presigners, client.getEndpoints(), clock, credentials, region),
         RangeSource.newReadExecutor(READ_THREAD_COUNT),
         RangeSource.newReadExecutor(BlobStore.MAX_CONCURRENT_CALL_COUNT));
   }
@@ -132,7 +190,9 @@ final class S3BlobStores {
   private static Matcher parseLocation(String location) {
     Matcher parts = LOCATION_SYNTAX.matcher(location);
     checkArgument(
-        parts.matches(), "invalid blob location '%s'; expected s3://BUCKET/PREFIX", location);
+        parts.matches(),
+        "invalid blob location '%s'; expected s3://BUCKET/PREFIX, without '?' or '#'",
+        location);
     return parts;
   }
 }

@@ -3,10 +3,14 @@ package io.lodestar.history.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.testing.ForkedJvm;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +69,68 @@ class S3BlobStoreTest extends BlobStoreContract {
     assertThat(Arrays.equals(store.read("large"), content)).isTrue();
   }
 
+  /** Its argument is the endpoint. */
+  static final class UploadWithoutTemporaryDirectory {
+    static void main(String[] arguments) {
+      System.setProperty("java.io.tmpdir", "/dev/null/missing");
+      try (BlobStore blobs =
+          BlobStore.open(
+              "s3://history/unstaged", new S3Options(arguments[0], "", "access", "secret"))) {
+        blobs.write("a", new byte[] {1, 2});
+        assertThat(blobs.read("a")).containsExactly(1, 2);
+      }
+    }
+  }
+
+  /** Its argument is the endpoint. */
+  static final class DeletionInShutdownHook {
+    static void main(String[] arguments) {
+      BlobStore blobs =
+          BlobStore.open(
+              "s3://history/stopping", new S3Options(arguments[0], "", "access", "secret"));
+      var hook = new Thread(() -> blobs.delete(List.of("a")));
+      // As on a node, an exception only fails the task.
+      hook.setUncaughtExceptionHandler(
+          (_, failure) -> Runtime.getRuntime().halt(failure instanceof Error ? 70 : 0));
+      Runtime.getRuntime().addShutdownHook(hook);
+    }
+  }
+
+  @Test
+  void uploadWritesNoLocalFile() throws Exception {
+    ForkedJvm.runMain(
+        "-Xmx128m", UploadWithoutTemporaryDirectory.class, getUrl("127.0.0.1", proxy.getPort()));
+  }
+
+  @Test
+  void firstDeletionDuringStopThrowsNoError() throws Exception {
+    ForkedJvm.runMain(
+        "-Xmx128m", DeletionInShutdownHook.class, getUrl("127.0.0.1", proxy.getPort()));
+  }
+
+  @Test
+  void prefixThatWouldGiveAllObjectsOneKeyIsRefused() {
+    for (String location : List.of("s3://history/a?b", "s3://history/a#b")) {
+      assertThatThrownBy(() -> BlobStore.open(location, createOptions("secret")))
+          .hasMessageContainingAll(location, "without '?' or '#'");
+    }
+  }
+
+  @Test
+  void urlIsSignedWithTheTimeOfTheService() throws IOException {
+    try (var stub = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        BlobStore blobs = openEndpoints(getUrl("127.0.0.1", stub.getLocalPort()))) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> answerWithDate(stub, "Mon, 01 Jan 2001 00:00:00 GMT"));
+      assertThat(blobs.exists("a")).isFalse();
+
+      assertThat(blobs.signLocation("a", Duration.ofMinutes(1)))
+          .contains("X-Amz-Date=20010101T00", "X-Amz-Expires=60&", "X-Amz-SignedHeaders=host&")
+          .containsOnlyOnce("X-Amz-Signature");
+    }
+  }
+
   @Test
   void wrongCredentialsFailInsteadOfReportingAbsence() {
     try (BlobStore refused = BlobStore.open("s3://history", createOptions("wrong"))) {
@@ -116,6 +182,19 @@ class S3BlobStoreTest extends BlobStoreContract {
   void invalidEndpointInListIsNamed() {
     assertThatThrownBy(() -> openEndpoints("http://first,second:9000"))
         .hasMessageContaining("invalid S3 endpoint 'second:9000'");
+  }
+
+  /** Answers with status 404 until {@code server} is closed. The JDK's server sets its own date. */
+  private static void answerWithDate(ServerSocket server, String date) {
+    String response = "HTTP/1.1 404 Not Found\r\nConnection: close\r\nDate: " + date + "\r\n\r\n";
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        socket.getOutputStream().write(response.getBytes(StandardCharsets.US_ASCII));
+        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException _) {
+        // The client or the test has closed its socket.
+      }
+    }
   }
 
   private static BlobStore openEndpoints(String urls) {

@@ -4,6 +4,7 @@ import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.history.blob.BlobStore;
+import io.lodestar.server.config.ConfigException;
 import io.lodestar.server.config.ServerConfig;
 import io.lodestar.server.config.Settings;
 import io.lodestar.server.history.HistoryService;
@@ -131,8 +132,11 @@ final class NodeProcess implements NodeListener {
           Files.notExists(config.get(Settings.DATA_DIRECTORY).resolve(NodeStore.IDENTITY_FILE));
       return HistoryService.openBlobStore(config, /* createsDirectory= */ isNewNode, deleter);
     } catch (RuntimeException e) {
-      throw new IOException(
-          "cannot open the blob store (setting 'blob.location'): " + e.getMessage(), e);
+      String message = "cannot open the blob store (setting 'blob.location'): " + e.getMessage();
+      if (e instanceof IllegalArgumentException) {
+        throw new ConfigException(message, e);
+      }
+      throw new IOException(message, e);
     }
   }
 
