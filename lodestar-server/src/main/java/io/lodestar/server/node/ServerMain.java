@@ -60,6 +60,7 @@ public final class ServerMain {
         throw new IOException("data directory " + directory + " is in use by another process");
       }
       restrictStoredData(config);
+      NativeLibraries.loadZstandard(directory);
       switch (new NodeProcess(config, ServerMain::writePhase).runUntilFailure()) {
         case NodeRemovedException removed -> {
           LOG.warn(removed.getMessage());
