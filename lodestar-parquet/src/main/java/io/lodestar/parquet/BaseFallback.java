@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BaseFallback {
   private final SortedMap<Integer, Long> unreadableBases = new TreeMap<>();
-  private @Nullable String missingFileName;
+  private @Nullable String missingObjectName;
 
   /** Returns, by bucket, the end offset of the oldest unreadable base. */
   public SortedMap<Integer, Long> getUnreadableBases() {
@@ -32,9 +32,11 @@ public final class BaseFallback {
       return false;
     }
     String fileName = ((UnreadableFileException) failure).getFileName();
+    // Each plan can name another endpoint of the store.
+    String objectName = fileName.substring(fileName.lastIndexOf('/') + 1);
     // An expired URL and a collected base look missing too, but not again in a new plan.
-    if (!(failure instanceof CorruptFileException) && !fileName.equals(missingFileName)) {
-      missingFileName = fileName;
+    if (!(failure instanceof CorruptFileException) && !objectName.equals(missingObjectName)) {
+      missingObjectName = objectName;
       return false;
     }
     excludeBase(history.bucket(), history.baseEndOffset());

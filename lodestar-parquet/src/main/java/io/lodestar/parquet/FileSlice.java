@@ -23,7 +23,8 @@ public record FileSlice(
   }
 
   static String removeQuery(String location) {
-    int queryStart = location.indexOf('?');
+    // In the path of a directory, a question mark is an ordinary character.
+    int queryStart = location.startsWith("/") ? -1 : location.indexOf('?');
     return queryStart < 0 ? location : location.substring(0, queryStart);
   }
 
