@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
@@ -24,6 +27,10 @@ final class LogState {
   private static final int FORMAT_VERSION = 5;
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int MAX_PREFETCH_COUNT = 32;
+
+  /** By their definitions. All replicas of a table share one list, which can take 250 KiB. */
+  private static final LoadingCache<String, List<Column>> COLUMN_LISTS =
+      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Column::parseList));
 
   private final SessionTable sessions;
   private LogPosition position;
@@ -212,7 +219,7 @@ final class LogState {
   }
 
   private static List<Column> parseColumns(String text) {
-    return text.isEmpty() ? List.of() : Column.parseList(text);
+    return text.isEmpty() ? List.of() : COLUMN_LISTS.getUnchecked(text);
   }
 
   private boolean applyEpoch(ByteReader record, int entryVersion, long nowNanos) {
