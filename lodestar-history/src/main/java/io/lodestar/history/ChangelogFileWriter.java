@@ -2,17 +2,18 @@ package io.lodestar.history;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.ThrottledOutputStream;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.history.metadata.TableStore;
 import io.lodestar.history.plan.BucketChunks;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.BucketRange;
+import io.lodestar.parquet.ChangeSink;
 import io.lodestar.parquet.ChangelogCopier;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.parquet.ChangelogWriter;
@@ -38,8 +39,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
     this(store, schema, name, NO_RATE_LIMIT);
   }
 
-  private ChangelogFileWriter(
-      TableStore store, Schema schema, String name, long maxBytesPerSecond) {
+  ChangelogFileWriter(TableStore store, Schema schema, String name, long maxBytesPerSecond) {
     this.store = store;
     this.name = name;
     output = createOutput(store, name, maxBytesPerSecond);
@@ -54,33 +54,46 @@ public final class ChangelogFileWriter implements AutoCloseable {
         : new ThrottledOutputStream(object, maxBytesPerSecond);
   }
 
-  /** Copies {@code ranges}, which are in bucket order and from one day, into a new file. */
-  public static ChangelogFile copyRanges(
+  /**
+   * Copies {@code ranges}, which are in bucket order and from one day, into new files: one, unless
+   * its footer would grow too long.
+   */
+  public static List<ChangelogFile> copyRanges(
       RangeIndex source,
       List<OffsetRange> ranges,
       TableStore target,
-      String name,
+      ObjectNames names,
       long maxBytesPerSecond)
       throws IOException {
     Schema schema = source.getHead().table().schema();
-    try (var writer = new ChangelogFileWriter(target, schema, name, maxBytesPerSecond)) {
-      var copier = new ChangelogCopier(source.createOpener(), writer.writer);
+    try (var writer =
+        new RollingChangelogWriter(
+            schema,
+            () ->
+                new ChangelogFileWriter(
+                    target, schema, names.newChangelogName(), maxBytesPerSecond))) {
+      var copier = new ChangelogCopier(source.createOpener(), writer);
       BucketChunks.processChunks(
           ranges,
           range ->
               hasLargeSlices(source, range) ? BucketChunks.MAX_ROW_COUNT + 1 : range.countChanges(),
           chunk -> {
             if (chunk.size() > 1) {
-              return writer.tryCopyChunk(source, chunk);
+              return tryCopyChunk(source, chunk, writer);
             }
             copier.copySlices(source.findSlices(chunk.getFirst()));
             return true;
           });
-      ChangelogFile file = writer.finish();
-      List<OffsetRange> copied = Lists.transform(file.ranges(), FileRange::toOffsetRange);
-      checkState(copied.equals(ranges), "%s has the ranges %s; expected %s", name, copied, ranges);
-      return file;
+      List<ChangelogFile> files = writer.finish();
+      List<OffsetRange> copied = joinRanges(files);
+      checkState(copied.equals(ranges), "the copy has the ranges %s; expected %s", copied, ranges);
+      return files;
     }
+  }
+
+  /** Returns whether further changes need another file, to keep the footer small. */
+  public boolean isFull() {
+    return writer.isFull();
   }
 
   /** Appends changes. Buckets must ascend, and the batches of one bucket must be contiguous. */
@@ -136,7 +149,24 @@ public final class ChangelogFileWriter implements AutoCloseable {
         >= (long) ColumnBuffer.MAX_ROW_COUNT * source.findSlices(range).size();
   }
 
-  private boolean tryCopyChunk(RangeIndex source, List<OffsetRange> chunk) throws IOException {
+  /** Returns the ranges of {@code files}, with one for a bucket that continues in the next file. */
+  private static List<OffsetRange> joinRanges(List<ChangelogFile> files) {
+    List<OffsetRange> joined = new ArrayList<>();
+    for (ChangelogFile file : files) {
+      for (FileRange range : file.ranges()) {
+        boolean isContinued =
+            !joined.isEmpty()
+                && joined.getLast().bucket() == range.bucket()
+                && joined.getLast().endOffset() == range.startOffset();
+        long startOffset = isContinued ? joined.removeLast().startOffset() : range.startOffset();
+        joined.add(new OffsetRange(range.bucket(), startOffset, range.endOffset()));
+      }
+    }
+    return joined;
+  }
+
+  private static boolean tryCopyChunk(RangeIndex source, List<OffsetRange> chunk, ChangeSink target)
+      throws IOException {
     List<ChangeBatch> batches = new ArrayList<>();
     long byteCount = 0;
     try (ChangelogReader reader = source.openChanges(chunk)) {
@@ -152,7 +182,7 @@ public final class ChangelogFileWriter implements AutoCloseable {
     // The sort is stable, so each bucket stays in offset order.
     batches.sort(Comparator.comparingInt(ChangeBatch::bucket));
     for (ChangeBatch batch : batches) {
-      append(batch);
+      target.append(batch);
     }
     return true;
   }

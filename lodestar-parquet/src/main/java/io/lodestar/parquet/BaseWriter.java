@@ -62,6 +62,11 @@ public final class BaseWriter implements AutoCloseable {
     return file.getLength();
   }
 
+  /** Returns whether further rows need another file, to keep the footer small. */
+  public boolean isFull() {
+    return file.isFull();
+  }
+
   /** Writes the remaining rows and the footer, and closes this writer. */
   public FileSummary finish() throws IOException {
     try (file) {

@@ -45,9 +45,13 @@ public final class ChangeEncoder {
   /** {@code schema} must be at least as new as every change. */
   public ChangeEncoder(Schema schema) {
     layout = new FileLayout(schema, /* isBase= */ false);
-    builder = new RowGroupBuilder(layout);
+    builder = new RowGroupBuilder(layout, 2 * MAX_PAGE_BYTES);
     splitter = new ChangeSplitter(layout, builder);
     CLEANER.register(this, builder::close);
+  }
+
+  public Schema getSchema() {
+    return layout.getSchema();
   }
 
   /** Encodes contiguous batches of one bucket, each with at least one change. */

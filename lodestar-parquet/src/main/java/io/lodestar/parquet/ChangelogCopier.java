@@ -15,10 +15,10 @@ public final class ChangelogCopier {
   private static final int MIN_COPIED_BYTES = 64 << 10;
 
   private final FooterCache footers;
-  private final ChangelogWriter writer;
+  private final ChangeSink writer;
   private byte[] buffer = new byte[0];
 
-  public ChangelogCopier(FileOpener opener, ChangelogWriter writer) {
+  public ChangelogCopier(FileOpener opener, ChangeSink writer) {
     footers = new FooterCache(opener);
     this.writer = writer;
   }

@@ -12,7 +12,7 @@ import java.io.OutputStream;
  * Writes a changelog file, column-wise and straight from encoded changes. It buffers one row group.
  * After an exception the file must be discarded. The caller closes the output stream.
  */
-public final class ChangelogWriter implements AutoCloseable {
+public final class ChangelogWriter implements ChangeSink, AutoCloseable {
   private final Schema schema;
   private final RowGroupWriter file;
   private final ChangeSplitter splitter;
@@ -33,6 +33,7 @@ public final class ChangelogWriter implements AutoCloseable {
    *
    * @throws IllegalArgumentException if they are not, or if a change is newer than the schema
    */
+  @Override
   public void append(ChangeBatch batch) throws IOException {
     if (batch.changeCount() == 0) {
       return;
@@ -46,14 +47,28 @@ public final class ChangelogWriter implements AutoCloseable {
   }
 
   /** Like {@link #append(ChangeBatch)}, for changes that were encoded with this file's schema. */
+  @Override
   public void append(EncodedChanges changes) throws IOException {
     extendRange(changes.getBucket(), changes.getStartOffset(), changes.getEndOffset());
     splitter.flush();
     file.appendPages(changes);
   }
 
+  @Override
   public Schema getSchema() {
     return schema;
+  }
+
+  /** Returns whether further changes need another file, to keep the footer small. */
+  public boolean isFull() {
+    return file.isFull();
+  }
+
+  /** Returns about the most files that can become {@link #isFull full} with the given content. */
+  public static long getMaxFullFileCount(
+      Schema schema, long rangeCount, long changeCount, long byteCount) {
+    return RowGroupWriter.getMaxGroupCount(rangeCount, changeCount, byteCount)
+        / (FileLayout.MAX_CHUNK_COUNT / FileLayout.countChangelogFields(schema));
   }
 
   /** Writes the remaining rows and the footer, and closes this writer. */

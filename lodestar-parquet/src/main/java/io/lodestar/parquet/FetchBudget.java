@@ -35,6 +35,11 @@ public final class FetchBudget {
     return maxRequestCount;
   }
 
+  /** Limits the encoded footers of the open files. Decoded, they take under half as much. */
+  long getMaxFooterBytes() {
+    return 2 * maxBytes;
+  }
+
   boolean hasCapacity() {
     return bufferedBytes < maxBytes && requestCount < maxRequestCount;
   }

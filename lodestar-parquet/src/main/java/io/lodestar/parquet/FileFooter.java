@@ -1,18 +1,15 @@
 package io.lodestar.parquet;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
-import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.PhysicalTypes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,9 +18,8 @@ import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -68,8 +64,17 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
   private static final int FORMAT_VERSION = 1;
   private static final String SCHEMA_KEY = "lodestar.schema";
   private static final String INDEX_KEY = "lodestar.index";
-  private static final int TRAILER_LENGTH = 2 * Integer.BYTES;
-  private static final int MAX_LENGTH = 100 << 20;
+
+  /** Parsing holds a window, and the objects of one row group and of the schema. */
+  private static final int MAX_PARSE_BYTES = FooterInput.MAX_WINDOW_BYTES + (4 << 20);
+
+  private static final int PARSE_BYTES_PER_FOOTER_BYTE = 4;
+
+  /** Bytes of heap for all readers of the process, which can have hundreds of threads. */
+  private static final Semaphore PARSE_MEMORY =
+      new Semaphore(
+          Math.max(MAX_PARSE_BYTES, Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16)),
+          /* fair= */ true);
 
   /** Appends everything that follows the last row group. */
   static void write(
@@ -128,29 +133,19 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     output.writeInt(MAGIC);
   }
 
-  /** Reads with one request if the footer's length is at most {@code expectedLength}, else two. */
+  /** Reads with one request if the footer's length is at most {@code expectedLength}. */
   static FileFooter read(RangeSource source, String fileName, long fileLength, int expectedLength)
       throws IOException {
-    byte[] tail = readTail(source, fileLength, expectedLength);
-    if (tail.length < TRAILER_LENGTH || Bytes.getInt(tail, tail.length - Integer.BYTES) != MAGIC) {
-      throw new CorruptFileException(fileName, "its " + fileLength + " bytes do not end in PAR1");
+    var input = new FooterInput(source, fileName, fileLength, expectedLength);
+    int parseBytes =
+        (int) Math.min(MAX_PARSE_BYTES, (long) PARSE_BYTES_PER_FOOTER_BYTE * input.getTailLength());
+    PARSE_MEMORY.acquireUninterruptibly(parseBytes);
+    try {
+      input.verifyChecksum();
+      return decode(FooterContents.parse(input), fileName, input.getTailLength());
+    } finally {
+      PARSE_MEMORY.release(parseBytes);
     }
-    int length = Bytes.getInt(tail, tail.length - TRAILER_LENGTH);
-    int tailLength = Integer.BYTES + length + TRAILER_LENGTH;
-    if (length <= 0 || length > MAX_LENGTH || tailLength > fileLength) {
-      throw new CorruptFileException(fileName, "its footer length is " + length);
-    }
-    if (tailLength > tail.length) {
-      tail = readTail(source, fileLength, tailLength);
-    }
-    int offset = tail.length - TRAILER_LENGTH - length;
-    if (Bytes.getInt(tail, offset - Integer.BYTES) != computeChecksum(tail, offset, length)) {
-      throw new CorruptFileException(fileName, "its footer fails the checksum");
-    }
-    return decode(
-        Util.readFileMetaData(new ByteArrayInputStream(tail, offset, length)),
-        fileName,
-        tailLength);
   }
 
   static int computeChecksum(byte[] array, int offset, int length) {
@@ -244,28 +239,16 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
     return index >= 0 ? index : -index - 2;
   }
 
-  private static byte[] readTail(RangeSource source, long fileLength, int maxLength)
+  private static FileFooter decode(FooterContents contents, String fileName, int length)
       throws IOException {
-    byte[] tail = new byte[(int) Math.min(fileLength, maxLength)];
-    source.readFully(fileLength - tail.length, tail, 0, tail.length);
-    return tail;
-  }
-
-  private static FileFooter decode(FileMetaData metadata, String fileName, int length)
-      throws IOException {
-    Map<String, String> entries =
-        metadata.getKey_value_metadata().stream()
-            .collect(Collectors.toMap(KeyValue::getKey, KeyValue::getValue));
-    ByteReader index =
-        new ByteReader(Base64.getDecoder().decode(requireNonNull(entries.get(INDEX_KEY))));
+    ByteReader index = new ByteReader(Base64.getDecoder().decode(contents.getEntry(INDEX_KEY)));
     int version = index.readByte();
     if (version != FORMAT_VERSION) {
       throw new CorruptFileException(
           fileName, "its format version is " + version + "; expected " + FORMAT_VERSION);
     }
     Schema schema =
-        Json.decode(
-            requireNonNull(entries.get(SCHEMA_KEY)).getBytes(StandardCharsets.UTF_8), Schema.class);
+        Json.decode(contents.getEntry(SCHEMA_KEY).getBytes(StandardCharsets.UTF_8), Schema.class);
     FileLayout layout = new FileLayout(schema, index.readBoolean());
     List<BucketRange> ranges = new ArrayList<>();
     for (int remaining = index.readCount(); remaining > 0; remaining--) {
@@ -280,16 +263,6 @@ record FileFooter(FileLayout layout, List<BucketRange> ranges, List<Group> group
               index.readVarLong(),
               index.readVarLong()));
     }
-    List<Group> groups = new ArrayList<>();
-    long firstRow = 0;
-    for (RowGroup rowGroup : metadata.getRow_groups()) {
-      List<ChunkInfo> chunks = new ArrayList<>(rowGroup.getColumnsSize());
-      rowGroup
-          .getColumns()
-          .forEach(chunk -> chunks.add(ChunkInfo.fromFooter(chunk, index.readInt())));
-      groups.add(new Group(firstRow, Math.toIntExact(rowGroup.getNum_rows()), chunks));
-      firstRow += rowGroup.getNum_rows();
-    }
-    return new FileFooter(layout, ranges, groups, length);
+    return new FileFooter(layout, ranges, contents.finishGroups(index), length);
   }
 }

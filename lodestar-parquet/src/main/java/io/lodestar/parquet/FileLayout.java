@@ -36,6 +36,12 @@ public final class FileLayout {
   static final int PREVIOUS_OFFSET_INDEX = 4;
   static final int CHANGED_INDEX = 5;
 
+  /**
+   * A file is full once it has this many column chunks. Each takes up to 220 bytes in the footer,
+   * and about 450 bytes of its writer's heap.
+   */
+  static final int MAX_CHUNK_COUNT = 32_768;
+
   private static final int FIRST_COLUMN_ID = 100;
   private static final List<FileField> BASE_PREFIX = List.of(BUCKET, OFFSET, TIMESTAMP);
   private static final List<FileField> CHANGELOG_PREFIX =
@@ -81,6 +87,10 @@ public final class FileLayout {
   /** Returns {@link #BUCKET}, {@link #OFFSET}, {@link #TIMESTAMP} and the table's columns. */
   public static List<FileField> getBaseFields(Schema schema) {
     return new FileLayout(schema, /* isBase= */ true).fields;
+  }
+
+  static int countChangelogFields(Schema schema) {
+    return CHANGELOG_PREFIX.size() + schema.getColumnCount() + schema.getValueColumnCount();
   }
 
   Schema getSchema() {

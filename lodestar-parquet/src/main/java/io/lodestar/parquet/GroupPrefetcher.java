@@ -222,7 +222,8 @@ final class GroupPrefetcher implements Closeable {
         && (visits.isEmpty()
             || (isAsynchronous
                 && unlistedVisits.size() < budget.getMaxRequestCount()
-                && visits.size() < 2 * budget.getMaxRequestCount()))) {
+                && visits.size() < 2 * budget.getMaxRequestCount()
+                && estimateFooterBytes() < budget.getMaxFooterBytes()))) {
       int start = openedSliceCount;
       String location = slices.get(start).location();
       while (openedSliceCount < slices.size()
@@ -233,6 +234,12 @@ final class GroupPrefetcher implements Closeable {
       visits.add(visit);
       unlistedVisits.add(visit);
     }
+  }
+
+  private long estimateFooterBytes() {
+    return visits.stream()
+        .mapToLong(visit -> footers.estimateFooterLength(visit.slices().get(0).fileLength()))
+        .sum();
   }
 
   private Visit openVisit(List<FileSlice> fileSlices) {

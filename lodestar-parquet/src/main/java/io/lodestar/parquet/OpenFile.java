@@ -50,6 +50,10 @@ final class OpenFile implements Closeable {
     return slice.getFileName();
   }
 
+  long getLength() {
+    return slice.fileLength();
+  }
+
   int getMaxGapBytes() {
     return source.getMaxGapBytes();
   }

@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import io.lodestar.parquet.column.ChunkInfo;
 import io.lodestar.parquet.column.ChunkReader;
 import io.lodestar.parquet.column.ColumnVector;
+import io.lodestar.parquet.column.RetentionLimit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -217,13 +218,27 @@ final class PageScanner implements Closeable {
       readers.get(field).wrap(chunks.get(field), prefetcher.getBuffer(), offsets[field]);
     }
     wrappedGroup = group;
+    pageStartRow = -1;
+  }
+
+  /** Called at the start of a page, of which only the offsets have been read. */
+  private void trimPageBuffers() {
+    RetentionLimit retention = RetentionLimit.forPages();
+    for (int field = fields.nextSetBit(0); field >= 0; field = fields.nextSetBit(field + 1)) {
+      if (field != FileLayout.OFFSET_INDEX) {
+        readers.get(field).trimPageBuffers(retention);
+      }
+    }
   }
 
   private void beginRun(FileFooter.Group group) throws IOException {
     int groupRow = (int) (nextRow - group.firstRow());
     ChunkReader offsets = readers.get(FileLayout.OFFSET_INDEX);
     offsets.readPage(groupRow);
-    pageStartRow = offsets.getPageStartRow();
+    if (pageStartRow != offsets.getPageStartRow()) {
+      pageStartRow = offsets.getPageStartRow();
+      trimPageBuffers();
+    }
     int rowCount = (int) Math.min(offsets.getPageEndRow() - groupRow, sliceEndRow - nextRow);
     startRow = groupRow - pageStartRow;
     endRow = startRow + rowCount;

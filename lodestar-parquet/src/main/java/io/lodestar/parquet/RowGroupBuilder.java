@@ -1,9 +1,11 @@
 package io.lodestar.parquet;
 
 import io.lodestar.core.bytes.ByteWriter;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.parquet.column.ChunkWriter;
 import io.lodestar.parquet.column.ColumnBuffer;
 import io.lodestar.parquet.column.PageCompressor;
+import io.lodestar.parquet.column.RetentionLimit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +17,10 @@ import org.apache.parquet.format.RowGroup;
 final class RowGroupBuilder implements AutoCloseable {
   static final int MAX_PAGE_INPUT_BYTES = 1 << 20;
 
+  /** For all columns together. A reader holds the dictionaries of a row group uncompressed. */
+  private static final int MAX_DICTIONARY_BYTES = 4 << 20;
+
+  private final int maxRetainedChunkBytes;
   private final PageCompressor compressor = new PageCompressor();
   private final ChunkWriter[] chunks;
   private int pageRowCount;
@@ -23,10 +29,20 @@ final class RowGroupBuilder implements AutoCloseable {
   private long inputBytes;
   private int length;
 
-  RowGroupBuilder(FileLayout layout) {
+  /** The buffers of finished pages keep {@code maxRetainedChunkBytes} for the next row group. */
+  RowGroupBuilder(FileLayout layout, int maxRetainedChunkBytes) {
+    this.maxRetainedChunkBytes = maxRetainedChunkBytes;
+    long dictionaryCount =
+        layout.getFields().stream()
+            .filter(field -> field.type().getWidth() == DataType.VARIABLE_WIDTH)
+            .count();
+    int dictionaryBytes = (int) (MAX_DICTIONARY_BYTES / Math.max(1, dictionaryCount));
     chunks =
         layout.getFields().stream()
-            .map(field -> new ChunkWriter(field.name(), field.type(), field.required(), compressor))
+            .map(
+                field ->
+                    new ChunkWriter(
+                        field.name(), field.type(), field.required(), dictionaryBytes, compressor))
             .toArray(ChunkWriter[]::new);
   }
 
@@ -68,9 +84,11 @@ final class RowGroupBuilder implements AutoCloseable {
   void appendPages(EncodedChanges changes) throws IOException {
     finishPage();
     length = 0;
+    RetentionLimit retention = RetentionLimit.forPages();
     for (int field = 0; field < chunks.length; field++) {
       chunks[field].appendChunk(
           changes.getChunk(field), changes.array, changes.chunkOffsets[field]);
+      chunks[field].trimPageBuffers(retention);
       length += chunks[field].getLength();
     }
     rowCount += changes.group.rowCount();
@@ -86,9 +104,11 @@ final class RowGroupBuilder implements AutoCloseable {
     int groupStart = output.getLength();
     List<ColumnChunk> columns = new ArrayList<>(chunks.length);
     long uncompressedLength = 0;
+    var retention = new RetentionLimit(maxRetainedChunkBytes);
     for (ChunkWriter chunk : chunks) {
       int start = output.getLength();
       ColumnChunk column = chunk.finishChunk(outputPosition + start, output);
+      chunk.trimChunkBuffer(retention);
       columns.add(column);
       uncompressedLength += column.getMeta_data().getTotal_uncompressed_size();
       checksums.add(
@@ -114,8 +134,10 @@ final class RowGroupBuilder implements AutoCloseable {
       return;
     }
     length = 0;
+    RetentionLimit retention = RetentionLimit.forPages();
     for (ChunkWriter chunk : chunks) {
       chunk.finishPage(pageRowCount);
+      chunk.trimPageBuffers(retention);
       length += chunk.getLength();
     }
     pageRowCount = 0;

@@ -22,7 +22,11 @@ final class RowGroupWriter implements AutoCloseable {
    */
   private static final int MIN_GROUP_INPUT_BYTES = 1 << 20;
 
+  /** Raises that size for a wide table, whose row groups would be smaller than their metadata. */
+  private static final int MIN_GROUP_INPUT_BYTES_PER_FIELD = 8 << 10;
+
   private final FileLayout layout;
+  private final int minGroupInputBytes;
   private final OutputStream output;
   private final RowGroupBuilder builder;
   private final ByteWriter pending = new ByteWriter();
@@ -32,19 +36,37 @@ final class RowGroupWriter implements AutoCloseable {
   private long writtenLength;
   private long writtenRowCount;
 
+  /** The calls of {@link #appendPages} for the open row group. */
+  private int appendCount;
+
   // The open range.
   private int bucket = -1;
   private long startOffset;
   private long firstRow;
-  private boolean hasAppendedPages;
   private long minTimestampMicros;
   private long maxTimestampMicros;
 
   RowGroupWriter(FileLayout layout, OutputStream output) {
     this.layout = layout;
     this.output = output;
-    builder = new RowGroupBuilder(layout);
+    minGroupInputBytes =
+        Math.max(
+            MIN_GROUP_INPUT_BYTES, MIN_GROUP_INPUT_BYTES_PER_FIELD * layout.getFields().size());
+    builder = new RowGroupBuilder(layout, 2 * MAX_GROUP_BYTES);
     pending.writeInt(FileFooter.MAGIC);
+  }
+
+  /**
+   * Returns an upper bound on the row groups of some ranges. One can end before and after each
+   * range, and any other exceeds a limit together with its successor.
+   */
+  static long getMaxGroupCount(long rangeCount, long rowCount, long byteCount) {
+    return 2 * (rangeCount + rowCount / MAX_GROUP_ROW_COUNT + byteCount / MAX_GROUP_BYTES);
+  }
+
+  /** Returns whether the file must end, because its footer allows no further row group. */
+  boolean isFull() {
+    return (groups.size() + 1L) * layout.getFields().size() > FileLayout.MAX_CHUNK_COUNT;
   }
 
   RowGroupBuilder getBuilder() {
@@ -77,7 +99,6 @@ final class RowGroupWriter implements AutoCloseable {
     bucket = newBucket;
     startOffset = newStartOffset;
     firstRow = getRowCount();
-    hasAppendedPages = false;
     minTimestampMicros = Long.MAX_VALUE;
     maxTimestampMicros = Long.MIN_VALUE;
   }
@@ -105,7 +126,7 @@ final class RowGroupWriter implements AutoCloseable {
         changes.getSchema().getColumnCount(),
         layout.getSchema().getColumnCount());
     boolean hasOtherBucket = writtenRowCount < firstRow;
-    if (hasOtherBucket
+    if ((hasOtherBucket && minGroupInputBytes == MIN_GROUP_INPUT_BYTES)
         || builder.getLength() + changes.getLength() > MAX_GROUP_BYTES
         || builder.getRowCount() + changes.group.rowCount() > MAX_GROUP_ROW_COUNT) {
       writeGroup();
@@ -113,7 +134,7 @@ final class RowGroupWriter implements AutoCloseable {
     builder.appendPages(changes);
     addTimestamp(changes.getMinTimestampMicros());
     addTimestamp(changes.getMaxTimestampMicros());
-    hasAppendedPages = true;
+    appendCount++;
   }
 
   /** Ends the open range, whose rows have all reached the builder. */
@@ -131,7 +152,9 @@ final class RowGroupWriter implements AutoCloseable {
             rowCount,
             0));
     bucket = -1;
-    if (hasAppendedPages || builder.getInputBytes() >= MIN_GROUP_INPUT_BYTES) {
+    // The input size of appended pages is unknown, and at least that of one page is assumed.
+    long appendedBytes = (long) appendCount * RowGroupBuilder.MAX_PAGE_INPUT_BYTES;
+    if (builder.getInputBytes() + appendedBytes >= minGroupInputBytes) {
       writeGroup();
     }
   }

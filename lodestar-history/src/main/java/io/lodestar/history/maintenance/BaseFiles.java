@@ -42,7 +42,7 @@ final class BaseFiles {
         do {
           writer.append(rows);
           hasRow = rows.next();
-        } while (hasRow && writer.getLength() < target.targetFileBytes());
+        } while (hasRow && !writer.isFull() && writer.getLength() < target.targetFileBytes());
         long fileEndOffset = hasRow ? rows.getVersion() : endOffset;
         writer.endBucket(fileEndOffset);
         FileSummary summary = writer.finish();

@@ -1,11 +1,13 @@
 package io.lodestar.history.maintenance;
 
+import io.lodestar.core.schema.Schema;
 import io.lodestar.history.HistoryOptions;
 import io.lodestar.history.Retention;
 import io.lodestar.history.metadata.Compaction;
 import io.lodestar.history.metadata.Head;
 import io.lodestar.history.metadata.Manifest;
 import io.lodestar.history.metadata.Segment;
+import io.lodestar.parquet.ChangelogWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +66,7 @@ public final class CompactionPolicy {
 
   private final List<Segment> segments;
   private final Set<String> pinnedIndexes;
+  private final Schema schema;
   private final int bucketCount;
   private final long nowMicros;
   private final long targetFileBytes;
@@ -75,6 +78,7 @@ public final class CompactionPolicy {
     this.nowMicros = nowMicros;
     segments = head.segments();
     pinnedIndexes = new HashSet<>(Compaction.listPinnedIndexes(head.compactions()));
+    schema = head.table().schema();
     bucketCount = head.table().bucketCount();
     targetFileBytes = options.targetFileBytes();
     windowBytes = Math.max(targetFileBytes, bucketCount * WINDOW_BYTES_PER_BUCKET);
@@ -219,7 +223,14 @@ public final class CompactionPolicy {
   private boolean isFragmented(Segment segment) {
     Manifest manifest = segment.manifest();
     long dayCount = manifest.maxPartition() - manifest.minPartition() + 1L;
-    long neededFileCount = dayCount + segment.byteCount() / targetFileBytes;
+    // A rewrite cannot avoid the files that end because their footers are full.
+    long fullFileCount =
+        ChangelogWriter.getMaxFullFileCount(
+            schema,
+            Math.min(segment.rangeCount(), dayCount * bucketCount),
+            manifest.countRows(),
+            segment.byteCount());
+    long neededFileCount = dayCount + segment.byteCount() / targetFileBytes + fullFileCount;
     long neededRangeCount = dayCount * bucketCount + neededFileCount;
     return manifest.countFiles() >= MIN_REDUCTION_FACTOR * neededFileCount
         || (segment.rangeCount() >= MIN_REDUCTION_FACTOR * neededRangeCount

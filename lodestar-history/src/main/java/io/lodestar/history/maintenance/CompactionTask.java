@@ -11,7 +11,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Rewrites {@code ranges}, which are in bucket order and from one day, as one file.
+ * Rewrites {@code ranges}, which are in bucket order and from one day, as one file, or as several
+ * if the footer of one would grow too long.
  *
  * @param maxBytesPerSecond the limit on writing, or {@link ChangelogFileWriter#NO_RATE_LIMIT}
  */
@@ -32,10 +33,9 @@ public record CompactionTask(
           var index =
               new RangeIndex(
                   store.withPrivateCache(MAX_CACHE_BYTES), reader.openIndex(table).getHead());
-          String name = new ObjectNames(stamp, seed).newChangelogName();
+          var names = new ObjectNames(stamp, seed);
           return new Result(
-              List.of(
-                  ChangelogFileWriter.copyRanges(index, ranges, store, name, maxBytesPerSecond)),
+              ChangelogFileWriter.copyRanges(index, ranges, store, names, maxBytesPerSecond),
               List.of());
         });
   }

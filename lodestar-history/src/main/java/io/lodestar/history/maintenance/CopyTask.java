@@ -55,7 +55,7 @@ public record CopyTask(
         () -> {
           var result = new Result(new ArrayList<>(), new ArrayList<>());
           for (ChangelogFile file : files) {
-            result.files().add(copyChangelogFile(reader, store, file, names));
+            result.files().addAll(copyChangelogFile(reader, store, file, names));
           }
           for (Base base : bases) {
             result.bases().add(base.withFiles(copyBase(reader, store, base, names)));
@@ -64,7 +64,7 @@ public record CopyTask(
         });
   }
 
-  private ChangelogFile copyChangelogFile(
+  private List<ChangelogFile> copyChangelogFile(
       HistoryReader reader, TableStore store, ChangelogFile file, ObjectNames names)
       throws IOException {
     FileRange first = file.ranges().getFirst();
@@ -78,15 +78,14 @@ public record CopyTask(
     try {
       String name = names.newChangelogName();
       copyFile(store, slice, name);
-      return file.withName(name);
+      return List.of(file.withName(name));
     } catch (UnreadableFileException e) {
       RangeIndex owner = findOwnerIndex(reader, file.name());
       List<OffsetRange> ranges = file.ranges().stream().map(FileRange::toOffsetRange).toList();
       if (owner == null || !hasChanges(owner, ranges)) {
         throw e;
       }
-      return ChangelogFileWriter.copyRanges(
-          owner, ranges, store, names.newChangelogName(), maxBytesPerSecond);
+      return ChangelogFileWriter.copyRanges(owner, ranges, store, names, maxBytesPerSecond);
     }
   }
 

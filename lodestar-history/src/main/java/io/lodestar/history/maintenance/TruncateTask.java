@@ -27,13 +27,12 @@ public record TruncateTask(
         ranges,
         () ->
             new Result(
-                List.of(
-                    ChangelogFileWriter.copyRanges(
-                        new RangeIndex(source, source.readHead(sourceHead)),
-                        ranges,
-                        target,
-                        new ObjectNames(0, seed).newChangelogName(),
-                        ChangelogFileWriter.NO_RATE_LIMIT)),
+                ChangelogFileWriter.copyRanges(
+                    new RangeIndex(source, source.readHead(sourceHead)),
+                    ranges,
+                    target,
+                    new ObjectNames(0, seed),
+                    ChangelogFileWriter.NO_RATE_LIMIT),
                 List.of()));
   }
 }

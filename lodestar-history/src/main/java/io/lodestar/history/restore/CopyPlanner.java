@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,8 +105,22 @@ public record CopyPlanner(TableStore store, Head head, long stamp, long maxBytes
           Iterator<ChangelogFile> copies = MaintenanceTask.Result.listFiles(results).iterator();
           return new HistoryUpdate.ReplaceSegments(
               List.of(segment),
-              files.stream().map(file -> isCopied.test(file) ? copies.next() : file).toList());
+              files.stream()
+                  .flatMap(
+                      file ->
+                          isCopied.test(file) ? takeCopies(file, copies).stream() : Stream.of(file))
+                  .toList());
         });
+  }
+
+  /** A file whose changes were encoded again can have become several. */
+  private static List<ChangelogFile> takeCopies(
+      ChangelogFile original, Iterator<ChangelogFile> copies) {
+    List<ChangelogFile> taken = new ArrayList<>();
+    for (long count = 0; count < original.countChanges(); count += taken.getLast().countChanges()) {
+      taken.add(copies.next());
+    }
+    return taken;
   }
 
   private static boolean hasChangesAbove(ChangelogFile file, long[] offsets) {

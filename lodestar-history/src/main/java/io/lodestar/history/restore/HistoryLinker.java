@@ -119,10 +119,13 @@ public final class HistoryLinker {
     return new RestoreStep(
         tasks,
         results -> {
-          for (int index = 0; index < results.size(); index++) {
-            files.set(truncatedIndexes.get(index), results.get(index).files().getFirst());
+          List<ChangelogFile> linked = new ArrayList<>(files);
+          for (int index = results.size() - 1; index >= 0; index--) {
+            int fileIndex = truncatedIndexes.get(index);
+            linked.remove(fileIndex);
+            linked.addAll(fileIndex, results.get(index).files());
           }
-          return new HistoryUpdate.AppendSegment(segment, files);
+          return new HistoryUpdate.AppendSegment(segment, linked);
         });
   }
 

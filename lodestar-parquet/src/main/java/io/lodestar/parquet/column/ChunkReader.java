@@ -34,6 +34,7 @@ public final class ChunkReader {
   private int chunkStart;
   private int chunkEnd;
   private int nextHeaderOffset;
+  private int pageHeaderOffset;
   private int pageStartRow;
   private int pageEndRow;
   private int valueCount;
@@ -69,7 +70,7 @@ public final class ChunkReader {
   public ColumnVector readPage(int row) throws IOException {
     seekToPage(row);
     if (!isIndexedByRow) {
-      moveValuesToRows(pageEndRow - pageStartRow);
+      vector.indexByRow();
       isIndexedByRow = true;
     }
     return vector;
@@ -87,11 +88,38 @@ public final class ChunkReader {
     return vector;
   }
 
+  /**
+   * Releases the buffers of the current page unless they fit {@code limit}. Like a read, it
+   * invalidates the last result.
+   */
+  public void trimPageBuffers(RetentionLimit limit) {
+    if (!limit.tryRetain(getPageBufferBytes())) {
+      body.clearAndTrim(0);
+      vector.contents = body.getArray();
+      vector.values = new long[0];
+      // The page is decoded again if it is requested again.
+      nextHeaderOffset = pageHeaderOffset;
+      pageEndRow = pageStartRow;
+    }
+  }
+
+  /** Returns the capacity of the buffers for a page and the dictionary. */
+  long getRetainedBytes() {
+    return getPageBufferBytes()
+        + dictionaryBody.getArray().length
+        + (long) Long.BYTES * dictionary.elements().length;
+  }
+
+  private long getPageBufferBytes() {
+    return body.getArray().length + (long) Long.BYTES * vector.values.length;
+  }
+
   private void seekToPage(int row) throws IOException {
     if (row < pageStartRow) {
       rewind();
     }
     while (row >= pageEndRow) {
+      pageHeaderOffset = nextHeaderOffset;
       ByteArrayInputStream input =
           new ByteArrayInputStream(chunk, nextHeaderOffset, chunkEnd - nextHeaderOffset);
       PageHeader header = Util.readPageHeader(input);
@@ -112,6 +140,7 @@ public final class ChunkReader {
 
   private void rewind() {
     nextHeaderOffset = chunkStart;
+    pageHeaderOffset = chunkStart;
     pageStartRow = 0;
     pageEndRow = 0;
   }
@@ -143,11 +172,14 @@ public final class ChunkReader {
     int rowCount = pageEndRow - pageStartRow;
     valueCount = required ? rowCount : DefinitionLevels.decode(input, rowCount, vector.presence);
     isIndexedByRow = valueCount == 0 || valueCount == rowCount;
+    vector.indexByValue();
     if (valueCount == 0) {
+      vector.maxContentLength = 0;
       return;
     }
-    if (vector.values.length < rowCount) {
-      vector.values = new long[rowCount];
+    // A null row after the last value maps to the index valueCount.
+    if (vector.values.length <= valueCount) {
+      vector.values = new long[valueCount + valueCount / 8 + 1];
     }
     long[] values = vector.values;
     vector.contents = input.getArray();
@@ -204,19 +236,6 @@ public final class ChunkReader {
     } else {
       int width = type == Type.BOOLEAN ? 1 : type == Type.FLOAT ? Float.SIZE : Double.SIZE;
       BitPacking.unpack(input.getArray(), offset, width, values, 0, count);
-    }
-  }
-
-  /** Works backwards, because a value's row is never below its index. */
-  private void moveValuesToRows(int rowCount) {
-    long[] values = vector.values;
-    int index = valueCount;
-    for (int word = (rowCount - 1) >>> 6; word >= 0; word--) {
-      for (long bits = vector.presence[word]; bits != 0; ) {
-        int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
-        values[word * Long.SIZE + bit] = values[--index];
-        bits ^= 1L << bit;
-      }
     }
   }
 }

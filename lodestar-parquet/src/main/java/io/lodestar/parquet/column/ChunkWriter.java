@@ -51,14 +51,19 @@ public final class ChunkWriter {
   private long minValue = Long.MAX_VALUE;
   private long maxValue = Long.MIN_VALUE;
 
-  public ChunkWriter(String name, DataType dataType, boolean required, PageCompressor compressor) {
+  public ChunkWriter(
+      String name,
+      DataType dataType,
+      boolean required,
+      int maxDictionaryBytes,
+      PageCompressor compressor) {
     this.name = name;
     this.dataType = dataType;
     this.required = required;
     this.compressor = compressor;
     type = PhysicalTypes.getPhysicalType(dataType);
     page = new ColumnBuffer(dataType);
-    dictionary = type == Type.BYTE_ARRAY ? new DictionaryEncoder() : null;
+    dictionary = type == Type.BYTE_ARRAY ? new DictionaryEncoder(maxDictionaryBytes) : null;
   }
 
   public ColumnBuffer getBuffer() {
@@ -195,6 +200,21 @@ public final class ChunkWriter {
     minValue = Long.MAX_VALUE;
     maxValue = Long.MIN_VALUE;
     return new ColumnChunk(0).setMeta_data(metadata);
+  }
+
+  /** Releases the buffers for one page unless they fit {@code limit}. The page must be empty. */
+  public void trimPageBuffers(RetentionLimit limit) {
+    page.trimBuffers(limit);
+    if (sourceReader != null && !limit.tryRetain(sourceReader.getRetainedBytes())) {
+      sourceReader = null;
+    }
+  }
+
+  /** Releases the buffer of finished pages unless it fits {@code limit}. It must be empty. */
+  public void trimChunkBuffer(RetentionLimit limit) {
+    if (!limit.tryRetain(dataPages.getArray().length)) {
+      dataPages.clearAndTrim(0);
+    }
   }
 
   private Encoding encodeValues(ByteWriter body) {

@@ -1,5 +1,6 @@
 package io.lodestar.parquet.column;
 
+import com.google.common.math.IntMath;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.Bytes;
 import io.lodestar.core.schema.DataType;
@@ -17,6 +18,8 @@ public final class ColumnBuffer {
   /** The greatest number of rows in a page. */
   public static final int MAX_ROW_COUNT = 4096;
 
+  private static final int MIN_VALUE_CAPACITY = Long.SIZE;
+
   private final int width;
 
   /** One bit for each row that has a value. */
@@ -26,7 +29,7 @@ public final class ColumnBuffer {
   final ByteWriter contents = new ByteWriter();
 
   /** For each non-null row, the value's bits, or its length in {@link #contents}. */
-  long[] values = new long[64];
+  long[] values = new long[MIN_VALUE_CAPACITY];
 
   int valueCount;
 
@@ -90,7 +93,7 @@ public final class ColumnBuffer {
     System.arraycopy(page.presence, 0, presence, 0, presence.length);
     valueCount = page.countValuesBefore(rowCount);
     if (values.length < valueCount) {
-      values = new long[MAX_ROW_COUNT];
+      values = new long[IntMath.ceilingPowerOfTwo(valueCount)];
     }
     if (width != DataType.VARIABLE_WIDTH && width <= Long.BYTES) {
       System.arraycopy(page.values, 0, values, 0, valueCount);
@@ -107,7 +110,7 @@ public final class ColumnBuffer {
     int index = valueCount;
     valueCount += Long.bitCount(rows);
     if (valueCount > values.length) {
-      values = Arrays.copyOf(values, values.length * 4);
+      values = Arrays.copyOf(values, values.length * 2);
     }
     presence[firstRow >>> 6] |= rows << firstRow;
     return index;
@@ -148,6 +151,16 @@ public final class ColumnBuffer {
       contents.truncate(end);
     } else {
       contents.writeBytes(array, offset, length);
+    }
+  }
+
+  /** Releases the arrays of this empty buffer unless they fit {@code limit}. */
+  void trimBuffers(RetentionLimit limit) {
+    if (values.length > MIN_VALUE_CAPACITY && !limit.tryRetain((long) Long.BYTES * values.length)) {
+      values = new long[MIN_VALUE_CAPACITY];
+    }
+    if (!limit.tryRetain(contents.getArray().length)) {
+      contents.clearAndTrim(ColumnVector.PADDING);
     }
   }
 

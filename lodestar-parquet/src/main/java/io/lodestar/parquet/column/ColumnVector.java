@@ -19,8 +19,15 @@ public final class ColumnVector {
   /** One bit for each non-null row, and a word of padding. */
   final long[] presence = new long[ColumnBuffer.MAX_ROW_COUNT / Long.SIZE + 1];
 
+  /** By word of {@link #presence}, the number of values before it. */
+  private final short[] ranks = new short[presence.length];
+
+  /** Whether callers pass rows that differ from the indexes of their values. */
+  private boolean mapsRows;
+
   /**
-   * For each non-null row, the value's bits, or {@code offset << 32 | length} in {@link #contents}.
+   * For each non-null row, with no gap for a null, the value's bits, or {@code offset << 32 |
+   * length} in {@link #contents}.
    */
   long[] values = new long[0];
 
@@ -38,7 +45,7 @@ public final class ColumnVector {
 
   /** Reads a column of at most 8 bytes. */
   public long getLong(int row) {
-    return values[row];
+    return values[getValueIndex(row)];
   }
 
   /** Returns the array that holds the values of a string, bytes or 16-byte column. */
@@ -47,11 +54,11 @@ public final class ColumnVector {
   }
 
   public int getContentOffset(int row) {
-    return (int) (values[row] >>> 32);
+    return (int) (values[getValueIndex(row)] >>> 32);
   }
 
   public int getContentLength(int row) {
-    return (int) values[row];
+    return (int) values[getValueIndex(row)];
   }
 
   /** Returns an upper bound on the length of the page's cells. */
@@ -67,7 +74,7 @@ public final class ColumnVector {
    */
   @CanIgnoreReturnValue
   public int copyCell(int row, byte[] target, int position) {
-    long value = values[row];
+    long value = values[getValueIndex(row)];
     if (isNumber) {
       Bytes.putLong(target, position, value);
       return position + width;
@@ -105,6 +112,25 @@ public final class ColumnVector {
     } else {
       output.writeBytes(contents, getContentOffset(from), (to - from) * width);
     }
+  }
+
+  /** Makes the accessors take the indexes of values. */
+  void indexByValue() {
+    mapsRows = false;
+  }
+
+  /** Makes the accessors take rows, for a page that has both values and nulls. */
+  void indexByRow() {
+    mapsRows = true;
+    for (int word = 1; word < ranks.length; word++) {
+      ranks[word] = (short) (ranks[word - 1] + Long.bitCount(presence[word - 1]));
+    }
+  }
+
+  private int getValueIndex(int row) {
+    return mapsRows
+        ? ranks[row >>> 6] + Long.bitCount(presence[row >>> 6] & ((1L << row) - 1))
+        : row;
   }
 
   int countValuesBefore(int row) {

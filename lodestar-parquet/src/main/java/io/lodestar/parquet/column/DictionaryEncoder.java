@@ -9,11 +9,14 @@ import java.util.Arrays;
 
 /** Assigns ids to the distinct strings of a column chunk, as long as there are few of them. */
 final class DictionaryEncoder {
-  private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_BYTE_COUNT = 32 << 10;
-  private static final int TABLE_BITS = 12;
-  private static final int TABLE_SIZE = 1 << TABLE_BITS;
+  private static final int BYTES_PER_ENTRY = 32;
+  private static final int SLOTS_PER_ENTRY = 4;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private final int maxByteCount;
+  private final int maxEntryCount;
+  private final int tableBits;
 
   /** The body of the dictionary page: each entry's 4-byte length and content. */
   private final ByteWriter entries = new ByteWriter();
@@ -21,10 +24,18 @@ final class DictionaryEncoder {
   private final IntArrayList entryOffsets = new IntArrayList();
 
   /** An open-addressing hash table of id + 1. */
-  private final short[] table = new short[TABLE_SIZE];
+  private final short[] table;
 
   /** By id: the content and length of an entry of under 8 bytes in one word, else -1. */
   private final LongArrayList shortEntries = new LongArrayList();
+
+  /** {@code availableBytes} is this column's share of the limit on all dictionaries. */
+  DictionaryEncoder(int availableBytes) {
+    maxByteCount = Math.min(MAX_BYTE_COUNT, Integer.highestOneBit(availableBytes));
+    maxEntryCount = maxByteCount / BYTES_PER_ENTRY;
+    table = new short[maxEntryCount * SLOTS_PER_ENTRY];
+    tableBits = Integer.numberOfTrailingZeros(table.length);
+  }
 
   ByteWriter getEntries() {
     return entries;
@@ -89,9 +100,9 @@ final class DictionaryEncoder {
   private int findOrAddShort(byte[] array, int offset, int length) {
     long content = Bytes.getLong(array, offset) & ((1L << (length * Byte.SIZE)) - 1);
     long word = content | ((long) length << 56);
-    int slot = (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
+    int slot = (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - tableBits));
     long[] words = shortEntries.elements();
-    for (; table[slot] != 0; slot = (slot + 1) & (TABLE_SIZE - 1)) {
+    for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
       if (words[table[slot] - 1] == word) {
         return table[slot] - 1;
       }
@@ -100,9 +111,9 @@ final class DictionaryEncoder {
   }
 
   private int findOrAdd(byte[] array, int offset, int length) {
-    int slot = (int) Schema.hashKey(array, offset, length) & (TABLE_SIZE - 1);
+    int slot = (int) Schema.hashKey(array, offset, length) & (table.length - 1);
     byte[] stored = entries.getArray();
-    for (; table[slot] != 0; slot = (slot + 1) & (TABLE_SIZE - 1)) {
+    for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
       int id = table[slot] - 1;
       int start = entryOffsets.getInt(id) + Integer.BYTES;
       int end = start + Bytes.getInt(stored, start - Integer.BYTES);
@@ -115,7 +126,7 @@ final class DictionaryEncoder {
 
   /** Returns the new id, or -1 if the dictionary is full. */
   private int addEntry(int slot, long word, byte[] array, int offset, int length) {
-    if (getEntryCount() == MAX_ENTRY_COUNT || entries.getLength() + length > MAX_BYTE_COUNT) {
+    if (getEntryCount() == maxEntryCount || entries.getLength() + length > maxByteCount) {
       return -1;
     }
     entryOffsets.add(entries.getLength());

@@ -368,8 +368,14 @@ public final class Settings {
       defineComputed(
           "tiering.threads",
           ofInteger(1, 64),
-          "half the cores, from 2 to 8",
-          config -> Math.clamp(config.getMachine().coreCount() / 2, 2, 8),
+          "half the cores and at most one per 256 MiB of heap, from 2 to 8",
+          config ->
+              Math.clamp(
+                  Math.min(
+                      config.getMachine().coreCount() / 2,
+                      config.getMachine().heapBytes() / (256 << 20)),
+                  2,
+                  8),
           "The number of files that a node can write at once.");
 
   public static final Setting<Duration> HISTORY_PLAN_LIFETIME =

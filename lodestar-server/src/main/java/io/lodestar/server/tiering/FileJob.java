@@ -220,7 +220,7 @@ final class FileJob {
 
   /** A round that started at the size threshold normally fits one file. */
   private boolean isFull() {
-    return byteCount >= 2 * context.fileBytes();
+    return byteCount >= 2 * context.fileBytes() || (writer != null && writer.isFull());
   }
 
   /** Returns the newest schema of the inputs, of which there must be at least one. */

@@ -3,13 +3,10 @@ package io.lodestar.server.tiering;
 import io.lodestar.core.change.ChangeBatch;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.parquet.ChangeEncoder;
 import io.lodestar.parquet.EncodedChanges;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,25 +19,24 @@ import org.slf4j.LoggerFactory;
 final class PageEncoder {
   private static final Logger LOG = LoggerFactory.getLogger(PageEncoder.class);
 
-  /** An encoder's buffers take a few MiB. */
-  private static final int MAX_ENCODER_COUNT = 4;
-
   private record Request(Page page, Schema schema) {}
 
   private final EventLoop loop;
   private final Executor executor;
   private final BiConsumer<Page, EncodedChanges> resultHandler;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
-
-  /** The least recently used first. It belongs to the task while one runs. */
-  private final LinkedHashMap<Schema, ChangeEncoder> encoders = new LinkedHashMap<>();
-
+  private final EncoderPool encoders;
   private boolean busy;
 
   /** {@code resultHandler} runs on the loop, unless the page was released meanwhile. */
-  PageEncoder(EventLoop loop, Executor executor, BiConsumer<Page, EncodedChanges> resultHandler) {
+  PageEncoder(
+      EventLoop loop,
+      Executor executor,
+      EncoderPool encoders,
+      BiConsumer<Page, EncodedChanges> resultHandler) {
     this.loop = loop;
     this.executor = executor;
+    this.encoders = encoders;
     this.resultHandler = resultHandler;
   }
 
@@ -77,14 +73,7 @@ final class PageEncoder {
   /** After a failure the page keeps its batches, and the file's writer encodes them. */
   private @Nullable EncodedChanges tryEncode(Schema schema, List<ChangeBatch> batches) {
     try {
-      ChangeEncoder encoder =
-          Objects.requireNonNullElseGet(encoders.remove(schema), () -> new ChangeEncoder(schema));
-      EncodedChanges encoded = encoder.encodeChanges(batches);
-      encoders.put(schema, encoder);
-      if (encoders.size() > MAX_ENCODER_COUNT) {
-        encoders.pollFirstEntry();
-      }
-      return encoded;
+      return encoders.encodeChanges(schema, batches);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot encode a page of bucket {}", batches.getFirst().bucket(), e);
       return null;

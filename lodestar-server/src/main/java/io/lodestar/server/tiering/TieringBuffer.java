@@ -28,11 +28,16 @@ final class TieringBuffer {
   private final int maxPageBytes;
   private final Long2ObjectOpenHashMap<BucketPages> buckets = new Long2ObjectOpenHashMap<>();
 
-  TieringBuffer(EventLoop loop, Executor executor, MemoryAccount memory, int maxPageBytes) {
+  TieringBuffer(
+      EventLoop loop,
+      Executor executor,
+      EncoderPool encoders,
+      MemoryAccount memory,
+      int maxPageBytes) {
     this.loop = loop;
     this.memory = memory;
     this.maxPageBytes = maxPageBytes;
-    encoder = new PageEncoder(loop, executor, this::acceptEncodedPage);
+    encoder = new PageEncoder(loop, executor, encoders, this::acceptEncodedPage);
   }
 
   long getRetainedBytes() {

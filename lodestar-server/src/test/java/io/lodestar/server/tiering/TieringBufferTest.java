@@ -40,7 +40,11 @@ class TieringBufferTest {
     long capacityBytes = seed % 2 == 0 ? 3000 : 1 << 20;
     var buffer =
         new TieringBuffer(
-            loop, tasks::add, MemoryAccount.withFixedLimit(capacityBytes), PAGE_BYTES);
+            loop,
+            tasks::add,
+            new EncoderPool(1L << 30),
+            MemoryAccount.withFixedLimit(capacityBytes),
+            PAGE_BYTES);
     var entryEnds = new TreeSet<Long>();
     long offset = 0;
     int encodedCount = 0;
@@ -105,7 +109,12 @@ class TieringBufferTest {
 
   private TieringBuffer createFilledBuffer() {
     var buffer =
-        new TieringBuffer(loop, tasks::add, MemoryAccount.withFixedLimit(1 << 20), PAGE_BYTES);
+        new TieringBuffer(
+            loop,
+            tasks::add,
+            new EncoderPool(1L << 30),
+            MemoryAccount.withFixedLimit(1 << 20),
+            PAGE_BYTES);
     for (int count = 0; count < 100; count++) {
       buffer.addBatch(GROUP_ID, 0, SCHEMA, createBatch(1));
     }
