@@ -7,6 +7,7 @@ import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
 import io.lodestar.core.security.Permission;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -61,6 +62,23 @@ public final class HistoryRpcs {
 
   public static final RpcMethod<TableReference, HistoryOffsets> GET_OFFSETS =
       declare("history.getOffsets", TableReference.class, HistoryOffsets.class);
+
+  /** Asks for the first unexpired offsets of {@code buckets}. */
+  public record EarliestRequest(TableReference table, List<Integer> buckets) {}
+
+  /** The earliest offsets by bucket, where they are above 0. */
+  public record EarliestOffsets(Map<Integer, Long> offsets) {}
+
+  /** Unlike {@link #GET_OFFSETS}, it succeeds while the blob store is down. */
+  public static final RpcMethod<EarliestRequest, EarliestOffsets> GET_EARLIEST_OFFSETS =
+      declare("history.getEarliestOffsets", EarliestRequest.class, EarliestOffsets.class);
+
+  /** Names a file of a plan, without the query of its URL. */
+  public record CheckFile(TableReference table, String location) {}
+
+  /** Has a changelog file repaired, if the node cannot read it either. */
+  public static final RpcMethod<CheckFile, Empty> CHECK_FILE =
+      declare("history.checkFile", CheckFile.class, Empty.class);
 
   /** Plans the tiered part of each range. An end offset may be {@link Long#MAX_VALUE}. */
   public static final RpcMethod<PlanRequest, HistoryPlan> PLAN_CHANGES =

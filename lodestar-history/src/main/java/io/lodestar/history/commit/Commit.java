@@ -68,6 +68,10 @@ public record Commit(String headName, Head head) {
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.REPLACE;
           }
+          case HistoryUpdate.ReplaceFile replace -> {
+            segments.replaceFile(replace.name(), replace.files());
+            yield DataOperations.REPLACE;
+          }
           case HistoryUpdate.AddBases add -> {
             bases.addBases(add.bases());
             yield DataOperations.OVERWRITE;

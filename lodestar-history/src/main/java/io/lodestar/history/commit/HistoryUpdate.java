@@ -27,6 +27,7 @@ public sealed interface HistoryUpdate {
       case AppendFiles append -> getFileLengths(append.files());
       case AppendSegment append -> getFileLengths(append.files());
       case ReplaceSegments replace -> getFileLengths(replace.files());
+      case ReplaceFile replace -> getFileLengths(replace.files());
       case AddBases add -> getBaseFileLengths(add.bases());
       case ReplaceBases replace -> getBaseFileLengths(replace.bases());
       case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> Map.of();
@@ -57,6 +58,12 @@ public sealed interface HistoryUpdate {
    */
   record ReplaceSegments(List<Segment> segments, List<ChangelogFile> files)
       implements HistoryUpdate {}
+
+  /**
+   * Replaces the damaged changelog file {@code name} by {@code files} with the same ranges, and
+   * aborts its compaction.
+   */
+  record ReplaceFile(String name, List<ChangelogFile> files) implements HistoryUpdate {}
 
   /** Records where new epochs start, by bucket. */
   record StartEpochs(SortedMap<Integer, EpochHistory.Start> starts) implements HistoryUpdate {}

@@ -124,6 +124,30 @@ final class SegmentEditor {
     mergeSegments();
   }
 
+  void replaceFile(String name, List<ChangelogFile> replacements) {
+    Segment segment =
+        store
+            .findSegmentOfFile(segments, name)
+            .orElseThrow(() -> new CommitConflictException(name + " is no longer in the head"));
+    SegmentIndex index = store.readIndex(segment);
+    int fileIndex = index.getFileNames().indexOf(name);
+    List<ChangelogFile> files = new ArrayList<>(index.getFiles());
+    List<FileRange> expectedRanges = files.remove(fileIndex).ranges();
+    if (!replacements.stream()
+        .flatMap(file -> file.ranges().stream())
+        .toList()
+        .equals(expectedRanges)) {
+      throw new CommitConflictException(
+          "the replacements of " + name + " have other offsets or timestamps");
+    }
+    files.addAll(fileIndex, assignSequence(replacements));
+    compactions.removeIf(
+        compaction -> listIndexes(compaction.segments()).contains(segment.index()));
+    segments.set(
+        segments.indexOf(segment),
+        writeSegment(files, store.readFrontier(segment), Attributes.of(segment)));
+  }
+
   /** Removes the oldest segments that are wholly below {@code earliestOffsets} and not pinned. */
   void removeSegmentsBelow(long[] earliestOffsets) {
     if (Arrays.stream(earliestOffsets).allMatch(offset -> offset == 0)) {

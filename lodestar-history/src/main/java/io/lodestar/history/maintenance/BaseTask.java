@@ -44,6 +44,7 @@ public record BaseTask(TableInfo table, long stamp, List<Integer> buckets, long 
             return tryWriteBases(index, chunk, names, bases);
           } catch (LostBaseException | UnreadableFileException e) {
             if (chunk.size() == 1) {
+              reader.getStore().reportReadFailure(e);
               LOG.error(
                   "Bucket {} of table '{}' gets no new base: {}",
                   chunk.getFirst(),

@@ -3,10 +3,12 @@ package io.lodestar.history.metadata;
 import java.util.SortedMap;
 import java.util.UUID;
 
-/** Learns, on any thread, of bases that a reader could not read. */
+/** Learns, on any thread, of files that a reader could not read. */
 public interface DamageListener {
-  DamageListener NONE = (_, _) -> {};
+  DamageListener NONE = new DamageListener() {};
 
   /** {@code endOffsets} identifies one base for each of some buckets. */
-  void onUnreadableBases(UUID tableUuid, SortedMap<Integer, Long> endOffsets);
+  default void onUnreadableBases(UUID tableUuid, SortedMap<Integer, Long> endOffsets) {}
+
+  default void onUnreadableChangelogFile(UUID tableUuid, String name) {}
 }

@@ -1,15 +1,21 @@
 package io.lodestar.history.metadata;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.lodestar.core.schema.Column;
 import io.lodestar.history.blob.BlobStore;
+import io.lodestar.parquet.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The histories of all tables in a blob store, with one bounded metadata cache. Thread-safe. */
 public final class HistoryStore {
@@ -18,6 +24,9 @@ public final class HistoryStore {
   private static final long MAX_CACHE_BYTES = 512L << 20;
   private static final String NAME_DIRECTORY = "names";
   private static final String UUID_SYNTAX = "[-0-9a-f]{36}";
+
+  private static final Pattern CHANGELOG_LOCATION_SYNTAX =
+      Pattern.compile(".*/(" + UUID_SYNTAX + ")/(changelog/[^/]+)");
 
   private final BlobStore blobs;
   private final DamageListener damageListener;
@@ -52,6 +61,25 @@ public final class HistoryStore {
    */
   public static long computeCacheBytes(long heapBytes) {
     return Math.clamp(heapBytes / 32, DEFAULT_CACHE_BYTES, MAX_CACHE_BYTES);
+  }
+
+  /** Returns the location of the missing or damaged file that caused {@code failure}, if any. */
+  public static Optional<String> findUnreadableFile(Throwable failure) {
+    return Streams.stream(
+            Iterables.filter(Throwables.getCausalChain(failure), UnreadableFileException.class))
+        .map(UnreadableFileException::getFileName)
+        .findFirst();
+  }
+
+  /** Asks for the repair of the changelog file that caused {@code failure}, if any. */
+  public void reportReadFailure(Throwable failure) {
+    findUnreadableFile(failure)
+        .map(CHANGELOG_LOCATION_SYNTAX::matcher)
+        .filter(Matcher::matches)
+        .ifPresent(
+            parts ->
+                damageListener.onUnreadableChangelogFile(
+                    UUID.fromString(parts.group(1)), parts.group(2)));
   }
 
   /** Lets {@link #findTables} find a table, without a listing of all its objects. */

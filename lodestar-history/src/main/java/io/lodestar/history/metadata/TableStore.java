@@ -213,6 +213,24 @@ public final class TableStore {
         .toList();
   }
 
+  /** Returns the one of {@code segments} that has the table's own changelog file {@code name}. */
+  public Optional<Segment> findSegmentOfFile(List<Segment> segments, String name) {
+    long stamp = ObjectNames.parseStamp(name);
+    return segments.stream()
+        .filter(
+            segment ->
+                segment.manifest().sequence() >= stamp
+                    && readIndex(segment).getFileNames().contains(name))
+        .findFirst();
+  }
+
+  public Optional<ChangelogFile> findFile(Head head, String name) {
+    return findSegmentOfFile(head.segments(), name).stream()
+        .flatMap(segment -> readIndex(segment).getFiles().stream())
+        .filter(file -> file.name().equals(name))
+        .findAny();
+  }
+
   public SegmentIndex readIndex(Segment segment) {
     return getCached(
         segment.index(),

@@ -10,6 +10,7 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
 import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.BasePage;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.concurrent.Futures;
@@ -40,8 +41,6 @@ final class AuditPass {
 
   /** The views, and the stream's digests by end offset. */
   record Result(List<View> views, Map<Long, Digest> streamDigests) {}
-
-  private record HistoryRange(RangeIndex index, long startOffset, long tieredOffset) {}
 
   private final NodeContext node;
   private final ColdHistory history;
@@ -120,23 +119,20 @@ final class AuditPass {
             })
         .thenCompose(
             range -> {
-              long historyEndOffset =
-                  Math.clamp(range.tieredOffset(), range.startOffset(), endOffsets.last());
-              endOffsets.add(historyEndOffset);
-              CompletableFuture<View> historyView =
-                  digester
-                      .digestHistory(range.index(), historyEndOffset)
-                      .thenApply(
-                          digest -> new View(NodeInfo.NO_NODE, historyEndOffset, digest, null))
-                      .exceptionally(failure -> View.ofFailure(NodeInfo.NO_NODE, failure));
+              var historyAudit =
+                  new HistoryAudit(
+                      history, changelog, digester, range, endOffsets.last(), !fromNewestBase);
+              endOffsets.addAll(historyAudit.listEndOffsets());
               return digester
                   .digestStream(range.index(), range.startOffset(), endOffsets)
                   .thenCombine(
-                      historyView, (digests, view) -> createResult(indexViews, view, digests));
+                      historyAudit.readParts(),
+                      (digests, _) ->
+                          createResult(indexViews, historyAudit.selectView(digests), digests));
             });
   }
 
-  private CompletableFuture<HistoryRange> findHistoryRange(long minEndOffset) {
+  private CompletableFuture<HistoryAudit.Range> findHistoryRange(long minEndOffset) {
     TableInfo table = changelog.getTable();
     int bucket = changelog.getBucket();
     return history.callBlocking(
@@ -148,10 +144,17 @@ final class AuditPass {
                 RpcError.UNAVAILABLE, "a replica is at the expired offset " + minEndOffset);
           }
           Base base = fromNewestBase ? index.findBase(bucket, minEndOffset) : null;
-          return new HistoryRange(
+          return new HistoryAudit.Range(
               index,
               base == null ? startOffset : base.endOffset(),
-              index.getHead().tiered().offsets()[bucket]);
+              index
+                  .getStore()
+                  .readBasePage(index.getHead(), BasePage.getPageNumber(bucket))
+                  .getBases(bucket)
+                  .stream()
+                  .map(Base::endOffset)
+                  .filter(offset -> offset > startOffset)
+                  .toList());
         });
   }
 

@@ -39,6 +39,7 @@ final class DigestBuilder {
   private long listedLength;
   private long rowCount;
   private long hashedLength;
+  private long nextVersion;
 
   /** {@code schema} must be at least as new as every row. */
   DigestBuilder(Schema schema, KeySample sample) {
@@ -66,8 +67,14 @@ final class DigestBuilder {
       }
       rows.readRow(row);
       addRow(rows.getArray(), rows.getKeyOffset(), rows.getKeyLength(), rows.getVersion(), 1);
+      nextVersion = rows.getVersion() + 1;
     }
     return true;
+  }
+
+  /** Returns the version after that of the last row from a {@link RowCursor}, or 0. */
+  long getNextVersion() {
+    return nextVersion;
   }
 
   /** Applies about {@code maxCount} changes, and returns whether {@code changes} may have more. */

@@ -1,22 +1,27 @@
 package io.lodestar.server.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.VersionRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
-import io.lodestar.core.schema.Schema;
 import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.server.bucket.Changelog;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.rebuild.ChangeFeed;
 import io.lodestar.server.rebuild.ColdHistory;
+import io.lodestar.server.rebuild.UnreadableFiles;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.IndexCursor;
 import io.lodestar.storage.index.RowBatch;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -94,9 +99,27 @@ final class Digester {
    */
   CompletableFuture<Map<Long, Digest>> digestStream(
       RangeIndex index, long startOffset, NavigableSet<Long> endOffsets) {
+    return replayFeed(index, new ChangeFeed(changelog, history, startOffset), endOffsets);
+  }
+
+  /**
+   * Like {@link #digestStream}, but reads the changelog files even where the hot log has their
+   * changes.
+   */
+  CompletableFuture<Digest> digestChangelogFiles(
+      RangeIndex index, long startOffset, long endOffset) {
+    return replayFeed(
+            index,
+            ChangeFeed.createColdFeed(changelog, history, index, startOffset),
+            new TreeSet<>(List.of(endOffset)))
+        .thenApply(digests -> requireNonNull(digests.get(endOffset)));
+  }
+
+  private CompletableFuture<Map<Long, Digest>> replayFeed(
+      RangeIndex index, ChangeFeed feed, NavigableSet<Long> endOffsets) {
     DigestBuilder builder = createBuilder();
     Map<Long, Digest> digests = new TreeMap<>();
-    ChangeFeed feed = new ChangeFeed(changelog, history, startOffset);
+    long startOffset = feed.getNextOffset();
     return addHistoryRows(builder, index, startOffset)
         .thenCompose(
             _ -> {
@@ -142,12 +165,27 @@ final class Digester {
     if (endOffset == 0) {
       return CompletableFuture.completedFuture(Empty.INSTANCE);
     }
-    Schema schema = changelog.getTable().schema();
-    int bucket = changelog.getBucket();
+    return addRemainingRows(builder, index, endOffset, new UnreadableFiles());
+  }
+
+  /** Rows come in version order, so a newer head can supply those that {@code builder} lacks. */
+  private CompletableFuture<Empty> addRemainingRows(
+      DigestBuilder builder, RangeIndex index, long endOffset, UnreadableFiles unreadableFiles) {
+    TableInfo table = changelog.getTable();
+    var range =
+        new VersionRange(changelog.getBucket(), builder.getNextVersion(), endOffset, endOffset);
     return readHistory(
-        builder,
-        () -> index.openRows(schema, bucket, endOffset),
-        rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT));
+            builder,
+            () -> index.openRows(table.schema(), range),
+            rows -> builder.addRows(rows, HISTORY_BATCH_ROW_COUNT))
+        .exceptionallyCompose(
+            failure ->
+                unreadableFiles.recordFailure(failure)
+                    ? history
+                        .callBlocking(() -> history.reader().openIndex(table))
+                        .thenCompose(
+                            newest -> addRemainingRows(builder, newest, endOffset, unreadableFiles))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private <R extends Closeable> CompletableFuture<Empty> readHistory(

@@ -12,7 +12,9 @@ import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.server.controller.ControllerContext;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The history work of the controller's leader. None of its state is replicated: a successor
@@ -63,10 +65,11 @@ final class HistoryLeader {
   }
 
   /** Ignores a report about another cluster's table, which a restore can read. */
-  CompletableFuture<Empty> addDamageReport(BaseRepairer.Report report) {
+  CompletableFuture<Empty> addDamageReport(UUID tableUuid, Consumer<TableMaintenance> reporter) {
     tables.values().stream()
-        .filter(work -> work.publisher().getTable().uuid().equals(report.tableUuid()))
-        .forEach(work -> work.maintenance().getRepairer().addReport(report));
+        .filter(work -> work.publisher().getTable().uuid().equals(tableUuid))
+        .map(TableWork::maintenance)
+        .forEach(reporter);
     return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 

@@ -50,7 +50,24 @@ final class HistoryModule implements ControllerModule {
             CompletableFuture.completedFuture(
                 new GenerationAdvancer.CurrentGeneration(state.findGeneration())));
     context.registerLeaderRpc(
-        BaseRepairer.REPORT_BASES, (report, _) -> getLeader().addDamageReport(report));
+        BaseRepairer.REPORT_BASES,
+        (report, _) ->
+            getLeader()
+                .addDamageReport(
+                    report.tableUuid(), table -> table.getRepairer().addReport(report)));
+    context.registerLeaderRpc(
+        ChangelogRepairer.REPORT_FILE,
+        (report, _) ->
+            getLeader()
+                .addDamageReport(
+                    report.tableUuid(),
+                    table -> table.getChangelogRepairer().addFile(report.fileName())));
+    context.registerLeaderRpc(
+        EarliestOffsetHandler.GET_FROM_CONTROLLER,
+        (request, _) ->
+            getPublisher(request.table().id())
+                .getMarkedHead(request.table().uuid())
+                .thenApply(head -> EarliestOffsetHandler.selectOffsets(head, request)));
     context.registerLeaderRpc(
         TieringRpcs.BEGIN_FILE, (request, _) -> getPublisher(request.tableId()).beginFile(request));
     context.registerLeaderRpc(

@@ -15,8 +15,6 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerModule;
 import io.lodestar.storage.disk.FileDeleter;
-import java.util.SortedMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,7 +30,6 @@ public final class HistoryService {
   private static final int OFFER_THREAD_COUNT = 8;
   private static final int COMMIT_THREAD_COUNT = 4;
   private static final int MAX_ACTIVE_READ_COUNT = 1024;
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -70,7 +67,7 @@ public final class HistoryService {
         new HistoryStore(
             checkedBlobs,
             HistoryStore.computeCacheBytes(node.config().getMachine().heapBytes()),
-            this::reportUnreadableBases);
+            new DamageReporter(node));
     reader =
         new HistoryReader(
             store,
@@ -193,14 +190,6 @@ public final class HistoryService {
 
   Executor getCommitExecutor() {
     return commitExecutor;
-  }
-
-  private void reportUnreadableBases(UUID tableUuid, SortedMap<Integer, Long> endOffsets) {
-    node.controller()
-        .callLeader(
-            BaseRepairer.REPORT_BASES,
-            new BaseRepairer.Report(tableUuid, endOffsets),
-            REPORT_TIMEOUT_NANOS);
   }
 
   private static RpcException convertReadFailure(Throwable failure) {

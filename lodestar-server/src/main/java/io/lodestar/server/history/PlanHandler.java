@@ -37,6 +37,16 @@ final class PlanHandler {
   }
 
   void registerRpcs(RpcServer server) {
+    var fileChecker = new FileChecker(service);
+    server.registerImmediate(
+        HistoryRpcs.CHECK_FILE,
+        (request, context) ->
+            fileChecker.startCheck(resolveTable(request.table(), context), request.location()));
+    server.register(
+        HistoryRpcs.GET_EARLIEST_OFFSETS,
+        (request, context) ->
+            new EarliestOffsetHandler(service)
+                .findOffsets(resolveTable(request.table(), context), request));
     server.register(
         HistoryRpcs.GET_OFFSETS,
         (table, context) ->
@@ -120,13 +130,12 @@ final class PlanHandler {
       RpcContext context,
       Predicate<Head> acceptsRecentHead,
       Function<RangeIndex, R> reading) {
-    TableInfo table = resolveTable(reference);
-    context.checkPermission(Permission.READ, table.name());
+    TableInfo table = resolveTable(reference, context);
     return service.readBlobStore(
         () -> reading.apply(service.getReader().openRecentIndex(table, acceptsRecentHead)));
   }
 
-  private TableInfo resolveTable(TableReference reference) {
+  private TableInfo resolveTable(TableReference reference, RpcContext context) {
     ClusterMetadata metadata = service.getNode().metadata().get();
     TableMetadata table = metadata.findTable(reference.id());
     if (table == null && !metadata.isTableDropped(reference.id())) {
@@ -136,6 +145,7 @@ final class PlanHandler {
     if (table == null || !table.info().uuid().equals(reference.uuid())) {
       throw new RpcException(RpcError.NOT_FOUND, "table " + reference.uuid() + " was dropped");
     }
+    context.checkPermission(Permission.READ, table.info().name());
     return table.info();
   }
 }

@@ -28,6 +28,7 @@ final class TableMaintenance {
   private final TreeMultiset<Long> jobStamps = TreeMultiset.create();
   private final BitSet busyBuckets = new BitSet();
   private final BaseRepairer repairer;
+  private final ChangelogRepairer changelogRepairer;
   private final ExpiryPreparer expiry;
   private final BaseCopier baseCopier;
   private int baseJobCount;
@@ -39,11 +40,16 @@ final class TableMaintenance {
     this.dispatcher = dispatcher;
     compactor = new TableCompactor(context, publisher, dispatcher);
     repairer = new BaseRepairer(context, publisher, dispatcher, jobStamps);
+    changelogRepairer = new ChangelogRepairer(context, publisher, dispatcher, jobStamps);
     baseCopier = new BaseCopier(context, publisher, dispatcher, jobStamps);
     expiry = new ExpiryPreparer(context, publisher, repairer);
     String suffix = " of table '" + publisher.getTable().name() + "'";
     long tickNanos = context.getService().getTickNanos();
     baseBackoff = new Backoff(context.getLoop(), "Writing bases" + suffix, tickNanos);
+  }
+
+  ChangelogRepairer getChangelogRepairer() {
+    return changelogRepairer;
   }
 
   BaseRepairer getRepairer() {
@@ -75,6 +81,7 @@ final class TableMaintenance {
       pollExpiry(head, nowMicros);
     }
     repairer.poll(head);
+    changelogRepairer.poll();
     baseCopier.poll(head);
     if (!baseBackoff.isWaiting()) {
       // Half the nodes at most, so that compaction is not queued behind long tasks.

@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -187,18 +188,23 @@ final class TablePublisher {
    */
   CompletableFuture<TieringRpcs.TieredOffsets> getTieredOffsets(
       TieringRpcs.GetTieredOffsets request) {
-    if (!table.uuid().equals(request.tableUuid())) {
-      throw new RpcException(RpcError.NOT_FOUND, "table " + request.tableUuid() + " was dropped");
-    }
-    return checkRecovered()
+    return getMarkedHead(request.tableUuid())
         .thenApply(
-            _ -> {
-              long[] offsets = requireNonNull(marked).head().tiered().offsets();
+            head -> {
+              long[] offsets = head.tiered().offsets();
               return new TieringRpcs.TieredOffsets(
                   Arrays.stream(request.buckets())
                       .mapToLong(bucket -> offsets[state.checkBucket(bucket)])
                       .toArray());
             });
+  }
+
+  /** Like {@link #findLastMarkedHead}, for a call that names {@code tableUuid}. */
+  CompletableFuture<Head> getMarkedHead(UUID tableUuid) {
+    if (!table.uuid().equals(tableUuid)) {
+      throw new RpcException(RpcError.NOT_FOUND, "table " + tableUuid + " was dropped");
+    }
+    return checkRecovered().thenApply(_ -> requireNonNull(marked).head());
   }
 
   /** The state may be behind the markers until they have been compared once. */

@@ -111,6 +111,7 @@ final class TaskWorker {
       return result;
     } catch (IOException e) {
       checkStoreReachable();
+      reader.getStore().reportReadFailure(e);
       throw convertFailure(e);
     } catch (RuntimeException e) {
       checkStoreReachable();

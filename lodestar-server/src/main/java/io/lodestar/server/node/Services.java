@@ -6,6 +6,7 @@ import io.lodestar.server.config.Settings;
 import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.Controller;
 import io.lodestar.server.history.HistoryService;
+import io.lodestar.server.history.RangeRewriter;
 import io.lodestar.server.network.BandwidthScheduler;
 import io.lodestar.server.rebuild.ColdHistory;
 import io.lodestar.server.rebuild.RebuildService;
@@ -102,6 +103,8 @@ final class Services {
         .scheduleCheck();
     streams.attachShard(shard);
     rebuilds.attachShard(shard);
+    RangeRewriter.attachShard(
+        shard, new ColdHistory(history.getReader(), rebuildExecutor, storage.loop()));
     var auditHistory = new ColdHistory(history.getReader(), auditExecutor, storage.loop());
     AuditService.attachShard(node, shard, auditHistory);
     var auditor = new ContinuousAuditor(node, shard, auditHistory, disk);

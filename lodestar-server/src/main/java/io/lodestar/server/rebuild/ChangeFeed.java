@@ -3,14 +3,17 @@ package io.lodestar.server.rebuild;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lodestar.core.change.ChangeBatch;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.history.plan.RangeIndex;
 import io.lodestar.parquet.ChangelogReader;
 import io.lodestar.server.bucket.Changelog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +25,35 @@ public final class ChangeFeed implements AutoCloseable {
 
   private final Changelog changelog;
   private final ColdHistory history;
+  private final LongSupplier hotStartOffset;
+  private final UnreadableFiles unreadableFiles = new UnreadableFiles();
+
+  /** The head of the next cold read, or null for the newest. */
+  private @Nullable RangeIndex index;
+
   private long nextOffset;
   private @Nullable ChangelogReader coldReader;
   private long coldEndOffset;
 
   public ChangeFeed(Changelog changelog, ColdHistory history, long startOffset) {
+    this(changelog, history, startOffset, changelog::getHotStartOffset);
+  }
+
+  private ChangeFeed(
+      Changelog changelog, ColdHistory history, long startOffset, LongSupplier hotStartOffset) {
+    this.hotStartOffset = hotStartOffset;
     this.changelog = changelog;
     this.history = history;
     nextOffset = startOffset;
+  }
+
+  /** Returns a feed of the changes that are tiered in {@code index}, which reads no hot log. */
+  public static ChangeFeed createColdFeed(
+      Changelog changelog, ColdHistory history, RangeIndex index, long startOffset) {
+    long tieredOffset = index.getHead().tiered().offsets()[changelog.getBucket()];
+    var feed = new ChangeFeed(changelog, history, startOffset, () -> tieredOffset);
+    feed.index = index;
+    return feed;
   }
 
   public long getNextOffset() {
@@ -41,12 +65,20 @@ public final class ChangeFeed implements AutoCloseable {
     CompletableFuture<List<ChangeBatch>> batches;
     if (coldReader != null) {
       batches = readCold(coldReader);
-    } else if (nextOffset >= changelog.getHotStartOffset()) {
+    } else if (nextOffset >= hotStartOffset.getAsLong()) {
       batches = readHot();
     } else {
       batches = openCold().thenCompose(this::readCold);
     }
-    return batches.thenApply(this::advance);
+    return batches
+        .exceptionallyCompose(
+            failure -> {
+              close();
+              return unreadableFiles.recordFailure(failure)
+                  ? CompletableFuture.completedFuture(List.of())
+                  : CompletableFuture.failedFuture(failure);
+            })
+        .thenApply(this::advance);
   }
 
   /** Must not be called during a read. */
@@ -79,9 +111,19 @@ public final class ChangeFeed implements AutoCloseable {
     TableInfo table = changelog.getTable();
     int bucket = changelog.getBucket();
     long startOffset = nextOffset;
-    long endOffset = changelog.getHotStartOffset();
+    RangeIndex knownIndex = index;
+    index = null;
+    long endOffset =
+        knownIndex == null
+            ? hotStartOffset.getAsLong()
+            : knownIndex.getHead().tiered().offsets()[bucket];
     return history
-        .callBlocking(() -> history.reader().openChanges(table, bucket, startOffset, endOffset))
+        .callBlocking(
+            () ->
+                knownIndex == null
+                    ? history.reader().openChanges(table, bucket, startOffset, endOffset)
+                    : knownIndex.openChanges(
+                        List.of(new OffsetRange(bucket, startOffset, endOffset))))
         .thenApply(
             reader -> {
               coldReader = reader;

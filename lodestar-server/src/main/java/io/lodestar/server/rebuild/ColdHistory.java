@@ -15,9 +15,22 @@ import org.slf4j.LoggerFactory;
 public record ColdHistory(HistoryReader reader, Executor executor, EventLoop loop) {
   private static final Logger LOG = LoggerFactory.getLogger(ColdHistory.class);
 
-  /** Runs {@code task} on the executor, and completes on the loop. */
+  /**
+   * Runs {@code task} on the executor, and completes on the loop. A file that it cannot read is
+   * reported for repair.
+   */
   public <T> CompletableFuture<T> callBlocking(Callable<T> task) {
-    return Futures.callBlocking(executor, loop, task);
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          try {
+            return task.call();
+          } catch (IOException e) {
+            reader.getStore().reportReadFailure(e);
+            throw e;
+          }
+        });
   }
 
   /** Closes a reader that has no call in progress. */

@@ -10,6 +10,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.memory.MemoryBudget;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -95,6 +96,8 @@ abstract class StreamFixture {
     var nodes = new TreeMap<>(Map.of(1, new NodeInfo(1, ADDRESS, "rack", 1)));
     rpcServer.registerImmediate(
         AdminRpcs.GET_ROUTING, (_, _) -> new TableRouting(tableInfo, 1, replicas, nodes));
+    rpcServer.registerImmediate(
+        HistoryRpcs.GET_EARLIEST_OFFSETS, (_, _) -> new HistoryRpcs.EarliestOffsets(Map.of()));
     var service =
         new StreamService(
             node,

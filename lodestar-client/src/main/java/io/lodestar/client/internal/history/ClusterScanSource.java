@@ -93,6 +93,7 @@ public final class ClusterScanSource implements ScanSource {
     if (hasProgressed) {
       backoff.recordProgress();
     }
+    HistoryErrors.reportUnreadableFile(table, failure);
     if (!HistoryErrors.isRetriable(failure) || !backoff.recordFailure()) {
       throw fallback.isUnrecoverable(failure, histories) ? new LostBaseException(failure) : failure;
     }

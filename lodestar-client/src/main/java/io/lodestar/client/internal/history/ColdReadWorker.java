@@ -238,6 +238,7 @@ final class ColdReadWorker {
   }
 
   private void retryLater(Throwable cause) {
+    HistoryErrors.reportUnreadableFile(table, cause);
     if (!HistoryErrors.isRetriable(cause) || !backoff.recordFailure()) {
       throw HistoryErrors.convertFailure(table.getInfo(), cause);
     }

@@ -4,10 +4,13 @@ import static io.lodestar.core.runtime.FutureFailures.unwrapFailure;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
+import io.lodestar.client.internal.routing.TableContext;
 import io.lodestar.core.history.HistoryPlan;
+import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.parquet.CorruptFileException;
 import io.lodestar.parquet.LostBaseException;
+import io.lodestar.parquet.UnreadableFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -30,11 +33,16 @@ public final class HistoryErrors {
 
   static LodestarException newExpiredException(
       TableInfo table, HistoryPlan.BucketPlan bucket, String request) {
+    return newExpiredException(table, bucket.bucket(), bucket.earliestOffset(), request);
+  }
+
+  public static LodestarException newExpiredException(
+      TableInfo table, int bucket, long earliestOffset, String request) {
     return new LodestarException(
         ErrorCode.FAILED_PRECONDITION,
         String.format(
             "cannot read bucket %d of table '%s' %s: retention has removed its history below offset %d",
-            bucket.bucket(), table.name(), request, bucket.earliestOffset()));
+            bucket, table.name(), request, earliestOffset));
   }
 
   /**
@@ -46,6 +54,18 @@ public final class HistoryErrors {
     return cause instanceof IOException
         && !(cause instanceof CorruptFileException)
         && !(cause instanceof LostBaseException);
+  }
+
+  /** Asks for the repair of the file that caused {@code failure}, if any, and does not wait. */
+  static void reportUnreadableFile(TableContext table, Throwable failure) {
+    if (unwrapFailure(failure) instanceof UnreadableFileException unreadable) {
+      table
+          .getClient()
+          .call(
+              HistoryRpcs.CHECK_FILE,
+              new HistoryRpcs.CheckFile(
+                  HistoryRpcs.TableReference.of(table.getInfo()), unreadable.getFileName()));
+    }
   }
 
   public static LodestarException convertFailure(TableInfo table, Throwable failure) {

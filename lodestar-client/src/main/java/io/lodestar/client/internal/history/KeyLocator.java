@@ -71,6 +71,7 @@ public final class KeyLocator {
         if (!listUnprobed(ranges).equals(remaining)) {
           backoff.recordProgress();
         }
+        HistoryErrors.reportUnreadableFile(table, e);
         if (!HistoryErrors.isRetriable(e) || !backoff.recordFailure()) {
           throw HistoryErrors.convertFailure(table.getInfo(), e);
         }

@@ -6,9 +6,12 @@ import com.google.common.collect.Maps;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.internal.history.ColdTimeResolver;
+import io.lodestar.client.internal.history.HistoryErrors;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.history.HistoryRpcs;
+import io.lodestar.core.history.OffsetRange;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.stream.StreamRpcs.BucketOffsets;
 import io.lodestar.core.stream.StreamRpcs.OffsetKind;
@@ -52,10 +55,52 @@ public final class OffsetFinder {
             answers -> {
               // A complete hot log needs no blob store.
               if (answers.values().stream().allMatch(answer -> answer.hotStartOffset() == 0)) {
-                return CompletableFuture.completedFuture(toPosition(answers, answer -> 0L));
+                return findExpiredPrefixes(buckets)
+                    .thenApply(
+                        earliest ->
+                            toPosition(
+                                answers, answer -> earliest.getOrDefault(answer.bucket(), 0L)));
               }
               return findEarliestOffsetsInHistory(buckets);
             });
+  }
+
+  /** Completes with {@code plan}, unless one of its ranges starts at an expired change. */
+  CompletableFuture<StreamPlan> checkNotExpired(StreamPlan plan) {
+    StreamStart start = plan.options().start();
+    // History makes this check for the streams that prefer it.
+    if (plan.options().prefersHistory()
+        || start instanceof StreamStart.Earliest
+        || start instanceof StreamStart.Latest) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    List<OffsetRange> ranges =
+        plan.ranges().stream().filter(range -> range.countChanges() > 0).toList();
+    return findExpiredPrefixes(ranges.stream().map(OffsetRange::bucket).toList())
+        .thenApply(
+            earliest -> {
+              for (OffsetRange range : ranges) {
+                long earliestOffset = earliest.getOrDefault(range.bucket(), 0L);
+                if (range.startOffset() < earliestOffset) {
+                  throw HistoryErrors.newExpiredException(
+                      table.getInfo(),
+                      range.bucket(),
+                      earliestOffset,
+                      "from offset " + range.startOffset());
+                }
+              }
+              return plan;
+            });
+  }
+
+  /** Returns the earliest offsets of those {@code buckets} that have expired changes. */
+  private CompletableFuture<Map<Integer, Long>> findExpiredPrefixes(List<Integer> buckets) {
+    var request =
+        new HistoryRpcs.EarliestRequest(HistoryRpcs.TableReference.of(table.getInfo()), buckets);
+    return table
+        .getClient()
+        .call(HistoryRpcs.GET_EARLIEST_OFFSETS, request)
+        .thenApply(HistoryRpcs.EarliestOffsets::offsets);
   }
 
   /** Returns the first offsets that history keeps. The hot log may still have earlier ones. */

@@ -73,6 +73,7 @@ public final class SessionStream implements ChangeStream {
   /** Resolves the start and end offsets, and starts to prefetch changes. */
   public static CompletableFuture<ChangeStream> open(TableContext table, StreamOptions options) {
     return StreamPlan.resolve(table, options)
+        .thenCompose(new OffsetFinder(table)::checkNotExpired)
         .thenApplyAsync(
             plan -> {
               var stream = new SessionStream(table, plan);

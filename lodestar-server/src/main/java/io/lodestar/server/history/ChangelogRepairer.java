@@ -1,0 +1,201 @@
+package io.lodestar.server.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Multiset;
+import io.lodestar.core.admin.BucketPlacement;
+import io.lodestar.core.admin.ClusterMetadata;
+import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.rpc.RpcError;
+import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.rpc.RpcMethod;
+import io.lodestar.core.security.Permission;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.maintenance.VerifyTask;
+import io.lodestar.history.metadata.ChangelogFile;
+import io.lodestar.history.metadata.FileRange;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.ObjectNames;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.server.audit.AuditRpcs;
+import io.lodestar.server.concurrent.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces one table's missing or damaged changelog files from the replicas' hot logs, on the
+ * controller's leader. Each range becomes a file, since different nodes may have them.
+ */
+final class ChangelogRepairer {
+  record Report(UUID tableUuid, String fileName) {}
+
+  static final RpcMethod<Report, Empty> REPORT_FILE =
+      RpcMethod.of("history.reportUnreadableFile", Report.class, Empty.class, Permission.NODE);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ChangelogRepairer.class);
+  private static final int MAX_QUEUE_LENGTH = 10_000;
+
+  private record Job(String fileName, boolean verifiesLaterFiles) {}
+
+  private final LeaderContext context;
+  private final TablePublisher publisher;
+  private final TaskDispatcher dispatcher;
+  private final Multiset<Long> jobStamps;
+  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+
+  /** The files whose repair is queued, or not committed yet. */
+  private final Set<String> pendingNames = new HashSet<>();
+
+  private boolean isVerifying;
+
+  private boolean busy;
+
+  /**
+   * {@code jobStamps} has the stamps of the jobs in progress, whose files must not be collected.
+   */
+  ChangelogRepairer(
+      LeaderContext context,
+      TablePublisher publisher,
+      TaskDispatcher dispatcher,
+      Multiset<Long> jobStamps) {
+    this.dispatcher = dispatcher;
+    this.context = context;
+    this.publisher = publisher;
+    this.jobStamps = jobStamps;
+  }
+
+  void addFile(String name) {
+    addJob(new Job(name, /* verifiesLaterFiles= */ true));
+  }
+
+  private void addJob(Job job) {
+    if (queue.size() < MAX_QUEUE_LENGTH && pendingNames.add(job.fileName())) {
+      queue.add(job);
+    }
+  }
+
+  void poll() {
+    if (!busy && !queue.isEmpty()) {
+      busy = true;
+      Futures.repeatWhile(
+              context.getLoop(),
+              () -> !queue.isEmpty() && !context.isClosed(),
+              this::repairNextFile)
+          .whenComplete((_, _) -> busy = false);
+    }
+  }
+
+  /**
+   * Does not wait for the commit, which takes a tick. A file that the head lacks was collected
+   * under a slow reader.
+   */
+  private CompletableFuture<?> repairNextFile() {
+    Job job = queue.remove();
+    String name = job.fileName();
+    Head head = requireNonNull(publisher.findLastMarkedHead());
+    TableStore store = publisher.getStore();
+    jobStamps.add(head.sequence());
+    CompletableFuture<List<ChangelogFile>> written =
+        context
+            .runBlocking(
+                () -> store.findFile(head, name).map(ChangelogFile::ranges).orElse(List.of()))
+            .thenCompose(ranges -> rewriteRanges(ranges, head));
+    written
+        .thenCompose(
+            files ->
+                files.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : publisher
+                        .submitUpdate(new HistoryUpdate.ReplaceFile(name, files))
+                        .thenRun(
+                            () -> {
+                              LOG.warn(
+                                  "Replaced the unreadable file {} from the WAL",
+                                  store.getLocation(name));
+                              if (job.verifiesLaterFiles() && !isVerifying) {
+                                verifyFilesFrom(ObjectNames.parseStamp(name));
+                              }
+                            }))
+        .whenComplete(
+            (_, failure) -> {
+              jobStamps.remove(head.sequence());
+              pendingNames.remove(name);
+              if (failure != null) {
+                LOG.warn(
+                    "Cannot repair {}: {}",
+                    store.getLocation(name),
+                    RpcException.from(failure).getMessage());
+              }
+            });
+    return written.exceptionally(_ -> List.of());
+  }
+
+  /**
+   * A reader stops at its first unreadable file, but the same fault may have hit later ones, whose
+   * WAL will not stay.
+   */
+  private void verifyFilesFrom(long minStamp) {
+    isVerifying = true;
+    dispatcher
+        .submitTask(new VerifyTask(publisher.getTable(), minStamp))
+        .thenAccept(
+            result ->
+                result
+                    .files()
+                    .forEach(file -> addJob(new Job(file.name(), /* verifiesLaterFiles= */ false))))
+        .whenComplete((_, _) -> isVerifying = false);
+  }
+
+  private CompletableFuture<List<ChangelogFile>> rewriteRanges(List<FileRange> ranges, Head head) {
+    List<ChangelogFile> files = new ArrayList<>();
+    return Futures.repeatWhile(
+            context.getLoop(),
+            () -> files.size() < ranges.size(),
+            () ->
+                rewriteRange(ranges.get(files.size()).toOffsetRange(), head).thenAccept(files::add))
+        .thenApply(_ -> files);
+  }
+
+  /** Asks one replica after the other. */
+  private CompletableFuture<ChangelogFile> rewriteRange(OffsetRange range, Head head) {
+    TableInfo table = publisher.getTable();
+    long groupId = table.getGroupId(range.bucket());
+    var request =
+        new RangeRewriter.Request(
+            table.uuid(),
+            groupId,
+            range,
+            head.listEpochs().getLastEpoch(range.bucket()),
+            head.sequence());
+    ClusterMetadata metadata = context.getController().getMetadata();
+    BucketPlacement placement = metadata.findPlacement(groupId);
+    CompletableFuture<ChangelogFile> result =
+        CompletableFuture.failedFuture(
+            new RpcException(RpcError.NOT_FOUND, "table " + table.uuid() + " was dropped"));
+    for (int nodeId : placement == null ? List.<Integer>of() : placement.replicas()) {
+      NodeInfo node = metadata.getNode(nodeId);
+      result =
+          result.exceptionallyCompose(
+              _ ->
+                  AuditRpcs.callWhileAlive(
+                      context.getService().getNode().rpcClient(),
+                      context.getLoop(),
+                      node.address(),
+                      GroupIds.getShard(groupId, node.shardCount()),
+                      RangeRewriter.REWRITE_RANGE,
+                      request));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,220 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import io.lodestar.client.internal.routing.ClientContext;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.TableInfo;
+import io.lodestar.core.runtime.Address;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.metadata.Base;
+import io.lodestar.history.metadata.TableStore;
+import io.lodestar.history.plan.RangeIndex;
+import io.lodestar.server.audit.AuditRpcs;
+import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Changelog files are damaged, lost or collected while the hot logs may still have their changes.
+ */
+class DamagedChangelogScenarioTest {
+  private Scenario scenario;
+  private TableInfo table;
+  private Map<String, byte[]> objects;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void auditReportsFilesBelowNewestBaseAndCausesTheirRepair(boolean deletes) {
+    startScenario(Map.of("history.base-interval", "1s"));
+    waitUntilIdle();
+    List<String> expectedChanges = listChanges();
+    Set<String> damaged = damageChangelogFiles(deletes);
+
+    AuditRpcs.ViewReport history = runAudit().getLast();
+    assertThat(history.status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+    assertThat(damaged).anyMatch(history.error()::contains);
+
+    waitUntilReplaced(damaged);
+    assertThat(listChanges()).isEqualTo(expectedChanges);
+    assertThat(runAudit()).allMatch(view -> view.status() == AuditRpcs.Status.EQUAL);
+    scenario.verify();
+  }
+
+  @Test
+  void clientReadCausesRepair() {
+    startScenario(Map.of());
+    waitUntilIdle();
+    Set<String> damaged = damageChangelogFiles(/* deletes= */ true);
+    scenario.workload.addReader(scenario.client, /* prefersHistory= */ true);
+
+    waitUntilReplaced(damaged);
+    scenario.verify();
+  }
+
+  @Test
+  void compactionCausesRepair() {
+    startScenario(Map.of("history.compaction-interval", "20s"));
+    waitUntilIdle();
+    List<String> expectedChanges = listChanges();
+
+    waitUntilReplaced(damageChangelogFiles(/* deletes= */ true));
+    assertThat(listChanges()).isEqualTo(expectedChanges);
+    scenario.verify();
+  }
+
+  @Test
+  void auditCausesRepairOfOlderBase() {
+    startScenario(Map.of("history.base-interval", "1s", "history.base-min-changes", "1"));
+    scenario.runMillis(4000);
+    waitUntilIdle();
+    RangeIndex index = new BlobChecker(scenario.cluster, table).getReader().openIndex(table);
+    List<Base> bases =
+        index
+            .getStore()
+            .readBasePage(index.getHead(), 0)
+            .getBases(GroupIds.getBucket(scenario.groupId));
+    assertThat(bases).hasSizeGreaterThan(1);
+    String location = index.getStore().getLocation(bases.getFirst().files().getFirst().name());
+    objects.remove(location);
+
+    assertThat(runAudit()).allMatch(view -> view.status() == AuditRpcs.Status.EQUAL);
+    waitUntilReplaced(Set.of(location));
+  }
+
+  @Test
+  void auditContinuesAfterItsFilesAreCollected() {
+    startScenario(
+        Map.of(
+            "wal.retained-size",
+            "0",
+            "history.compaction-interval",
+            "25s",
+            "history.plan-lifetime",
+            "2s"));
+    SimulatedNode auditor = scenario.awaitLeader();
+    scenario.cluster.pollUntil(
+        "the hot logs are cut",
+        () ->
+            auditor.listBuckets().stream()
+                .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > 0));
+    waitUntilIdle();
+    Set<String> plannedFiles = listChangelogFiles();
+    var isPaused = new AtomicBoolean();
+    scenario
+        .cluster
+        .getBlobs()
+        .setFaultInjector(
+            (_, location) -> {
+              if (plannedFiles.contains(location) && !isPaused.getAndSet(true)) {
+                scenario.simulation.schedule(Duration.ZERO, auditor.getProcess()::pause);
+              }
+              return false;
+            });
+
+    CompletableFuture<AuditRpcs.BucketReport> audit = startAudit(auditor);
+    scenario.cluster.pollUntil(
+        "the files are collected", () -> Collections.disjoint(objects.keySet(), plannedFiles));
+    assertThat(audit).isNotDone();
+    auditor.getProcess().resume();
+
+    assertThat(scenario.await(audit).views())
+        .allMatch(view -> view.status() == AuditRpcs.Status.EQUAL);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "lost-metadata-is-not-repaired",
+      symptom = "P1: commit \\d+ lacks metadata/\\S+\\.manifest\\.avro")
+  void lostManifestIsWrittenAgain() {
+    startScenario(Map.of());
+    waitUntilIdle();
+    RangeIndex index = new BlobChecker(scenario.cluster, table).getReader().openIndex(table);
+    objects.remove(
+        index.getStore().getLocation(index.getHead().segments().getLast().manifest().name()));
+
+    assertThat(runAudit()).isNotEmpty();
+    scenario.runMillis(30_000);
+    new BlobChecker(scenario.cluster, table).checkHistory();
+  }
+
+  private void startScenario(Map<String, String> settings) {
+    scenario = new Scenario(Long.getLong("seed", 1), 3, settings);
+    table = scenario.workload.getTable();
+    objects = scenario.cluster.getBlobs().getObjects();
+    scenario.runMillis(2000);
+  }
+
+  private void waitUntilIdle() {
+    scenario.stopLoad();
+    scenario.runMillis(5000);
+  }
+
+  private List<AuditRpcs.ViewReport> runAudit() {
+    return scenario.await(startAudit(scenario.awaitLeader())).views();
+  }
+
+  private CompletableFuture<AuditRpcs.BucketReport> startAudit(SimulatedNode node) {
+    ClientContext client = getContext(scenario.workload.getAdminClient());
+    Address address = node.findMetadata().orElseThrow().getNode(node.getId()).address();
+    return CompletableFuture.completedFuture(
+            new AuditRpcs.AuditRequest(scenario.groupId, /* fromNewestBase= */ false))
+        .thenComposeAsync(
+            request ->
+                client
+                    .getRpc()
+                    .call(
+                        address,
+                        0,
+                        AuditRpcs.AUDIT_BUCKET,
+                        request,
+                        SimulatedCluster.TIMEOUT.toNanos()),
+            client.getLoop());
+  }
+
+  private Set<String> damageChangelogFiles(boolean deletes) {
+    Set<String> locations = listChangelogFiles();
+    locations.forEach(
+        location ->
+            objects.compute(location, (_, bytes) -> deletes ? null : new byte[bytes.length]));
+    return locations;
+  }
+
+  private void waitUntilReplaced(Set<String> locations) {
+    scenario.cluster.pollUntil(
+        "the files are replaced", () -> Collections.disjoint(listReachableLocations(), locations));
+  }
+
+  private Set<String> listChangelogFiles() {
+    return Set.copyOf(
+        Sets.filter(listReachableLocations(), location -> location.contains("/changelog/")));
+  }
+
+  private Set<String> listReachableLocations() {
+    HistoryReader reader = new BlobChecker(scenario.cluster, table).getReader();
+    TableStore store = reader.getStore().getTable(table.uuid());
+    Set<String> locations = new HashSet<>();
+    store.forEachReachable(
+        reader.findMarker(table.uuid()).head(), name -> locations.add(store.getLocation(name)));
+    return locations;
+  }
+
+  private List<String> listChanges() {
+    var checker = new BlobChecker(scenario.cluster, table);
+    return checker.listChanges(checker.getHead().tiered().offsets());
+  }
+}
