@@ -137,6 +137,14 @@ class DamagedHistoryTest {
     assertThat(table.store.listAll()).doesNotContain(input);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void damagedCollectionFenceFailsNoRead(Damage damage) throws IOException {
+    table.collectGarbage();
+    damageFile("fence", damage);
+    table.verifyHistory(table.openIndex());
+  }
+
   @Test
   void emptyListingHidesNoCommitAfterCollection() throws IOException {
     table.collectGarbage();
@@ -260,7 +268,7 @@ class DamagedHistoryTest {
     switch (damage) {
       case DELETED -> io.getObjects().remove(location);
       case TRUNCATED -> io.getObjects().put(location, Arrays.copyOf(content, content.length / 2));
-      case BIT_FLIPPED -> content[100] ^= 1;
+      case BIT_FLIPPED -> content[Math.min(100, content.length - 1)] ^= 1;
     }
   }
 

@@ -269,19 +269,31 @@ public final class TableStore {
   public long findLatestSequence() {
     List<Long> sequences =
         blobs.callAll(
-            List.<Supplier<Long>>of(this::findNewestListedSequence, this::readCollectionFence));
+            List.<Supplier<Long>>of(this::findNewestListedSequence, this::tryReadCollectionFence));
     long listedSequence = sequences.getFirst();
-    long fence = sequences.getLast();
+    long fence =
+        sequences.getLast() < 0 && listedSequence == 0
+            ? readCollectionFence()
+            : sequences.getLast();
     // The listing may lack any marker, and a probe from below the fence stops at a collected one.
     // A backup or a purged table can have a fence without its marker.
     return probeLatestSequence(
         fence > listedSequence && hasMarker(fence) ? fence : listedSequence, 1);
   }
 
-  /** Records that the markers below {@code fence} are about to be deleted. */
+  /** Records that the markers below {@code fence} may be deleted, and that its own exists. */
   public void writeCollectionFence(long fence) {
-    if (fence > readCollectionFence()) {
+    if (fence > tryReadCollectionFence()) {
       writeDocument(FENCE_NAME, fence);
+    }
+  }
+
+  /** Returns -1 after a failure, since the object may be replaced or purged during the read. */
+  private long tryReadCollectionFence() {
+    try {
+      return readCollectionFence();
+    } catch (RuntimeException _) {
+      return -1;
     }
   }
 

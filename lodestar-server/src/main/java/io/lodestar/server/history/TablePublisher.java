@@ -320,6 +320,10 @@ final class TablePublisher {
     }
     var commit = new Commit(marker.head(), store.readHead(marker.head()));
     writeMarker(commit, marker);
+    if (!store.hasMarker(1)) {
+      // Earlier releases collected markers without this record.
+      store.writeCollectionFence(marker.sequence());
+    }
     return commit;
   }
 
