@@ -180,11 +180,19 @@ class AuditScenarioTest {
     var checker = new AuditChecker(scenario.cluster);
     scenario.await(scenario.client.write(Scenario.addStock(1)));
     scenario.runMillis(3000);
+    // The files would otherwise be repaired from the WAL.
+    scenario
+        .cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) ->
+                operation == MemoryFileIO.Operation.WRITE && location.endsWith(".parquet"));
     flipBits.run();
     scenario.cluster.pollUntil(
         "a bucket fails repeatedly",
         () -> listReplicas(scenario).stream().anyMatch(replica -> replica.failureCount() >= 3));
     flipBits.run();
+    scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     checker.verifyAndStop();
     assertThat(listReplicas(scenario)).allMatch(replica -> replica.failureCount() == 0);
   }
