@@ -23,6 +23,6 @@ nodes already wrote under `members/`, so no call was added. The claim waits for 
 A read that succeeds needs no check, since names are unique. With S3, an upload, a listing or a lookup of a missing object costs one more HEAD request, and
 a deletion two. With a directory each costs two `stat` calls, because a volume can also return between the request and the check.
 
-## Not detected
+## Copies
 
-A complete but outdated copy of the store has the identity too.
+A complete but outdated copy of the store has the identity too. That [lost data](bug-outdated-store-takes-commits.md), and led to generations.
