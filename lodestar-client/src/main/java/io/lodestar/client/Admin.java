@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,25 +298,28 @@ public final class Admin {
     return changeTable(
         AdminRpcs.SET_TABLE_OPTIONS,
         table,
-        () ->
+        generation ->
             expiryConfirmed || retention == null || retention.isEmpty()
                 ? CompletableFuture.completedFuture(Empty.INSTANCE)
                 : context
                     .openTable(table)
-                    .thenCompose(opened -> ExpiryCheck.checkRetention(opened, retention)),
+                    .thenCompose(
+                        opened ->
+                            ExpiryCheck.checkRetention(
+                                opened, retention, generation.retentionMicros())),
         (id, uuid, version) -> new AdminRpcs.SetTableOptions(id, table, uuid, version, options));
   }
 
   private <Q> CompletableFuture<TableInfo> changeTable(
       RpcMethod<Q, TableInfo> method, String table, TableRequestFactory<Q> factory) {
     return changeTable(
-        method, table, () -> CompletableFuture.completedFuture(Empty.INSTANCE), factory);
+        method, table, unused -> CompletableFuture.completedFuture(Empty.INSTANCE), factory);
   }
 
   private <Q> CompletableFuture<TableInfo> changeTable(
       RpcMethod<Q, TableInfo> method,
       String table,
-      Supplier<CompletableFuture<Empty>> precondition,
+      Function<AdminRpcs.Generation, CompletableFuture<Empty>> precondition,
       TableRequestFactory<Q> factory) {
     // These precede the call, which a controller that has just restarted cannot know.
     Set<UUID> openTableUuids = context.getOpenTableUuids();
@@ -336,7 +338,7 @@ public final class Admin {
                     .formatted(table, uuid));
           }
           return precondition
-              .get()
+              .apply(generation)
               .thenCompose(
                   unused ->
                       context.callMutation(

@@ -25,7 +25,8 @@ final class ExpiryCheck {
   private ExpiryCheck() {}
 
   /** The result fails with {@link UnconfirmedExpiryException}, also if the amount is unknown. */
-  static CompletableFuture<Empty> checkRetention(TableContext table, String text) {
+  static CompletableFuture<Empty> checkRetention(
+      TableContext table, String text, long currentMicros) {
     long retentionMicros;
     try {
       retentionMicros = RetentionOption.parseMicros(text);
@@ -35,7 +36,7 @@ final class ExpiryCheck {
           "table option '" + RetentionOption.NAME + "': " + e.getMessage(),
           e);
     }
-    if (retentionMicros >= RetentionOption.getMicros(table.getInfo())) {
+    if (retentionMicros >= currentMicros) {
       return completedFuture(Empty.INSTANCE);
     }
     return table

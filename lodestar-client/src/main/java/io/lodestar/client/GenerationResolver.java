@@ -45,6 +45,7 @@ final class GenerationResolver {
     return new Generation(
         Math.min(first.version(), second.version()),
         first.tableUuid(),
-        second.createdDuringCall() && Objects.equals(first.tableUuid(), second.tableUuid()));
+        second.createdDuringCall() && Objects.equals(first.tableUuid(), second.tableUuid()),
+        first.retentionMicros());
   }
 }

@@ -2,6 +2,7 @@ package io.lodestar.core.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcMethod;
@@ -93,10 +94,12 @@ public final class AdminRpcs {
    *
    * @param version the metadata's version when the call began
    * @param tableUuid null if the name is free
+   * @param retentionMicros that table's retention, of which other nodes may know an older value
    */
-  public record Generation(long version, @Nullable UUID tableUuid, boolean createdDuringCall) {
+  public record Generation(
+      long version, @Nullable UUID tableUuid, boolean createdDuringCall, long retentionMicros) {
     public Generation(long version, @Nullable UUID tableUuid) {
-      this(version, tableUuid, /* createdDuringCall= */ false);
+      this(version, tableUuid, /* createdDuringCall= */ false, RetentionOption.FOREVER_MICROS);
     }
   }
 

@@ -11,6 +11,7 @@ import io.lodestar.core.admin.NodeMetadata;
 import io.lodestar.core.admin.NodeState;
 import io.lodestar.core.admin.TableDrop;
 import io.lodestar.core.admin.TableMetadata;
+import io.lodestar.core.history.RetentionOption;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -63,7 +64,10 @@ final class TableAdmin {
         .map(
             table ->
                 new AdminRpcs.Generation(
-                    baseline.version(), table.uuid(), table.id() > baseline.lastTableId()))
+                    baseline.version(),
+                    table.uuid(),
+                    table.id() > baseline.lastTableId(),
+                    RetentionOption.getMicros(table)))
         .findAny()
         .orElseGet(() -> new AdminRpcs.Generation(baseline.version(), null));
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceGeneration.class, name = "generation"),
   @JsonSubTypes.Type(value = HistoryCommand.AcceptFile.class, name = "accept"),
   @JsonSubTypes.Type(value = HistoryCommand.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = HistoryCommand.PublishExpiry.class, name = "publishExpiry"),
   @JsonSubTypes.Type(value = HistoryCommand.AdoptMarker.class, name = "adopt"),
   @JsonSubTypes.Type(value = HistoryCommand.RaiseFence.class, name = "fence"),
   @JsonSubTypes.Type(value = HistoryCommand.AdvanceCollection.class, name = "collection"),
@@ -55,6 +56,12 @@ sealed interface HistoryCommand {
    */
   record Publish(int tableId, long sequence, String head, int fileCount, long minStamp)
       implements HistoryCommand {}
+
+  /**
+   * Applies {@code publish} only if the table's retention is still at most {@code retentionMicros}.
+   * It may have been extended while the commit was written.
+   */
+  record PublishExpiry(Publish publish, long retentionMicros) implements HistoryCommand {}
 
   /**
    * Continues from a marker that is ahead of the state, after a restore or a forced recovery. With

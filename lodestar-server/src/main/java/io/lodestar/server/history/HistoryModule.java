@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.admin.HealthProblem;
+import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -96,7 +97,11 @@ final class HistoryModule implements ControllerModule {
 
   @Override
   public Object applyCommand(byte[] command) {
-    state.applyCommand(Json.decode(command, HistoryCommand.class));
+    HistoryCommand decoded = Json.decode(command, HistoryCommand.class);
+    if (decoded instanceof HistoryCommand.PublishExpiry expiry) {
+      checkRetention(expiry);
+    }
+    state.applyCommand(decoded);
     service.requireGeneration(state.findGeneration());
     return Empty.INSTANCE;
   }
@@ -169,6 +174,16 @@ final class HistoryModule implements ControllerModule {
       throw new RpcException(
           RpcError.UNAVAILABLE,
           "the caller has yet to learn that tableId=" + request.tableId() + " was dropped");
+    }
+  }
+
+  private void checkRetention(HistoryCommand.PublishExpiry expiry) {
+    TableMetadata table =
+        requireNonNull(controller).getMetadata().tables().get(expiry.publish().tableId());
+    if (table != null && Retention.of(table.info()).micros() > expiry.retentionMicros()) {
+      throw new RpcException(
+          RpcError.FAILED_PRECONDITION,
+          "the retention of table '" + table.info().name() + "' was extended during an expiry");
     }
   }
 

@@ -85,6 +85,7 @@ final class HistoryState {
       case HistoryCommand.AcceptFile accept ->
           getTable(accept.tableId()).acceptFile(accept.file(), accept.epochs());
       case HistoryCommand.Publish publish -> getTable(publish.tableId()).publish(publish);
+      case HistoryCommand.PublishExpiry expiry -> applyCommand(expiry.publish());
       case HistoryCommand.AdoptMarker adopt ->
           getTable(adopt.tableId()).adoptMarker(adopt.marker());
       case HistoryCommand.RaiseFence raise -> getTable(raise.tableId()).raiseFence(raise.fence());

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.rpc.RpcError;
@@ -357,28 +356,21 @@ final class TablePublisher {
         .thenCompose(_ -> context.writeCommit(store, table, parent.head(), update))
         .thenCompose(
             commit -> {
-              if (update instanceof HistoryUpdate.ExpireHistory) {
-                checkRetentionCurrent(commit.head().table());
-              }
-              return publishCommit(commit, fileCount, minStamp);
+              var publish =
+                  new HistoryCommand.Publish(
+                      table.id(), commit.head().sequence(), commit.headName(), fileCount, minStamp);
+              return publishCommit(
+                  commit,
+                  update instanceof HistoryUpdate.ExpireHistory
+                      ? new HistoryCommand.PublishExpiry(
+                          publish, Retention.of(commit.head().table()).micros())
+                      : publish);
             });
   }
 
-  /** The retention may have been extended since the last tick, or while the commit was written. */
-  private void checkRetentionCurrent(TableInfo applied) {
-    TableMetadata current = context.findTable(applied.uuid());
-    if (current == null || !Retention.of(current.info()).equals(Retention.of(applied))) {
-      throw new RpcException(
-          RpcError.FAILED_PRECONDITION,
-          "the retention of table '" + applied.name() + "' changed during an expiry");
-    }
-  }
-
-  private CompletableFuture<Empty> publishCommit(Commit commit, int fileCount, long minStamp) {
+  private CompletableFuture<Empty> publishCommit(Commit commit, HistoryCommand command) {
     return context
-        .propose(
-            new HistoryCommand.Publish(
-                table.id(), commit.head().sequence(), commit.headName(), fileCount, minStamp))
+        .propose(command)
         .thenCompose(
             _ -> {
               Marker published = state.getPublished();

@@ -1,14 +1,18 @@
 package io.lodestar.testkit.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lodestar.client.Admin;
+import io.lodestar.client.Lodestar;
+import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -36,6 +40,38 @@ class CollectionScenarioTest {
 
     assertThat(locations).noneMatch(location -> location.endsWith(firstMarker));
     scenario.verify();
+  }
+
+  @Test
+  void shorterRetentionNeedsConfirmationThroughNodeThatIsCutOff() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    String name = scenario.workload.getTable().name();
+    Admin admin = scenario.workload.getAdminClient().getAdmin();
+    // Without bases, nothing expires.
+    scenario.cluster.getBlobs().setFaultInjector((_, location) -> location.contains("/bases/"));
+    scenario.await(admin.setTableOptionsAndExpireHistoryAsync(name, Map.of("retention", "1s")));
+    scenario.runMillis(1000);
+    SimulatedNode staleNode = scenario.cluster.getNode(3);
+    Lodestar client = scenario.cluster.startClient(SimulatedCluster.TIMEOUT, staleNode).client();
+    scenario.cluster.partitionFromNodes(staleNode);
+    scenario.runMillis(5000);
+    scenario.await(admin.setTableOptionsAsync(name, Map.of("retention", "forever")));
+    // The other nodes answer the request for the table's definition late.
+    for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 2)) {
+      node.getHost()
+          .setFrameDelay(
+              frame ->
+                  new String(frame, StandardCharsets.ISO_8859_1).contains("unconfirmed")
+                      ? 8_000_000_000L
+                      : 0);
+    }
+
+    assertThatThrownBy(
+            () ->
+                scenario.await(
+                    client.getAdmin().setTableOptionsAsync(name, Map.of("retention", "2s"))))
+        .hasCauseInstanceOf(UnconfirmedExpiryException.class);
   }
 
   @Test
