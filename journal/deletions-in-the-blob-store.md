@@ -34,6 +34,7 @@ All go through `LeaderContext.writeCommit`, which advances the generation and th
 |---|---|---|
 | `CollectionTask` | The object is stamped below the committed fence, and unreachable from a head that has had a marker for a plan lifetime, and from all pins. All their metadata was read. The compacted files that may have replaced it exist. An incomplete listing only keeps garbage. | Outputs were not looked for. Deleted markers [hid the later ones](bug-incomplete-listing-hides-history.md). |
 | `PurgeTask` | The controller's state has the table as purged, by a purge, the end of a drop's retention or an aborted restore, and no restore pins it. | It could run on a copy, and leave the real objects. Whether the controller enters that state rightly was not reviewed here. |
+| `ExternalPins`: this cluster's pin on another's table | By the controller's age, the restored table has borrowed no file for a plan lifetime. | |
 | `StoreGenerations` | A generation at least 32 higher is committed, or this leader wrote it and never proposed it. | |
 | `DurableOutputStream` | The temporary file is its own. | |
 
