@@ -1,0 +1,16 @@
+# A write whose condition failed is in the table after a declared loss
+
+Status: open.
+
+An independent tester (a model) who checked recorded requests against the promises found it. An isolated leader logs a conditional write. The client retries it on the new leader, where the condition fails.
+That majority is declared lost, and the survivor's log, with the write, becomes the table.
+
+## Why it stays
+
+The survivor's disk is the same in a second case: its entry reached the others, only their answers were dropped, and the new leader acknowledged the retry as applied.
+Discarding the tail would lose that write although a survivor holds it, and only the lost nodes knew which case it was. Where history shows that the tail was replaced, the survivor already discards it.
+The client could report every failed condition after a failover as an unknown outcome, but that would break the promise that a retry gets the original result, in every failover and without any loss.
+
+After a lost majority, check the rows of conditional writes from the time of the fault.
+
+`IdempotencyScenarioTest.writeWhoseConditionFailedIsAbsentAfterLossOfMajority` is expected to fail. The reproduction was not run again.
