@@ -6,7 +6,10 @@ import io.lodestar.core.admin.TableMetadata;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.RpcError;
 import io.lodestar.core.rpc.RpcException;
+import io.lodestar.core.schema.Column;
+import io.lodestar.core.schema.Schema;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -15,6 +18,28 @@ import java.util.UUID;
  */
 final class ColumnRecovery {
   private ColumnRecovery() {}
+
+  /**
+   * Returns the metadata of a recovered log without the column that its last edit added, if any.
+   * Edits commit one at a time, so that is the only one that the lost majority can have replaced,
+   * perhaps with another column of the same index. If it did commit and has values, it is restored.
+   */
+  static ClusterMetadata removeUnconfirmedColumn(ClusterMetadata stored, ChangeVersions changes) {
+    var editor = new MetadataEditor(stored);
+    for (TableMetadata table : stored.tables().values()) {
+      String subject = ChangeVersions.getColumnsSubject(table.info().uuid());
+      if (changes.hasRecordedChange(subject)
+          && changes.findConflict(subject, stored.version() - 1).isPresent()) {
+        Schema schema = table.info().schema();
+        List<Column> columns = schema.getColumns().subList(0, schema.getColumnCount() - 1);
+        editor.updateTable(
+            table
+                .info()
+                .withSchema(new Schema(columns, schema.getPrimaryKey(), schema.getBucketKey())));
+      }
+    }
+    return editor.build();
+  }
 
   /** Throws a retriable error unless the metadata has every stored column of {@code tableUuid}. */
   static void checkComplete(Leadership leadership, ControllerState state, UUID tableUuid) {

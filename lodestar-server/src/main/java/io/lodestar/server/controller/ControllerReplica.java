@@ -188,7 +188,9 @@ final class ControllerReplica implements StateMachine {
     // At equal versions, only cached is known to have been committed: stored can end with an entry
     // that the lost majority had replaced.
     ClusterMetadata newest =
-        stored == null || cached.version() >= stored.version() ? cached : stored;
+        stored == null || cached.version() >= stored.version()
+            ? cached
+            : ColumnRecovery.removeUnconfirmedColumn(stored, state.getChangeVersions());
     ClusterMetadata adopted =
         epoch == state.getEpoch() ? newest : MetadataEditor.skipVersions(newest);
     var command =

@@ -22,7 +22,9 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -79,6 +81,34 @@ class LostColumnScenarioTest {
     replica.start();
 
     assertPriceRestored(awaitResult(addition));
+  }
+
+  @Test
+  void uncommittedColumnOfSurvivorDoesNotReplaceColumnOfHistory() {
+    createTable(3);
+    SimulatedNode deposed = controller;
+    controller = survivor;
+    survivor = deposed;
+    Replica replica = survivor.findReplica(GroupIds.CONTROLLER).orElseThrow();
+    long baseIndex = replica.getLastIndex();
+    SimulatedClient caller = cluster.startClient(SimulatedCluster.TIMEOUT, survivor);
+    caller.client().getAdmin().addColumnAsync(TABLE_NAME, Column.parse("discarded INT"));
+    simulation.runUntil(
+        "the column is proposed",
+        SimulatedCluster.TIMEOUT,
+        () -> replica.getLastIndex() > baseIndex);
+    cluster.partitionFromNodes(survivor);
+    caller.process().kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    awaitResult(addColumn(controller, "price INT"));
+    awaitResult(writeValue(openTable(controller), "price"));
+    simulation.runFor(Duration.ofSeconds(8));
+
+    loseMajority();
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(lookupRow(openTable(survivor))).isEqualTo(KEY.withValue("price", 5));
+    assertPriceRestored(awaitResult(addColumn(survivor, "weight INT")));
   }
 
   @ParameterizedTest
