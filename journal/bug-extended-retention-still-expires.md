@@ -13,6 +13,6 @@ before it proposed the entry, which missed an extension that was logged but not 
 
 An expiry that was published before the extension stays. If its marker's upload is stalled, `earliest_offset` shows it only afterwards.
 
-**Tests.** `CollectionScenarioTest.retentionThatIsExtendedDuringCommitExpiresNothing` and `shorterRetentionNeedsConfirmationThroughNodeThatIsCutOff` fail without the fix.
+**Tests.** `CollectionScenarioTest.retentionThatIsExtendedDuringCommitExpiresNothing` and `shorterRetentionNeedsConfirmationThroughNodeThatIsCutOff` fail without the fix. The reproduction passes.
 
 **Cost.** None.
