@@ -68,9 +68,11 @@ class DiskScenarioTest {
   @Test
   void writeWaitsForTheSyncsOfTheLeaderAndOfOneFollower() {
     var scenario = new Scenario(11);
-    for (var slowNodes : List.of(scenario.listFollowers(), List.of(scenario.awaitLeader()))) {
-      // A leader whose disk stayed slow would hand over.
+    for (boolean slowsLeader : new boolean[] {false, true}) {
       for (int write = 0; write < 5; write++) {
+        // A leader hands over if its disk stays slow, and may after several slow syncs.
+        List<SimulatedNode> slowNodes =
+            slowsLeader ? List.of(scenario.awaitLeader()) : scenario.listFollowers();
         slowNodes.forEach(node -> node.getHost().setIoLatency(Duration.ofMillis(600)));
         assertThat(scenario.measureWrite()).isGreaterThan(Duration.ofMillis(150));
         slowNodes.forEach(node -> node.getHost().resetIoLatency());
