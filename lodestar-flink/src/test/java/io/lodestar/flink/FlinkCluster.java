@@ -2,6 +2,7 @@ package io.lodestar.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.launcher.Polling;
@@ -35,6 +36,8 @@ public final class FlinkCluster implements AutoCloseable {
       Map.of(
           "execution.checkpointing.interval", "100d", "execution.checkpointing.min-pause", "100d");
 
+  static final Map<String, String> ADAPTIVE_SCHEDULER = Map.of("jobmanager.scheduler", "adaptive");
+
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
   private static final String LOOPBACK = "127.0.0.1";
@@ -44,27 +47,29 @@ public final class FlinkCluster implements AutoCloseable {
   private int taskManagerIndex;
 
   public FlinkCluster(Path savepointDirectory) throws Exception {
-    this(savepointDirectory, "default");
+    this(savepointDirectory, Map.of());
   }
 
-  FlinkCluster(Path savepointDirectory, String scheduler) throws Exception {
+  FlinkCluster(Path savepointDirectory, Map<String, String> settings) throws Exception {
     this.savepointDirectory = savepointDirectory.toUri().toString();
     miniCluster =
         new MiniCluster(
             new MiniClusterConfiguration.Builder()
                 .setConfiguration(
                     Configuration.fromMap(
-                        Map.of(
-                            "rest.bind-address",
-                            LOOPBACK,
-                            "jobmanager.scheduler",
-                            scheduler,
-                            "rest.bind-port",
-                            "0",
-                            "jobmanager.bind-host",
-                            LOOPBACK,
-                            "taskmanager.memory.managed.size",
-                            "1g")))
+                        ImmutableMap.<String, String>builder()
+                            .putAll(settings)
+                            .putAll(
+                                Map.of(
+                                    "rest.bind-address",
+                                    LOOPBACK,
+                                    "rest.bind-port",
+                                    "0",
+                                    "jobmanager.bind-host",
+                                    LOOPBACK,
+                                    "taskmanager.memory.managed.size",
+                                    "1g"))
+                            .buildOrThrow()))
                 .setNumSlotsPerTaskManager(4)
                 .build());
     miniCluster.start();
@@ -131,6 +136,13 @@ public final class FlinkCluster implements AutoCloseable {
         () ->
             miniCluster.stopWithSavepoint(
                 job, savepointDirectory, drain, SavepointFormatType.CANONICAL));
+  }
+
+  /** Makes one attempt to stop the job, and does not wait for it. */
+  void requestDrain(JobID job) {
+    waitUntilRunning(job);
+    var unused =
+        miniCluster.stopWithSavepoint(job, savepointDirectory, true, SavepointFormatType.CANONICAL);
   }
 
   /** The savepoint contains the asynchronous calls in flight. */

@@ -177,6 +177,16 @@ class RecoveryIT {
     }
   }
 
+  @Test
+  void resumesSavepointsOfPlansWithoutPushdown() throws Exception {
+    createRows(20).forEach(stock::upsertRow);
+    Row added = createRow(20, 1);
+    stock.upsertRow(added);
+
+    checkFixtureWrites("key_filter", "/*+ OPTIONS('sink.buffering' = 'none') */", "", added);
+    checkFixtureWrites("watermark", "", "", added);
+  }
+
   private void checkFixtureWrites(String fixture, String sinkHint, String lookupHint, Row expected)
       throws IOException {
     cluster.createTable(fixture + "_result", COLUMNS, "id");
@@ -190,8 +200,9 @@ class RecoveryIT {
   private JobID resumeFixture(String fixture, String sinkHint, String lookupHint)
       throws IOException {
     byte[] metadata = Files.readAllBytes(FIXTURES.resolve(fixture).resolve("_metadata"));
-    byte[] oldUuid =
-        encodeUuid(UUID.fromString(Files.readString(FIXTURES.resolve("table-uuid.txt")).strip()));
+    Path ownUuidFile = FIXTURES.resolve(fixture).resolve("table-uuid.txt");
+    Path uuidFile = Files.exists(ownUuidFile) ? ownUuidFile : FIXTURES.resolve("table-uuid.txt");
+    byte[] oldUuid = encodeUuid(UUID.fromString(Files.readString(uuidFile).strip()));
     byte[] newUuid = encodeUuid(stock.getInfo().uuid());
     for (int offset; (offset = Bytes.indexOf(metadata, oldUuid)) >= 0; ) {
       System.arraycopy(newUuid, 0, metadata, offset, newUuid.length);
@@ -215,8 +226,15 @@ class RecoveryIT {
   }
 
   private JobID startJob(String statement, Map<String, String> settings) {
-    return FlinkCluster.submitJob(
-        cluster.createEnvironment(flink.getSettings(settings)), statement);
+    var environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.executeSql(
+        """
+        CREATE TEMPORARY TABLE timed_stock (id INT PRIMARY KEY NOT ENFORCED, units BIGINT,
+          seen AS TO_TIMESTAMP_LTZ(units, 3), WATERMARK FOR seen AS seen)
+        WITH ('connector' = 'lodestar', 'table' = 'stock', 'servers' = '%s', 'scan.watermark-pushdown' = 'false')
+        """
+            .formatted(cluster.processes.getServers()));
+    return FlinkCluster.submitJob(environment, statement);
   }
 
   private JobID resumeJob(String statement, String savepoint) {

@@ -4,12 +4,14 @@ import static io.lodestar.flink.FlinkCluster.CHECKPOINTS;
 import static io.lodestar.flink.FlinkCluster.submitJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.core.change.ChangeType;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
@@ -246,6 +248,99 @@ class RetractionIT {
   }
 
   @Test
+  void inputWithoutMarkersOrCheckpointsHoldsDeleteForRequestTimeout() throws Exception {
+    startDelayedReplacement(Duration.ofMinutes(10));
+    waitDuringDelay();
+    delayEnd.complete(true);
+
+    cluster.waitForRows(sink, createOrders(DELAYED_SKU));
+    assertThat(readChangeTypes()).doesNotContain(ChangeType.DELETE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "update-shows-as-delete", symptom = "a row vanished during its update")
+  void inputWithoutMarkersOrCheckpointsHoldsDeleteBeyondRequestTimeout() throws Exception {
+    startDelayedReplacement(Duration.ofSeconds(3));
+
+    assertThat(
+            Polling.pollUntil(
+                Duration.ofMinutes(1), () -> cluster.scanRows(sink).size() < ORDER_COUNT))
+        .as("a row vanished during its update")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lookup-keeps-deleted-match", symptom = "the rows of the deleted orders")
+  void lookupJoinRetractsMatchThatWasDeleted() {
+    checkRetractionOfDeletedMatch(Map.of());
+  }
+
+  @Test
+  void lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted() {
+    checkRetractionOfDeletedMatch(
+        Map.of(
+            "table.optimizer.non-deterministic-update.strategy",
+            "TRY_RESOLVE",
+            "table.exec.sink.upsert-materialize",
+            "FORCE"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"streaming", "batch"})
+  void sinkWithOtherParallelismThanItsInputKeepsOrderOfChanges(String mode) throws Exception {
+    StreamExecutionEnvironment environment =
+        createStreamEnvironment(Map.of("execution.runtime-mode", mode));
+    TableBinding binding = cluster.getAddress().bindTable(sink);
+    environment
+        .fromSequence(0, ORDER_COUNT * 100 - 1)
+        .<RowData>map(
+            index -> GenericRowData.of(index.intValue() / 100, index.intValue() % 100),
+            InternalTypeInfo.of(binding.rowType()))
+        .sinkTo(new LodestarSink(binding))
+        .setParallelism(3);
+
+    environment.executeAsync().getJobExecutionResult().get();
+
+    assertThat(cluster.scanRows(sink)).isEqualTo(createOrders(99));
+  }
+
+  @Test
+  void failoverLeavesNoRowOfEarlierLookup() throws Exception {
+    Table offers = cluster.createTable("offers" + testIndex, "id INT, sku INT", "id");
+    offers.upsertRow(Row.of("id", 0).withValue("sku", 100));
+    orders.upsertRow(Row.of("id", 0).withValue("sku", DELAYED_SKU));
+    JobID job =
+        startJob(
+            "SELECT record_result(o.sku, f.sku), o.sku FROM orders o JOIN offers%d FOR SYSTEM_TIME AS OF o.now f ON f.id = o.id ON CONFLICT DO DEDUPLICATE"
+                .formatted(testIndex),
+            Map.of(
+                "execution.checkpointing.interval",
+                "100d",
+                "execution.checkpointing.min-pause",
+                "100d",
+                "parallelism.default",
+                "1",
+                "table.exec.sink.upsert-materialize",
+                "NONE"));
+    joinedDelayedSku.get();
+    Thread.sleep(UPDATE_DELAY.toMillis());
+
+    flink.stopTaskManager();
+    offers.upsertRow(Row.of("id", 0).withValue("sku", 200));
+    flink.startTaskManager();
+
+    Row expected = Row.of("id", 200).withValue("sku", DELAYED_SKU);
+    Polling.waitUntil(
+        "the replay is written",
+        Duration.ofMinutes(2),
+        () -> {
+          flink.completeCheckpoint(job);
+          return cluster.scanRows(sink).contains(expected);
+        });
+    assertThat(cluster.scanRows(sink)).containsExactly(expected);
+  }
+
+  @Test
   void endOfInputAppliesHeldRetractions() throws Exception {
     StreamExecutionEnvironment environment = createStreamEnvironment(Map.of());
     TableBinding binding = cluster.getAddress().bindTable(sink);
@@ -304,6 +399,59 @@ class RetractionIT {
           return cluster.scanRows(sink).equals(Set.of(stable));
         });
     checkFinalRows(job, Set.of(stable));
+  }
+
+  private void checkRetractionOfDeletedMatch(Map<String, String> settings) {
+    Table substitutes =
+        cluster.createTable("substitutes" + testIndex, "sku INT, substitute INT", "sku");
+    substitutes.upsertRow(Row.of("sku", 1).withValue("substitute", 7));
+    substitutes.upsertRow(Row.of("sku", 4).withValue("substitute", 4));
+    JobID job =
+        startJob(
+            "SELECT id, substitute FROM orders o JOIN substitutes%d FOR SYSTEM_TIME AS OF o.now s ON s.sku = o.sku"
+                .formatted(testIndex),
+            settings);
+    cluster.waitForRows(sink, createOrders(7));
+
+    substitutes.deleteRow(Row.of("sku", 1));
+    IntStream.range(0, ORDER_COUNT).forEach(id -> orders.deleteRow(Row.of("id", id)));
+    // These follow the deletes in every bucket.
+    Set<Row> later =
+        IntStream.range(100, 200)
+            .mapToObj(id -> Row.of("id", id).withValue("sku", 4))
+            .collect(Collectors.toSet());
+    later.forEach(orders::upsertRow);
+    Polling.waitUntil(
+        "the later orders are joined",
+        Duration.ofMinutes(2),
+        () -> cluster.scanRows(sink).containsAll(later));
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(Sets.difference(cluster.scanRows(sink), later))
+        .as("the rows of the deleted orders")
+        .isEmpty();
+  }
+
+  /** Updates the orders in a job that, like an outer join, emits a delete and a later insert. */
+  private void startDelayedReplacement(Duration requestTimeout) throws Exception {
+    StreamExecutionEnvironment environment = createStreamEnvironment(Map.of());
+    var address = new ClusterAddress(cluster.processes.getServers(), null, requestTimeout);
+    TableBinding source = cluster.getAddress().bindTable(orders.getInfo().name());
+    environment
+        .fromSource(
+            LodestarSource.forChanges(source, StartupMode.SNAPSHOT),
+            WatermarkStrategy.forMonotonousTimestamps(),
+            "orders")
+        .filter(
+            row -> {
+              row.setRowKind(
+                  row.getRowKind() == RowKind.UPDATE_BEFORE ? RowKind.DELETE : RowKind.INSERT);
+              return row.getInt(1) != DELAYED_SKU || delayEnd.join();
+            })
+        .sinkTo(new LodestarSink(address.bindTable(sink)));
+    var unused = environment.executeAsync();
+    cluster.waitForRows(sink, createOrders(1));
+    createOrders(DELAYED_SKU).forEach(orders::upsertRow);
   }
 
   /** Returns the final orders. Only the first update is to {@link #DELAYED_SKU}. */

@@ -5,6 +5,7 @@ import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.flink.sink.Buffering;
@@ -13,6 +14,7 @@ import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,10 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobmaster.JobMasterGateway;
+import org.apache.flink.runtime.state.FunctionInitializationContext;
+import org.apache.flink.runtime.state.FunctionSnapshotContext;
 import org.apache.flink.runtime.taskmanager.TaskExecutionState;
+import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
 import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -99,6 +104,31 @@ class SinkRecoveryIT {
     }
   }
 
+  /** Like a join, it has a result only in its first attempt, in which the savepoint fails. */
+  private static final class FirstAttemptFilter extends RichFilterFunction<RowData>
+      implements CheckpointedFunction {
+    @Override
+    public boolean filter(RowData row) {
+      pauseEnd.complete(true);
+      return getRuntimeContext().getTaskInfo().getAttemptNumber() == 0;
+    }
+
+    @Override
+    public void snapshotState(FunctionSnapshotContext context) throws IOException {
+      if (pauseEnd.isDone()) {
+        cluster.waitForRows("sink" + testIndex, Set.of(createRow(0, 1)));
+        throw new IOException("the disk is full");
+      }
+    }
+
+    @Override
+    public void initializeState(FunctionInitializationContext context) {
+      if (pauseEnd.isDone()) {
+        pausedTaskEnd.complete(true);
+      }
+    }
+  }
+
   /** Pauses the first attempt before it creates its writer. */
   private record PausingSink(LodestarSink sink)
       implements Sink<RowData>, SupportsPreWriteTopology<RowData> {
@@ -156,7 +186,7 @@ class SinkRecoveryIT {
   @ValueSource(strings = {"default", "adaptive"})
   void replacedAttemptCannotOverwriteNewerRow(String scheduler) throws Exception {
     flink.close();
-    flink = new FlinkCluster(directory, scheduler);
+    flink = new FlinkCluster(directory, Map.of("jobmanager.scheduler", scheduler));
     startCopy(createSink(), Map.of());
     orders.upsertRow(createRow(0, PAUSED_AMOUNT));
     RuntimeContext task = pausedTask.get();
@@ -189,7 +219,7 @@ class SinkRecoveryIT {
   @Test
   void replacedAttemptThatStartsLateCannotFenceItsReplacement() throws Exception {
     flink.close();
-    flink = new FlinkCluster(directory, "adaptive");
+    flink = new FlinkCluster(directory, FlinkCluster.ADAPTIVE_SCHEDULER);
     orders.upsertRow(createRow(0, 1));
     startCopy(new PausingSink(createSink()), Map.of("restart-strategy.fixed-delay.attempts", "1"));
     reportFailureToJobManager(pausedTask.get());
@@ -247,15 +277,39 @@ class SinkRecoveryIT {
   @Test
   void newestSavepointKeepsTheRowsThatItsCompletionReleased() {
     createRows(0, 10, 1).forEach(orders::upsertRow);
-    Map<String, String> settings = MANUAL_CHECKPOINTS;
-    while (!cluster.scanRows(sink).equals(createRows(0, 10, 1))) {
-      settings = createResumeSettings(flink.stopWithSavepoint(startJoin("", settings), false), 2);
-    }
+    Map<String, String> settings =
+        runJoinUntilStopReleases(createRows(0, 10, 1), MANUAL_CHECKPOINTS);
+    settings = runJoinAndStop(settings);
+    orders.deleteRow(Row.of("id", 0));
+    settings = runJoinUntilStopReleases(createRows(1, 10, 1), settings);
+    // This job repeats the delete, which makes no change.
+    settings = runJoinAndStop(settings);
     createRows(10, 30, 1).forEach(cluster.client.openTable(sink)::upsertRow);
 
     flink.waitUntilRunning(startJoin("", settings));
 
-    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 30, 1));
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(1, 30, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartAfterFailedDrainRevertsTheDrainedRows(boolean hasCheckpoint) throws Exception {
+    JobID job =
+        startCopy(
+            new FirstAttemptFilter(),
+            createSink().withBuffering(Buffering.CHECKPOINTS),
+            MANUAL_CHECKPOINTS);
+    if (hasCheckpoint) {
+      flink.completeCheckpoint(job);
+    }
+    orders.upsertRow(createRow(0, 1));
+    pauseEnd.get();
+
+    flink.requestDrain(job);
+
+    pausedTaskEnd.get();
+    flink.waitUntilRunning(job);
+    assertThat(cluster.scanRows(sink)).isEmpty();
   }
 
   @Test
@@ -274,6 +328,23 @@ class SinkRecoveryIT {
     assertThatThrownBy(() -> flink.stopWithSavepoint(job, false))
         .isInstanceOf(CompletionException.class);
     assertThat(flink.waitForFailure(job)).contains("failed during stopping");
+  }
+
+  /** A job may stop before it has processed all changes, so each attempt runs longer. */
+  private Map<String, String> runJoinUntilStopReleases(
+      Set<Row> expected, Map<String, String> settings) {
+    for (int attempt = 1; !cluster.scanRows(sink).equals(expected); attempt++) {
+      JobID job = startJoin("", settings);
+      flink.waitUntilRunning(job);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(attempt));
+      settings = createResumeSettings(flink.stopWithSavepoint(job, false), 2);
+    }
+    return settings;
+  }
+
+  /** Returns the settings that resume the job. */
+  private Map<String, String> runJoinAndStop(Map<String, String> settings) {
+    return createResumeSettings(flink.stopWithSavepoint(startJoin("", settings), false), 2);
   }
 
   private String takeSavepointAndWriteMore() {
@@ -296,6 +367,12 @@ class SinkRecoveryIT {
   }
 
   private JobID startCopy(Sink<RowData> copySink, Map<String, String> settings) throws Exception {
+    return startCopy(new PausingFilter(), copySink, settings);
+  }
+
+  private JobID startCopy(
+      RichFilterFunction<RowData> filter, Sink<RowData> copySink, Map<String, String> settings)
+      throws Exception {
     var environment =
         new StreamExecutionEnvironment(Configuration.fromMap(flink.getSettings(settings)));
     TableBinding source = cluster.getAddress().bindTable(orders.getInfo().name());
@@ -304,7 +381,7 @@ class SinkRecoveryIT {
             LodestarSource.forChanges(source, StartupMode.EARLIEST),
             WatermarkStrategy.noWatermarks(),
             "orders")
-        .filter(new PausingFilter())
+        .filter(filter)
         .sinkTo(copySink);
     return environment.executeAsync().getJobID();
   }

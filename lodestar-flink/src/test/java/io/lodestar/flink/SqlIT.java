@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -400,6 +401,38 @@ class SqlIT {
       environment.executeSql("INSERT INTO t (stock, sku) VALUES (" + ++stock + ", 'milk')").await();
       assertThat(cluster.scanRows(name)).containsExactly(row.withValue("stock", stock));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "STRING | 'milk' | REPEAT('x', 9000) | 0",
+        "DOUBLE | 0 | -1 * CAST(x - 1 AS DOUBLE) | 1",
+        "FLOAT | 0 | CAST(-1 * CAST(x - 1 AS FLOAT) AS FLOAT) | 1",
+        "UUID | '0000000a-0000-0000-0000-00000000000b' | '0000000A-0000-0000-0000-00000000000B' | 0"
+      })
+  void lookupJoinComparesKeysLikeSql(String type, String stored, String probe, int matchCount)
+      throws Exception {
+    String name = "by_" + type.toLowerCase(Locale.ROOT);
+    cluster.createTable(name, "k " + type, "k");
+    batch.executeSql("INSERT INTO %s VALUES (%s)".formatted(name, stored)).await();
+    String query =
+        "SELECT t.k FROM (SELECT %s k, PROCTIME() now FROM (VALUES (1), (1)) v(x)) p JOIN %s FOR SYSTEM_TIME AS OF p.now t ON t.k = p.k"
+            .formatted(probe, name);
+
+    assertThat(collectRows(streaming, query, 3)).hasSize(2 * matchCount);
+  }
+
+  @Test
+  void refusedReplacementKeepsTheTable() {
+    cluster.createTable("replaced", "id INT", "id").upsertRow(Row.of("id", 1));
+
+    assertThatThrownBy(
+            () -> batch.executeSql("CREATE OR REPLACE TABLE replaced AS SELECT id FROM events"))
+        .hasStackTraceContaining("use DROP TABLE");
+    assertThat(cluster.scanRows("replaced")).containsExactly(Row.of("id", 1));
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.flink.table.api.internal.TableEnvironmentImpl;
 import org.apache.flink.table.catalog.CatalogBaseTable;
 import org.apache.flink.table.catalog.CatalogTable;
 import org.apache.flink.table.catalog.ObjectPath;
@@ -143,9 +144,29 @@ final class LodestarCatalog extends TableOnlyCatalog {
   @Override
   public void dropTable(ObjectPath path, boolean ignoreIfNotExists) throws TableNotExistException {
     if (tableExists(path)) {
+      checkNotReplacing(path);
       getClient().getAdmin().dropTable(path.getObjectName());
     } else if (!ignoreIfNotExists) {
       throw new TableNotExistException(getName(), path);
+    }
+  }
+
+  /**
+   * Flink replaces a table by dropping it before it shows the catalog the new definition, which may
+   * be invalid or select from that table. Only the caller distinguishes this from {@code DROP
+   * TABLE}.
+   */
+  private static void checkNotReplacing(ObjectPath path) {
+    if (StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        frame.getClassName().equals(TableEnvironmentImpl.class.getName())
+                            && frame.getMethodName().equals("getModifyOperation")))) {
+      throw new CatalogException(
+          "table '%s' cannot be replaced atomically, and is unchanged; use DROP TABLE and then CREATE TABLE"
+              .formatted(path.getObjectName()));
     }
   }
 

@@ -3,8 +3,10 @@ package io.lodestar.flink.sink;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.flink.TableBinding;
+import java.time.Duration;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
@@ -12,9 +14,13 @@ import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.StreamMap;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.SinkTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.util.MathUtils;
 
 /**
  * Adds the operators of a {@link Buffering} before the writer. Their state is keyed, so that after
@@ -24,18 +30,47 @@ final class BufferTopology {
   private BufferTopology() {}
 
   /** Returns the level that {@code requested} means for this input, which is never {@code AUTO}. */
-  static Buffering resolveBuffering(DataStream<RowData> input, Buffering requested) {
+  static Buffering resolveBuffering(
+      DataStream<RowData> input, Buffering requested, boolean isInsertOnly) {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
     boolean isCheckpointed = environment.getCheckpointConfig().isCheckpointingEnabled();
-    if (runsAsBatch(environment)) {
+    if (runsAsBatch(environment) || (isInsertOnly && !isCheckpointed)) {
       return Buffering.NONE;
     }
     checkArgument(
         requested != Buffering.CHECKPOINTS || isCheckpointed,
         "'sink.buffering' = 'checkpoints' needs execution.checkpointing.interval");
     return requested == Buffering.AUTO
-        ? chooseBuffering(new UpstreamGraph(input), isCheckpointed)
+        ? chooseBuffering(new UpstreamGraph(input), isCheckpointed, isInsertOnly)
         : requested;
+  }
+
+  /**
+   * Partitions the input by key where Flink would otherwise distribute it round-robin, which
+   * reorders a key's changes. Unlike {@code keyBy}, it makes no batch job sort.
+   */
+  static DataStream<RowData> partitionIfRescaled(
+      DataStream<RowData> input, LodestarSink sink, TableBinding binding) {
+    boolean isRescaled =
+        input.getExecutionEnvironment().getTransformations().stream()
+            .anyMatch(
+                node ->
+                    node instanceof SinkTransformation<?, ?> consumer
+                        && sink.equals(consumer.getSink())
+                        && input.equals(consumer.getInputStream())
+                        && hasOtherParallelism(input.getTransformation(), node.getParallelism()));
+    return isRescaled
+        ? input.partitionCustom(
+            (String key, int count) -> MathUtils.murmurHash(key.hashCode()) % count,
+            new PrimaryKeySelector(binding))
+        : input;
+  }
+
+  /** A partitioning that the job has chosen stays. A union has no parallelism of its own. */
+  private static boolean hasOtherParallelism(Transformation<?> node, int parallelism) {
+    return node instanceof UnionTransformation
+        ? node.getInputs().stream().anyMatch(branch -> hasOtherParallelism(branch, parallelism))
+        : !(node instanceof PartitionTransformation) && node.getParallelism() != parallelism;
   }
 
   /** {@code buffering} is the result of {@link #resolveBuffering}. */
@@ -61,7 +96,9 @@ final class BufferTopology {
                 new FieldProjection(binding.rowType(), keySelector.getKeyFields()),
                 upstream.hasCompleteProgressMarkers(),
                 isCheckpointed,
-                binding.cluster().requestTimeout()),
+                upstream.keepsUpdatesBetweenBarriers()
+                    ? Duration.ZERO
+                    : binding.cluster().requestTimeout()),
             binding);
     if (buffering == Buffering.RETRACTIONS) {
       return rows;
@@ -90,8 +127,12 @@ final class BufferTopology {
     };
   }
 
-  private static Buffering chooseBuffering(UpstreamGraph upstream, boolean isCheckpointed) {
-    if (upstream.isSynchronousChain()) {
+  private static Buffering chooseBuffering(
+      UpstreamGraph upstream, boolean isCheckpointed, boolean isInsertOnly) {
+    if (isCheckpointed && upstream.isNondeterministic()) {
+      return Buffering.CHECKPOINTS;
+    }
+    if (isInsertOnly || upstream.isSynchronousChain()) {
       return Buffering.NONE;
     }
     return isCheckpointed && upstream.mergesChannels()

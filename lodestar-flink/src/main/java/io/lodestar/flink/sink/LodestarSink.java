@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.client.Table;
+import io.lodestar.core.protocol.WriterToken;
 import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
@@ -42,6 +43,7 @@ public final class LodestarSink
   private final @Nullable DeleteMode deleteMode;
   private final Buffering buffering;
   private final boolean rollsBack;
+  private final boolean isInsertOnly;
   private final UUID sinkId = UUID.randomUUID();
 
   /** Null until Flink adds the sink to a job graph. */
@@ -54,7 +56,13 @@ public final class LodestarSink
 
   /** Writes only the fields at these indexes. */
   public LodestarSink(TableBinding binding, int[] writtenFields) {
-    this(binding, Arrays.stream(writtenFields).sorted().toArray(), null, Buffering.AUTO, true);
+    this(
+        binding,
+        Arrays.stream(writtenFields).sorted().toArray(),
+        null,
+        Buffering.AUTO,
+        true,
+        false);
   }
 
   private LodestarSink(
@@ -62,7 +70,8 @@ public final class LodestarSink
       int[] writtenFields,
       @Nullable DeleteMode deleteMode,
       Buffering buffering,
-      boolean rollsBack) {
+      boolean rollsBack,
+      boolean isInsertOnly) {
     List<String> names =
         Arrays.stream(writtenFields).mapToObj(binding.rowType().getFieldNames()::get).toList();
     checkArgument(
@@ -76,6 +85,7 @@ public final class LodestarSink
     this.deleteMode = deleteMode;
     this.buffering = buffering;
     this.rollsBack = rollsBack;
+    this.isInsertOnly = isInsertOnly;
   }
 
   /**
@@ -84,11 +94,12 @@ public final class LodestarSink
    * changed.
    */
   public LodestarSink withDeleteMode(DeleteMode mode) {
-    return new LodestarSink(binding, writtenFields, mode, buffering, rollsBack);
+    return new LodestarSink(binding, writtenFields, mode, buffering, rollsBack, isInsertOnly);
   }
 
   public LodestarSink withBuffering(Buffering newBuffering) {
-    return new LodestarSink(binding, writtenFields, deleteMode, newBuffering, rollsBack);
+    return new LodestarSink(
+        binding, writtenFields, deleteMode, newBuffering, rollsBack, isInsertOnly);
   }
 
   /**
@@ -97,19 +108,25 @@ public final class LodestarSink
    * stay.
    */
   public LodestarSink withRollback(boolean isEnabled) {
-    return new LodestarSink(binding, writtenFields, deleteMode, buffering, isEnabled);
+    return new LodestarSink(binding, writtenFields, deleteMode, buffering, isEnabled, isInsertOnly);
+  }
+
+  /** Tells {@link Buffering#AUTO} that the input has no retractions. */
+  public LodestarSink withInsertOnlyInput() {
+    return new LodestarSink(binding, writtenFields, deleteMode, buffering, rollsBack, true);
   }
 
   @Override
   public DataStream<RowData> addPreWriteTopology(DataStream<RowData> input) {
-    Buffering resolved = BufferTopology.resolveBuffering(input, buffering);
+    Buffering resolved = BufferTopology.resolveBuffering(input, buffering, isInsertOnly);
     boolean needsCheckpointBuffer = resolved == Buffering.CHECKPOINTS;
     checkArgument(
         hasCheckpointBuffer == null || hasCheckpointBuffer == needsCheckpointBuffer,
         "the inputs of the sink of table '%s' need different buffering; create a LodestarSink for each",
         binding.tableName());
     hasCheckpointBuffer = needsCheckpointBuffer;
-    return BufferTopology.addBuffers(input, binding, writtenFields, resolved);
+    return BufferTopology.addBuffers(
+        BufferTopology.partitionIfRescaled(input, this, binding), binding, writtenFields, resolved);
   }
 
   @Override
@@ -162,14 +179,11 @@ public final class LodestarSink
   private FencedWrites startWrites(Table table, SinkTask task, List<WriterProgress> restored)
       throws IOException {
     try {
-      var offsets = new WrittenOffsets(table, restored);
-      var writes =
-          new FencedWrites(table, TokenAcquisition.acquireToken(table, task, restored), offsets);
-      if (rollsBack
-          && requireNonNull(hasCheckpointBuffer)
-          && task.getRestoredCheckpointId().isPresent()) {
+      WriterToken token = TokenAcquisition.acquireToken(table, task, restored);
+      var writes = new FencedWrites(table, token, new WrittenOffsets(table, restored));
+      if (rollsBack && requireNonNull(hasCheckpointBuffer)) {
         new TableRollback(table, task, writes)
-            .revertLaterChanges(task.getRestoredCheckpointId().getAsLong(), restored);
+            .revertLaterChanges(task.getRestoredCheckpointId().orElse(0), restored);
       }
       return writes;
     } catch (InterruptedException e) {

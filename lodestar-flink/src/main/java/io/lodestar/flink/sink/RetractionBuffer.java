@@ -23,16 +23,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The proof is a {@linkplain ProgressMarkers progress marker} that is later than the
  * retraction's arrival. An input without markers has two weaker ones, and both are awaited: a
  * checkpoint barrier, which only asynchronous operators and unaligned checkpoints let overtake a
- * record, and the timeout after which a lookup fails the job.
+ * record, and the timeout after which a lookup fails the job. That timeout is zero where a barrier
+ * is a proof.
  */
 final class RetractionBuffer extends KeyedBuffer {
   private static final long serialVersionUID = 1L;
 
   /** How far a source's clock may be ahead of this subtask's. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 250;
-
-  /** Replaces both weaker proofs for a {@code DELETE}, which is usually final. */
-  private static final long UNMARKED_DELETE_DELAY_MILLIS = 1000;
 
   private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 100;
 
@@ -80,11 +78,6 @@ final class RetractionBuffer extends KeyedBuffer {
     long nowMillis = getNowMillis();
     arrival.update(nowMillis);
     holdRow(nowMillis, record.getValue(), RowKind.DELETE);
-    if (kind == RowKind.DELETE && !trustsMarkers) {
-      getTimers()
-          .registerProcessingTimeTimer(
-              nowMillis, getTimers().currentProcessingTime() + UNMARKED_DELETE_DELAY_MILLIS);
-    }
   }
 
   @Override
@@ -109,15 +102,6 @@ final class RetractionBuffer extends KeyedBuffer {
   public void onEventTime(InternalTimer<String, Long> timer) throws Exception {
     requireNonNull(arrivalMillis).clear();
     super.onEventTime(timer);
-  }
-
-  /** Releases a {@code DELETE} of an input without markers, if it is still held. */
-  @Override
-  public void onProcessingTime(InternalTimer<String, Long> timer) throws Exception {
-    if (timer.getNamespace().equals(requireNonNull(arrivalMillis).value())) {
-      onEventTime(timer);
-      discardRow(timer.getNamespace());
-    }
   }
 
   private void scheduleTimeoutCheck() {

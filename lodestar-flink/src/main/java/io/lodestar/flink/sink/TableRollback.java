@@ -45,6 +45,8 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
   /**
    * Subtask 0 reverts the changes while the others wait. The sink's shuffle makes them restart
    * together, so none has a higher attempt number than subtask 0.
+   *
+   * @param checkpointId 0 if none is restored
    */
   void revertLaterChanges(long checkpointId, List<WriterProgress> restored)
       throws IOException, InterruptedException {
@@ -64,7 +66,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     long stateCount = countNames.stream().mapToLong(name -> state.getOrDefault(name, 0L)).sum();
     // A finished subtask leaves no offsets. The input had ended then, so the state has every
     // result.
-    if (stateCount == state.getOrDefault(PARALLELISM, -1L)) {
+    if (checkpointId == 0 || stateCount == state.getOrDefault(PARALLELISM, -1L)) {
       revertBuckets(checkpointId, state);
     }
     shared.publishValues(Map.of(FINISHED_ATTEMPT, (long) info.getAttemptNumber()));

@@ -1,11 +1,15 @@
 package io.lodestar.flink.sink;
 
+import io.lodestar.flink.AssignerPlaceholder;
 import io.lodestar.flink.source.LodestarSource;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.CheckpointConfig;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
@@ -20,10 +24,20 @@ final class UpstreamGraph {
    */
   private static final Set<String> SYNCHRONOUS_OPERATORS =
       Set.of(
+          AssignerPlaceholder.class.getSimpleName(),
           "CodeGenOperatorFactory",
           "ConstraintEnforcer",
           "StreamRecordTimestampInserter",
           "WatermarkAssignerOperatorFactory");
+
+  /**
+   * Matches the planner's description of an operator that reads a table, a clock or a random
+   * number.
+   */
+  private static final Pattern NONDETERMINISTIC_CALL =
+      Pattern.compile(
+          "\\b(LookupJoin|NOW|CURRENT_(DATE|TIME|TIMESTAMP|ROW_TIMESTAMP)|LOCALTIME|LOCALTIMESTAMP"
+              + "|PROCTIME_MATERIALIZE|UNIX_TIMESTAMP(?=\\(\\))|UUID|RAND|RAND_INTEGER)\\(");
 
   private final DataStream<?> input;
   private final List<Transformation<?>> nodes;
@@ -70,6 +84,34 @@ final class UpstreamGraph {
     return nodes.stream()
         .allMatch(
             node -> node.getInputs().isEmpty() ? reportsProgress(node) : !replacesWatermarks(node));
+  }
+
+  /**
+   * Returns whether no checkpoint barrier can arrive between the results of one change. Lodestar's
+   * sources emit both images at once, and only an asynchronous operator or an unaligned checkpoint
+   * lets a barrier overtake a record.
+   */
+  boolean keepsUpdatesBetweenBarriers() {
+    CheckpointConfig config = input.getExecutionEnvironment().getCheckpointConfig();
+    return config.isCheckpointingEnabled()
+        && config.getCheckpointingConsistencyMode() == CheckpointingMode.EXACTLY_ONCE
+        && !config.isUnalignedCheckpointsEnabled()
+        && nodes.stream()
+            .allMatch(
+                node ->
+                    node.getInputs().isEmpty()
+                        ? node instanceof SourceTransformation<?, ?, ?> source
+                            && source.getSource() instanceof LodestarSource
+                        : !getOperatorName(node).contains("Async"));
+  }
+
+  /** Returns whether a replay of the same input can have other keys in its result. */
+  boolean isNondeterministic() {
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                node.getDescription() != null
+                    && NONDETERMINISTIC_CALL.matcher(node.getDescription()).find());
   }
 
   /** A bounded source emits only the final watermark. */

@@ -7,7 +7,7 @@ import io.lodestar.core.bytes.ByteWriter;
 /**
  * What a subtask had written at a checkpoint, and under which identity.
  *
- * @param endOffsets the end of its acknowledged changes in each bucket, or 0
+ * @param endOffsets the position of its {@link WrittenOffsets}
  */
 public record WriterProgress(
     long writerId, long generation, int parallelism, TablePosition endOffsets) {

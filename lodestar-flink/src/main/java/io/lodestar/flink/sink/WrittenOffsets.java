@@ -33,16 +33,18 @@ final class WrittenOffsets {
 
   private volatile @Nullable LodestarException loss;
 
+  /**
+   * Starts at the ends of the buckets, so the subtask's predecessors must be fenced. Their changes
+   * count too: a replay of a delete that they have applied gets no offset.
+   */
   WrittenOffsets(Table opened, List<WriterProgress> restored) {
     table = ClientInternals.getContext(opened);
     endOffsets = new long[opened.getInfo().bucketCount()];
     buckets = IntStream.range(0, endOffsets.length).boxed().toList();
-    epochs =
-        new HashMap<>(
-            table
-                .getClient()
-                .await(() -> new OffsetFinder(table).findEndOffsets(buckets))
-                .getEpochs());
+    TablePosition start =
+        table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
+    start.forEach(this::advanceOffset);
+    epochs = new HashMap<>(start.getEpochs());
     for (WriterProgress progress : restored) {
       TablePosition verified = table.getClient().await(() -> verifyPosition(progress.endOffsets()));
       verified.forEach(this::advanceOffset);

@@ -2,6 +2,7 @@ package io.lodestar.flink.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -65,10 +66,18 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   /** The epochs in which the splits were assigned, by bucket. */
   private final int[] assignedEpochs;
 
+  private final @Nullable Runnable roundListener;
+  private @Nullable CatchUpDetector catchUp;
   private @Nullable ScanReader scan;
   private @Nullable ChangeStream stream;
 
-  BucketFetcher(TableBinding binding, boolean followsChanges, List<MetadataColumn> metadata) {
+  /** Without a {@code roundListener}, it detects no {@linkplain CatchUpDetector rounds}. */
+  BucketFetcher(
+      TableBinding binding,
+      boolean followsChanges,
+      List<MetadataColumn> metadata,
+      @Nullable Runnable roundListener) {
+    this.roundListener = roundListener;
     this.metadata = metadata;
     connection = binding.connect();
     codec = connection.codec();
@@ -104,7 +113,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
   }
 
   private FetchedBatch fetchBatch() {
-    var batch = new FetchedBatch();
+    var batch = new FetchedBatch(requireNonNullElse(roundListener, () -> {}));
     if (scan == null) {
       openNextScan(batch);
     }
@@ -197,6 +206,7 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
                           new StreamStart.AtOffsets(
                               BucketSplit.getStreamStart(streamedSplits.values())))
                       .withColumns(codec.getFieldNames()));
+      catchUp = roundListener == null ? null : new CatchUpDetector(connection.table());
     }
     ChangeCursor change = stream.poll(POLL_TIMEOUT);
     int bucket = -1;
@@ -228,6 +238,9 @@ final class BucketFetcher implements SplitReader<Element, BucketSplit> {
               micros / 1000,
               before == null ? null : appendMetadata(before, bucket, offset, micros),
               appendMetadata(row, bucket, offset, micros)));
+    }
+    if (catchUp != null && catchUp.tryEndRound(stream)) {
+      batch.endRound();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.lodestar.flink.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.flink.ProgressMarkers;
 import io.lodestar.flink.source.FetchedBatch.Element;
 import java.util.Map;
@@ -9,10 +11,12 @@ import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.connector.base.source.reader.RecordEmitter;
 import org.apache.flink.connector.base.source.reader.SingleThreadMultiplexSourceReaderBase;
 import org.apache.flink.connector.base.source.reader.splitreader.SplitReader;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.table.data.RowData;
+import org.jspecify.annotations.Nullable;
 
 /** Emits fetched rows on the task thread, and advances the positions that checkpoints store. */
 final class BucketSourceReader
@@ -31,11 +35,47 @@ final class BucketSourceReader
     }
   }
 
+  static final class Emitter implements RecordEmitter<Element, RowData, SplitState> {
+    private final @Nullable EventTimeWatermarks watermarks;
+    private @Nullable ReaderOutput<RowData> mainOutput;
+
+    Emitter(@Nullable EventTimeWatermarks watermarks) {
+      this.watermarks = watermarks;
+    }
+
+    /**
+     * No checkpoint or marker falls between the two images of an update, because one call emits
+     * both.
+     */
+    @Override
+    public void emitRecord(Element element, SourceOutput<RowData> output, SplitState state) {
+      if (element.before() != null) {
+        emitRow(element.before(), element.timestampMillis(), output);
+      }
+      emitRow(element.row(), element.timestampMillis(), output);
+      state.epoch = element.epoch();
+      state.position = element.offset() + 1;
+    }
+
+    void endRound() {
+      requireNonNull(watermarks).endRound(requireNonNull(mainOutput));
+    }
+
+    private void emitRow(RowData row, long changeMillis, SourceOutput<RowData> output) {
+      output.collect(
+          row,
+          watermarks == null
+              ? changeMillis
+              : watermarks.observeRow(row, changeMillis, requireNonNull(mainOutput)));
+    }
+  }
+
   private static final long MARKER_INTERVAL_MILLIS = 50;
 
   /** A busy reader polls once per record, which is too often to read the clock. */
   private static final int POLLS_PER_CLOCK_READ = 64;
 
+  private final Emitter emitter;
   private final boolean emitsProgressMarkers;
   private final LongSupplier clock = ProgressMarkers.createClock();
   private long nextMarkerMillis;
@@ -43,9 +83,11 @@ final class BucketSourceReader
 
   BucketSourceReader(
       Supplier<SplitReader<Element, BucketSplit>> fetchers,
+      Emitter emitter,
       boolean emitsProgressMarkers,
       SourceReaderContext context) {
-    super(fetchers, BucketSourceReader::emitElement, context.getConfiguration(), context);
+    super(fetchers, emitter, context.getConfiguration(), context);
+    this.emitter = emitter;
     this.emitsProgressMarkers = emitsProgressMarkers;
   }
 
@@ -59,6 +101,7 @@ final class BucketSourceReader
   /** An idle reader is polled too, because its fetcher keeps delivering empty batches. */
   @Override
   public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {
+    emitter.mainOutput = output;
     InputStatus status = super.pollNext(output);
     if (emitsProgressMarkers
         && (status == InputStatus.NOTHING_AVAILABLE || ++pollCount % POLLS_PER_CLOCK_READ == 0)) {
@@ -69,18 +112,6 @@ final class BucketSourceReader
       }
     }
     return status;
-  }
-
-  /**
-   * No checkpoint or marker falls between the two images of an update, because one call emits both.
-   */
-  private static void emitElement(Element element, SourceOutput<RowData> output, SplitState state) {
-    if (element.before() != null) {
-      output.collect(element.before(), element.timestampMillis());
-    }
-    output.collect(element.row(), element.timestampMillis());
-    state.epoch = element.epoch();
-    state.position = element.offset() + 1;
   }
 
   @Override

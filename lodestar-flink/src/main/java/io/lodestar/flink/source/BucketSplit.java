@@ -3,6 +3,7 @@ package io.lodestar.flink.source;
 import static java.util.stream.Collectors.toMap;
 
 import io.lodestar.client.stream.TablePosition;
+import java.io.Serializable;
 import java.util.Collection;
 import java.util.UUID;
 import org.apache.flink.api.connector.source.SourceSplit;
@@ -18,7 +19,7 @@ import org.apache.flink.api.connector.source.SourceSplit;
  */
 public record BucketSplit(
     UUID tableUuid, int bucket, int epoch, long position, long snapshotEndOffset)
-    implements SourceSplit {
+    implements SourceSplit, Serializable {
   @Override
   public String splitId() {
     return formatSplitId(bucket);

@@ -26,8 +26,28 @@ final class FetchedBatch implements RecordsWithSplitIds<FetchedBatch.Element> {
 
   private final List<Element> elements = new ArrayList<>();
   private final Set<String> finishedSplitIds = new HashSet<>();
+  private boolean endsRound;
   private int nextIndex;
   private int currentBucket = -1;
+
+  private final Runnable roundListener;
+
+  /** {@code roundListener} runs on the task thread, after the elements of a round's last batch. */
+  FetchedBatch(Runnable roundListener) {
+    this.roundListener = roundListener;
+  }
+
+  /** Makes this the last batch of a {@linkplain CatchUpDetector round}. */
+  void endRound() {
+    endsRound = true;
+  }
+
+  @Override
+  public void recycle() {
+    if (endsRound) {
+      roundListener.run();
+    }
+  }
 
   void addElement(Element element) {
     elements.add(element);

@@ -19,12 +19,14 @@ import io.lodestar.flink.InvalidJobStateException;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TableConnection;
 import io.lodestar.flink.TypeMapping;
+import java.io.Serial;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
@@ -50,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LodestarSource
     implements Source<RowData, BucketSplit, EnumeratorState>, ResultTypeQueryable<RowData> {
-  private static final long serialVersionUID = 4L;
+  private static final long serialVersionUID = 5L;
 
   private final TableBinding binding;
   private final StartupMode mode;
@@ -58,13 +60,14 @@ public final class LodestarSource
   private final boolean followsChanges;
   private final boolean emitsProgressMarkers;
   private final KeyValues keys;
+  private final @Nullable WatermarkStrategy<RowData> watermarks;
   private final ImmutableList<MetadataColumn> metadata;
 
   /**
-   * Kept for the enumerator that replaces this job's first one before any checkpoint. A newer start
-   * would skip changes, among them the deletes of rows that the job has already written.
+   * Part of the job graph, for each restart before the first checkpoint. A newer start would skip
+   * changes, among them the deletes of rows that the job has already written.
    */
-  private transient @Nullable List<BucketSplit> plannedSplits;
+  private @Nullable ImmutableList<BucketSplit> plannedSplits;
 
   private LodestarSource(
       TableBinding binding,
@@ -73,7 +76,9 @@ public final class LodestarSource
       boolean followsChanges,
       boolean emitsProgressMarkers,
       KeyValues keys,
-      List<MetadataColumn> metadata) {
+      List<MetadataColumn> metadata,
+      @Nullable WatermarkStrategy<RowData> watermarks) {
+    this.watermarks = watermarks;
     this.metadata = ImmutableList.copyOf(metadata);
     this.keys = keys;
     TypeMapping.checkReadable(binding.table().toSchema(), binding.rowType());
@@ -87,19 +92,19 @@ public final class LodestarSource
   /** Follows the changes. An update is an {@code UPDATE_BEFORE} and an {@code UPDATE_AFTER}. */
   public static LodestarSource forChanges(TableBinding binding, StartupMode mode) {
     checkArgument(mode != StartupMode.TIMESTAMP, "to start at a time, use forChangesSince");
-    return new LodestarSource(binding, mode, null, true, false, KeyValues.ANY, List.of());
+    return new LodestarSource(binding, mode, null, true, false, KeyValues.ANY, List.of(), null);
   }
 
   /** Follows the changes from the first one at or after {@code time}. */
   public static LodestarSource forChangesSince(TableBinding binding, Instant time) {
     return new LodestarSource(
-        binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY, List.of());
+        binding, StartupMode.TIMESTAMP, time, true, false, KeyValues.ANY, List.of(), null);
   }
 
   /** Reads the rows as of {@code time}, or as of the job's start for null, and ends. */
   public static LodestarSource forRows(TableBinding binding, @Nullable Instant time) {
     return new LodestarSource(
-        binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY, List.of());
+        binding, StartupMode.SNAPSHOT, time, false, false, KeyValues.ANY, List.of(), null);
   }
 
   /**
@@ -107,7 +112,15 @@ public final class LodestarSource
    * exactly. Use it with {@code WatermarkStrategy.noWatermarks()}.
    */
   public LodestarSource withProgressMarkers() {
-    return new LodestarSource(binding, mode, time, followsChanges, true, keys, metadata);
+    return new LodestarSource(binding, mode, time, followsChanges, true, keys, metadata, null);
+  }
+
+  /**
+   * Emits the watermarks of {@code strategy} instead of progress markers, each once the subtask has
+   * read all that was written before it. Use it with {@code WatermarkStrategy.noWatermarks()}.
+   */
+  public LodestarSource withWatermarks(WatermarkStrategy<RowData> strategy) {
+    return new LodestarSource(binding, mode, time, followsChanges, false, keys, metadata, strategy);
   }
 
   /**
@@ -122,13 +135,14 @@ public final class LodestarSource
         followsChanges,
         emitsProgressMarkers,
         new KeyValues(new TreeMap<>(values)),
-        metadata);
+        metadata,
+        watermarks);
   }
 
   /** Appends a field to each record for each of {@code columns}, such as {@code _offset}. */
   public LodestarSource withMetadata(List<MetadataColumn> columns) {
     return new LodestarSource(
-        binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns);
+        binding, mode, time, followsChanges, emitsProgressMarkers, keys, columns, watermarks);
   }
 
   public boolean emitsProgressMarkers() {
@@ -142,8 +156,15 @@ public final class LodestarSource
 
   @Override
   public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
+    var emitter =
+        new BucketSourceReader.Emitter(
+            watermarks == null ? null : new EventTimeWatermarks(watermarks, context.metricGroup()));
+    Runnable roundListener = watermarks == null ? null : emitter::endRound;
     return new BucketSourceReader(
-        () -> new BucketFetcher(binding, followsChanges, metadata), emitsProgressMarkers, context);
+        () -> new BucketFetcher(binding, followsChanges, metadata, roundListener),
+        emitter,
+        emitsProgressMarkers,
+        context);
   }
 
   @Override
@@ -191,9 +212,24 @@ public final class LodestarSource
 
   synchronized List<BucketSplit> planSplits() {
     if (plannedSplits == null) {
-      plannedSplits = fetchSplits();
+      plannedSplits = ImmutableList.copyOf(fetchSplits());
     }
     return plannedSplits;
+  }
+
+  /**
+   * Fixes the start offsets when a job is submitted. Before the first checkpoint, only the
+   * serialized job graph survives the adaptive scheduler's restarts and a JobManager failover. A
+   * time always gives the same offsets, and may have expired for a job that resumes.
+   */
+  @Serial
+  private synchronized Object writeReplace() {
+    if (plannedSplits != null || time != null) {
+      return this;
+    }
+    LodestarSource copy = withMetadata(metadata);
+    var unused = copy.planSplits();
+    return copy;
   }
 
   /** Returns an empty string if there is no filter. */

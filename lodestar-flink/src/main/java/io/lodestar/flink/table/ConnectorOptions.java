@@ -33,6 +33,11 @@ public final class ConnectorOptions {
   static final ConfigOption<String> AS_OF =
       ConfigOptions.key("scan.as-of").stringType().noDefaultValue();
 
+  static final ConfigOption<Boolean> KEY_PRUNING =
+      ConfigOptions.key("scan.key-pruning").booleanType().noDefaultValue();
+  static final ConfigOption<Boolean> WATERMARK_PUSHDOWN =
+      ConfigOptions.key("scan.watermark-pushdown").booleanType().defaultValue(true);
+
   /**
    * Overlaps the lookups of a subtask, for about 165,000 per second (2,000 in flight) instead of
    * 2,100. It defaults to true only in batch jobs: on rescaling, Flink redistributes the lookups in

@@ -2,10 +2,13 @@ package io.lodestar.flink.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import io.lodestar.flink.ClusterAddress;
 import io.lodestar.flink.PlannedTable;
 import io.lodestar.flink.TableBinding;
 import io.lodestar.flink.TypeMapping;
+import io.lodestar.flink.source.Savepoints;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -13,12 +16,14 @@ import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.logical.RowType;
+import org.slf4j.LoggerFactory;
 
 /** Creates sources and sinks, after checking the declared columns against the table. */
 public final class LodestarTableFactory
@@ -43,6 +48,8 @@ public final class LodestarTableFactory
         ConnectorOptions.STARTUP_TIMESTAMP,
         ConnectorOptions.BOUNDED,
         ConnectorOptions.AS_OF,
+        ConnectorOptions.KEY_PRUNING,
+        ConnectorOptions.WATERMARK_PUSHDOWN,
         ConnectorOptions.LOOKUP_ASYNC,
         ConnectorOptions.DELETE_MODE,
         ConnectorOptions.BUFFERING,
@@ -61,8 +68,38 @@ public final class LodestarTableFactory
         context.getCatalogTable().getResolvedSchema().getImmutableColumns().isEmpty(),
         "table '%s' is declared with immutable columns, but any value column can change",
         binding.tableName());
-    return new LodestarTableSource(
-        binding, scan, options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch));
+    var source =
+        new LodestarTableSource(
+            binding,
+            scan,
+            options.getOptional(ConnectorOptions.LOOKUP_ASYNC).orElse(isBatch),
+            Suppliers.memoize(
+                    () ->
+                        options
+                            .getOptional(ConnectorOptions.KEY_PRUNING)
+                            .orElseGet(() -> !resumesWithoutKeyFilters(context)))
+                ::get);
+    return options.get(ConnectorOptions.WATERMARK_PUSHDOWN)
+        ? new WatermarkedTableSource(source)
+        : source;
+  }
+
+  /**
+   * Key pruning separates scans that otherwise share a source. That changes the generated operator
+   * ids, so a savepoint that was taken without it, as by release 0.2.0, would not resume.
+   */
+  private static boolean resumesWithoutKeyFilters(Context context) {
+    String path = context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH);
+    try {
+      return path != null && !Savepoints.hasKeyFilter(path, context.getClassLoader());
+    } catch (IOException e) {
+      LoggerFactory.getLogger(LodestarTableFactory.class)
+          .warn(
+              "Cannot read savepoint {}; set 'scan.key-pruning' = 'false' if Flink refuses it",
+              path,
+              e);
+      return false;
+    }
   }
 
   @Override

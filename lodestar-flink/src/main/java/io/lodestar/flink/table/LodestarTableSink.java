@@ -95,8 +95,11 @@ final class LodestarTableSink implements DynamicTableSink, SupportsTargetColumnW
     } else if (!isInsertOnly) {
       checkDeleteModeIsImplied();
     }
-    return SinkV2Provider.of(
-        sink.withRollback(rollsBack).withBuffering(isInsertOnly ? Buffering.NONE : buffering));
+    sink =
+        sink.withRollback(rollsBack)
+            .withBuffering(
+                isInsertOnly && buffering == Buffering.RETRACTIONS ? Buffering.NONE : buffering);
+    return SinkV2Provider.of(isInsertOnly ? sink.withInsertOnlyInput() : sink);
   }
 
   /** A declaration may omit a column on purpose, or because the column was added after it. */

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lodestar.client.internal.history.KeyValues;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.TableBinding;
+import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.MetadataColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
@@ -25,7 +27,7 @@ import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
 
 /** A table as the source of a scan or of a lookup join. */
-final class LodestarTableSource
+class LodestarTableSource
     implements ScanTableSource,
         LookupTableSource,
         SupportsProjectionPushDown,
@@ -33,14 +35,26 @@ final class LodestarTableSource
         SupportsReadingMetadata {
   private final ScanOptions options;
   private final boolean isLookupAsync;
+  private final BooleanSupplier prunesByKey;
   private TableBinding binding;
   private KeyValues keys = KeyValues.ANY;
   private List<MetadataColumn> metadata = List.of();
 
-  LodestarTableSource(TableBinding binding, ScanOptions options, boolean isLookupAsync) {
+  LodestarTableSource(
+      TableBinding binding,
+      ScanOptions options,
+      boolean isLookupAsync,
+      BooleanSupplier prunesByKey) {
     this.binding = binding;
     this.options = options;
     this.isLookupAsync = isLookupAsync;
+    this.prunesByKey = prunesByKey;
+  }
+
+  LodestarTableSource(LodestarTableSource original) {
+    this(original.binding, original.options, original.isLookupAsync, original.prunesByKey);
+    keys = original.keys;
+    metadata = original.metadata;
   }
 
   @Override
@@ -50,8 +64,11 @@ final class LodestarTableSource
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
-    return SourceProvider.of(
-        options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata));
+    return SourceProvider.of(createSource());
+  }
+
+  final LodestarSource createSource() {
+    return options.createSource(binding).withBucketKeys(keys.byColumn()).withMetadata(metadata);
   }
 
   @Override
@@ -125,7 +142,8 @@ final class LodestarTableSource
         accepted.add(filter);
       }
     }
-    if (!found.byColumn().keySet().containsAll(schema.getBucketKey())) {
+    if (!found.byColumn().keySet().containsAll(schema.getBucketKey())
+        || !prunesByKey.getAsBoolean()) {
       return Result.of(List.of(), filters);
     }
     keys = keys.and(found);
@@ -134,10 +152,7 @@ final class LodestarTableSource
 
   @Override
   public DynamicTableSource copy() {
-    var copy = new LodestarTableSource(binding, options, isLookupAsync);
-    copy.keys = keys;
-    copy.metadata = metadata;
-    return copy;
+    return new LodestarTableSource(this);
   }
 
   @Override

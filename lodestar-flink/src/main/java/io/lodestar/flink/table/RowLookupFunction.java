@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lodestar.client.Row;
 import io.lodestar.client.StoredRow;
 import io.lodestar.client.Table;
+import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.Timestamps;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.flink.RowDataCodec;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.functions.AsyncLookupFunction;
@@ -54,7 +56,7 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     TableConnection open = requireNonNull(connection);
     Schema schema = open.table().getSchema();
     Map<String, Object> equalities = readEqualities(keyRow);
-    if (equalities == null) {
+    if (equalities == null || !fitsIntoKey(schema, equalities)) {
       return CompletableFuture.completedFuture(List.of());
     }
     CompletableFuture<List<StoredRow>> candidates =
@@ -84,7 +86,10 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     for (int field = 0; field < keyType.getFieldCount(); field++) {
       try {
         Object value = codec.getJavaValue(keyRow, field);
-        if (value == null) {
+        // The query sees a UUID as its lower-case text, which equals no other spelling.
+        if (value == null
+            || (value instanceof UUID
+                && !value.toString().equals(keyRow.getString(field).toString()))) {
           return null;
         }
         equalities.put(keyType.getFields().get(field).getName(), value);
@@ -95,11 +100,32 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     return equalities;
   }
 
+  private static boolean fitsIntoKey(Schema schema, Map<String, Object> equalities) {
+    List<String> columns =
+        equalities.keySet().containsAll(schema.getPrimaryKey())
+            ? schema.getPrimaryKey()
+            : schema.getBucketKey();
+    var key = new RowBuilder(schema);
+    try {
+      columns.forEach(column -> key.set(schema.getColumnIndex(column), equalities.get(column)));
+      int unused = key.getKeyLength(columns.size());
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /** Compares like SQL, in which 0.0 equals -0.0. */
+  private static boolean isEqual(@Nullable Object stored, Object probe) {
+    return (stored instanceof Double || stored instanceof Float)
+        ? ((Number) stored).doubleValue() == ((Number) probe).doubleValue()
+        : Objects.deepEquals(stored, probe);
+  }
+
   private boolean satisfiesAll(Row row, Map<String, Object> equalities) {
     return equalities.entrySet().stream()
         .allMatch(
-            equality ->
-                Objects.deepEquals(getDeclaredValue(row, equality.getKey()), equality.getValue()));
+            equality -> isEqual(getDeclaredValue(row, equality.getKey()), equality.getValue()));
   }
 
   /** The query sees a timestamp at its declared precision. */

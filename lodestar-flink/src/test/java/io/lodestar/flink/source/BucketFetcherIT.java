@@ -76,7 +76,7 @@ class BucketFetcherIT {
       restored.add(serializer.deserialize(serializer.getVersion(), serializer.serialize(split)));
     }
     List<Element> elements = new ArrayList<>();
-    try (var fetcher = new BucketFetcher(binding, true, List.of())) {
+    try (var fetcher = new BucketFetcher(binding, true, List.of(), null)) {
       fetcher.handleSplitsChanges(new SplitsAddition<>(restored));
       while (elements.size() < count) {
         FetchedBatch batch = fetcher.fetch();

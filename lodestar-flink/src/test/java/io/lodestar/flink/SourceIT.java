@@ -1,0 +1,149 @@
+package io.lodestar.flink;
+
+import static io.lodestar.flink.FlinkCluster.MANUAL_CHECKPOINTS;
+import static io.lodestar.flink.FlinkCluster.submitJob;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.Write;
+import io.lodestar.launcher.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.flink.table.api.TableEnvironment;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A query gets every row, whatever the order of the buckets and the time of a restart. */
+@Timeout(600)
+class SourceIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int WINDOW_COUNT = 10;
+  private static final int ROWS_PER_WINDOW = 60;
+
+  private static TestCluster cluster;
+  private static int testIndex;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) {
+    cluster = new TestCluster(clusterDirectory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"snapshot, 1, 0ms", "earliest, 1, 0ms", "snapshot, 3, 1ms"})
+  void eventTimeWindowsCountTheRowsOfAllBuckets(String mode, String parallelism, String idleTimeout)
+      throws Exception {
+    Table orders = cluster.createTable("orders" + ++testIndex, "id INT, placed_at TIMESTAMP", "id");
+    String sink = "counts" + testIndex;
+    cluster.createTable(sink, "window_start TIMESTAMP, row_count BIGINT", "window_start");
+    int rowCount = WINDOW_COUNT * ROWS_PER_WINDOW;
+    writeOrders(orders, IntStream.range(0, rowCount + ROWS_PER_WINDOW));
+    // An update moves a row to the end of the snapshot.
+    writeOrders(orders, IntStream.range(0, ROWS_PER_WINDOW / 2));
+    try (var flink = new FlinkCluster(directory)) {
+      TableEnvironment environment =
+          cluster.createEnvironment(
+              flink.getSettings(
+                  Map.of(
+                      "parallelism.default",
+                      parallelism,
+                      "table.exec.source.idle-timeout",
+                      idleTimeout)));
+      declareOrders(environment, "orders" + testIndex, "'scan.startup.mode' = '" + mode + "'");
+      submitJob(
+          environment,
+          """
+          INSERT INTO %s SELECT window_start, COUNT(*)
+          FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(placed_at), INTERVAL '1' MINUTE))
+          GROUP BY window_start, window_end
+          """
+              .formatted(sink));
+      checkWindows(sink, WINDOW_COUNT);
+
+      // The other buckets get no row that would close the last window.
+      writeOrders(orders, IntStream.of(2 * rowCount));
+      checkWindows(sink, WINDOW_COUNT + 1);
+    }
+  }
+
+  @Test
+  void savepointWithFlinksWatermarkAssignerResumesWithPushdown() throws Exception {
+    Table orders = cluster.createTable("timed", "id INT, placed_at TIMESTAMP", "id");
+    cluster.createTable("timed_copy", "id INT, placed_at TIMESTAMP", "id");
+    try (var flink = new FlinkCluster(directory)) {
+      Map<String, String> settings = Map.of();
+      for (boolean pushesDown : List.of(false, true)) {
+        writeOrders(orders, IntStream.of(pushesDown ? 1 : 0));
+        TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+        declareOrders(environment, "timed", "'scan.watermark-pushdown' = '" + pushesDown + "'");
+        var job = submitJob(environment, "INSERT INTO timed_copy SELECT * FROM t WHERE id >= 0");
+        cluster.waitForRows("timed_copy", cluster.scanRows("timed"));
+        settings = Map.of("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+      }
+    }
+  }
+
+  @Test
+  void adaptiveSchedulerKeepsStartOffsetsBeforeFirstCheckpoint() throws Exception {
+    Table stock = cluster.createTable("stock", "id INT", "id");
+    Table copy = cluster.createTable("stock_copy", "id INT", "id");
+    stock.upsertRow(Row.of("id", 0));
+    try (var flink = new FlinkCluster(directory, FlinkCluster.ADAPTIVE_SCHEDULER)) {
+      submitJob(
+          cluster.createEnvironment(flink.getSettings(MANUAL_CHECKPOINTS)),
+          "INSERT INTO stock_copy SELECT * FROM stock");
+      Polling.waitUntil(
+          "the row is copied", TIMEOUT, () -> copy.lookupRow(Row.of("id", 0)).isPresent());
+
+      flink.stopTaskManager();
+      stock.deleteRow(Row.of("id", 0));
+      stock.upsertRow(Row.of("id", 1));
+      flink.startTaskManager();
+
+      cluster.waitForRows("stock_copy", cluster.scanRows("stock"));
+    }
+  }
+
+  private static void declareOrders(TableEnvironment environment, String table, String option) {
+    environment.executeSql(
+        """
+        CREATE TEMPORARY TABLE t (id INT PRIMARY KEY NOT ENFORCED, placed_at TIMESTAMP(3),
+          WATERMARK FOR placed_at AS placed_at - INTERVAL '5' SECOND)
+        WITH ('connector' = 'lodestar', 'servers' = '%s', 'table' = '%s', %s)
+        """
+            .formatted(cluster.processes.getServers(), table, option));
+  }
+
+  private static void checkWindows(String sink, int windowCount) {
+    Polling.waitUntil(
+        "the windows are closed", TIMEOUT, () -> cluster.scanRows(sink).size() == windowCount);
+    assertThat(cluster.scanRows(sink))
+        .extracting(row -> row.getValue("row_count"))
+        .containsOnly((long) ROWS_PER_WINDOW);
+  }
+
+  private static void writeOrders(Table orders, IntStream ids) {
+    Instant start = Instant.parse("2027-01-01T00:00:00Z");
+    ids.mapToObj(id -> Row.of("id", id).withValue("placed_at", start.plusSeconds(id)))
+        .map(row -> orders.writeAsync(Write.upsert(row)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+}
