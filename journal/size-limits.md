@@ -29,6 +29,8 @@ constant that limits a size or count. "By reading" marks what no test takes to i
 
 The index manifest and the node's files have no limit of their own.
 
+Once, three real nodes with 1 GiB each took 20,000 keyed writes to a table with 1,000 random names of 128 characters on 4,000 buckets. After a kill of all nodes and the wipe of one, the repetitions got the same results.
+
 ## What can still exceed a limit
 
 - The controller's parts add up to over 200 MiB only with all of them at their maxima and dozens of restores of 65,536 buckets. A replica then
