@@ -230,16 +230,18 @@ public final class Table {
 
   /** Opens a stream of this table's changes. Its start and end are fixed when this returns. */
   public ChangeStream openStream(StreamOptions options) {
-    return await(() -> openStreamAsync(options));
+    return SessionStream.awaitOpening(context.getClient(), () -> openStreamAsync(options));
   }
 
   public CompletableFuture<ChangeStream> openStreamAsync(StreamOptions options) {
     List<String> columns = options.columns();
     // Old changes do not reveal an added column, so a stream of all columns needs the current
     // schema.
-    return columns != null && columns.stream().allMatch(getSchema()::hasColumn)
-        ? SessionStream.open(context, options)
-        : context.refreshInfo().thenCompose(unused -> SessionStream.open(context, options));
+    return SessionStream.guardOpening(
+        context.getClient(),
+        columns != null && columns.stream().allMatch(getSchema()::hasColumn)
+            ? SessionStream.open(context, options)
+            : context.refreshInfo().thenCompose(unused -> SessionStream.open(context, options)));
   }
 
   private <T> T applyToRefreshedSchema(Schema schema, Function<Schema, T> function) {

@@ -15,6 +15,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -86,7 +87,7 @@ public final class NodeCommand {
       } else {
         client.getAdmin().drainNode(nodeId);
         if (!noWait) {
-          waitUntilDrained(client.getAdmin(), nodeId, output.getStreams().err());
+          waitUntilDrained(client.getAdmin()::getClusterStatus, nodeId, output.getStreams().err());
         }
       }
     }
@@ -128,7 +129,7 @@ public final class NodeCommand {
         admin.removeLostNode(nodeId);
       } else {
         admin.drainNode(nodeId);
-        waitUntilDrained(admin, nodeId, output.getStreams().err());
+        waitUntilDrained(admin::getClusterStatus, nodeId, output.getStreams().err());
         admin.removeNode(nodeId);
       }
     }
@@ -136,28 +137,30 @@ public final class NodeCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private static void waitUntilDrained(Admin admin, int nodeId, PrintStream progress)
+  static void waitUntilDrained(Supplier<ClusterStatus> statuses, int nodeId, PrintStream progress)
       throws InterruptedException {
     String previousLine = "";
     while (true) {
-      ClusterStatus status = admin.getClusterStatus();
+      ClusterStatus status = statuses.get();
       NodeStatus node =
           status.nodes().stream()
               .filter(member -> member.node().id() == nodeId)
               .findAny()
               .orElse(null);
       int replicaCount = node == null ? 0 : node.replicaCount() + (node.controller() ? 1 : 0);
-      if (node == null || replicaCount == 0) {
+      // Without the controller, the status comes from metadata of any age.
+      boolean isCurrent = status.controllerLeaderId() != NodeInfo.NO_NODE;
+      if (isCurrent && replicaCount == 0) {
         return;
       }
-      if (node.state() != NodeState.DRAINING && status.controllerLeaderId() != NodeInfo.NO_NODE) {
+      if (isCurrent && node != null && node.state() != NodeState.DRAINING) {
         throw new CommandException("the drain of node " + nodeId + " was cancelled");
       }
       String line =
           ("Node "
                   + nodeId
                   + " has "
-                  + replicaCount
+                  + (isCurrent ? replicaCount : "an unknown number of")
                   + " replicas left. "
                   + String.join(" ", status.warnings()))
               .strip();

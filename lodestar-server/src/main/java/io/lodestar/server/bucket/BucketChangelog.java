@@ -142,6 +142,11 @@ final class BucketChangelog implements Changelog {
   }
 
   @Override
+  public boolean hasUnappliedEntries() {
+    return bucket.getReplica().getLastIndex() > bucket.getReplica().getAppliedIndex();
+  }
+
+  @Override
   public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
     BucketLeader leader = bucket.findLeader();
     if (leader == null) {

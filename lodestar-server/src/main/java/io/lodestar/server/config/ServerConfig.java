@@ -89,6 +89,10 @@ public final class ServerConfig {
     if (setting != null) {
       return setting;
     }
+    if (name.equals("lease")) {
+      throw new ConfigException(
+          "setting 'lease' was removed, because a leader whose clock stopped returned stale rows; delete it from the settings of all nodes");
+    }
     String prefix = name.substring(0, Math.min(name.length(), 3));
     List<String> similarNames =
         Settings.getAll().keySet().stream().filter(known -> known.startsWith(prefix)).toList();

@@ -130,13 +130,6 @@ public final class Settings {
           "true",
           "Whether each shard gets a core to itself. It needs Linux, no CPU quota, and as many other cores as shards. Turn it off if several nodes share their cores.");
 
-  public static final Setting<LeaseMode> LEASE =
-      define(
-          "lease",
-          SettingType.ofEnum(LeaseMode.class),
-          "off",
-          "With `use`, a leader answers lookups for 200 ms after one confirmation by a majority, and returns stale rows if its clock stops. Every change of leader takes 250 ms longer. Set `honor` on all nodes before the first `use`, and again before `off`.");
-
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
       define(
           "shutdown.timeout",

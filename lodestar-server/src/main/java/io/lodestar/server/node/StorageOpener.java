@@ -154,7 +154,7 @@ final class StorageOpener {
                         wal,
                         identity,
                         nodeId -> node.metadata().get().findNode(nodeId),
-                        ReplicationOptions.DEFAULT.withLeaseMode(config.get(Settings.LEASE)),
+                        ReplicationOptions.DEFAULT,
                         memory),
                     startId));
   }

@@ -46,7 +46,6 @@ final class HostedReplica implements Replica {
   private final ReplicaContext context;
   private final RaftReplica raft;
   private final EntryApplier applier;
-  private final Lease lease;
   private final BooleanSupplier canApply = this::canApply;
   private final EntryApplier.CommandConsumer commandConsumer = this::applyCommand;
   private @Nullable StateMachine stateMachine;
@@ -74,7 +73,6 @@ final class HostedReplica implements Replica {
     raft =
         new RaftReplica(
             host.getNodeId(), log.getGroupId(), placement, options.raft(), raftLog, context);
-    lease = new Lease(options.leaseMode(), host.getLoop(), raft, this::wake);
     applier = new EntryApplier(raft, log, host.getMemory().applyReads(), this::wake);
   }
 
@@ -144,14 +142,14 @@ final class HostedReplica implements Replica {
       reportedLeaderId = raft.getLeaderId();
       machine.onLeaderChanged(reportedLeaderId);
     }
-    if (servingTerm == 0 && raft.isServing() && !closed && lease.hasPredecessorExpired()) {
+    if (servingTerm == 0 && raft.isServing() && !closed) {
       servingTerm = raft.getTerm();
       host.countElection();
       lastProposedIndex = log.getLastIndex();
       logger.debug("Leading group {} in term {}", GroupIds.format(getGroupId()), servingTerm);
       machine.onLeadershipGained(servingTerm);
     }
-    deliverReads();
+    raft.deliverReads();
     if (raft.needsFlush() || raft.needsSync()) {
       host.scheduleFlush(this);
     }
@@ -164,7 +162,7 @@ final class HostedReplica implements Replica {
     } else if (countUnappliedEntries() > 0) {
       applyEntries();
     } else {
-      deliverReads();
+      raft.deliverReads();
     }
   }
 
@@ -183,7 +181,7 @@ final class HostedReplica implements Replica {
     context.announceLeadership(List.of(), 0);
     raft.stop();
     applier.discardLoadedEntries();
-    host.getLoop().execute(this::deliverReads);
+    host.getLoop().execute(raft::deliverReads);
   }
 
   @Override
@@ -249,9 +247,7 @@ final class HostedReplica implements Replica {
       host.getLoop().execute(listener::onRefused);
       return;
     }
-    if (!isServingTermCurrent() || !lease.tryAdmitRead(listener)) {
-      raft.requestRead(listener);
-    }
+    raft.requestRead(listener);
     host.scheduleReads(this);
   }
 
@@ -436,11 +432,6 @@ final class HostedReplica implements Replica {
     } else if (entryCount > 0) {
       host.delayApplying(this);
     }
-  }
-
-  private void deliverReads() {
-    raft.deliverReads();
-    lease.deliverReads();
   }
 
   private boolean canApply() {

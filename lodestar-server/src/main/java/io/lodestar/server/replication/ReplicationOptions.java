@@ -3,7 +3,6 @@ package io.lodestar.server.replication;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lodestar.raft.RaftOptions;
-import io.lodestar.server.config.LeaseMode;
 
 /**
  * The timing of a {@link ReplicaHost}.
@@ -23,25 +22,12 @@ public record ReplicationOptions(
     long flushIntervalNanos,
     long confirmationIntervalNanos,
     int stallTicks,
-    LeaseMode leaseMode,
     RaftOptions raft) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(
-          50_000_000, 8_000_000, 1_000_000, 500_000, 30, LeaseMode.OFF, RaftOptions.DEFAULT);
+      new ReplicationOptions(50_000_000, 8_000_000, 1_000_000, 500_000, 30, RaftOptions.DEFAULT);
 
   public ReplicationOptions {
     checkArgument(tickNanos > 0, "tickNanos=%s must be positive", tickNanos);
     checkArgument(stallTicks > 0, "stallTicks=%s must be positive", stallTicks);
-  }
-
-  public ReplicationOptions withLeaseMode(LeaseMode newLeaseMode) {
-    return new ReplicationOptions(
-        tickNanos,
-        sealIntervalNanos,
-        flushIntervalNanos,
-        confirmationIntervalNanos,
-        stallTicks,
-        newLeaseMode,
-        raft);
   }
 }

@@ -78,8 +78,8 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                           changelog,
                           changelog.readTime().verified() ? Outcome.IN_FUTURE : Outcome.UNVERIFIED,
                           0));
-                } else if (!refuseTime(changelog, timestampMicros, answer)) {
-                  changelog.findOffset(Math.max(Long.MIN_VALUE + 1, timestampMicros), reply);
+                } else {
+                  findOffsetAt(changelog, Math.max(Long.MIN_VALUE + 1, timestampMicros), answer);
                 }
               });
       case AS_OF_TIME ->
@@ -96,6 +96,27 @@ final class OffsetHandler implements RpcHandler<OffsetRequest, OffsetResponse> {
                   changelog.findOffset(timestampMicros + 1, reply);
                 }
               });
+    }
+  }
+
+  private static void findOffsetAt(
+      Changelog changelog, long timestampMicros, CompletableFuture<BucketOffsets> answer) {
+    LongConsumer search =
+        lastTimestampMicros -> {
+          if (lastTimestampMicros == Changelog.NOT_LEADER) {
+            answer.complete(describe(changelog, Outcome.NOT_LEADER, 0));
+          } else if (lastTimestampMicros == Changelog.UNVERIFIED) {
+            answer.complete(describe(changelog, Outcome.UNVERIFIED, 0));
+          } else if (!refuseTime(changelog, timestampMicros, answer)) {
+            changelog.findOffset(
+                timestampMicros, offset -> answer.complete(describeOffset(changelog, offset)));
+          }
+        };
+    // An entry in flight may have an earlier timestamp. An idle bucket needs no new entry.
+    if (changelog.hasUnappliedEntries()) {
+      changelog.advanceTimestamp(timestampMicros - 1, search);
+    } else {
+      search.accept(0);
     }
   }
 

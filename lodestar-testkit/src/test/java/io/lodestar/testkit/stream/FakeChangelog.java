@@ -187,6 +187,11 @@ final class FakeChangelog implements Changelog {
   }
 
   @Override
+  public boolean hasUnappliedEntries() {
+    return false;
+  }
+
+  @Override
   public void advanceTimestamp(long timestampMicros, LongConsumer callback) {
     throw new UnsupportedOperationException();
   }

@@ -2,6 +2,7 @@ package io.lodestar.client.internal.dispatch;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.ClientConfig;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.LodestarException;
@@ -100,7 +101,10 @@ public final class Dispatcher {
   /** Refuses further requests, waits for the others if this thread may, and fails what remains. */
   public void close() {
     closed = true;
-    if (acquireBytes(config.bufferBytes(), config.requestTimeout().toNanos() + 10 * TICK_NANOS)) {
+    // An executor stops its workers with an interrupt, after which they close their clients.
+    if (client.getEnvironment().isBlockingAllowed()
+        && Uninterruptibles.tryAcquireUninterruptibly(
+            freeBytes, config.bufferBytes(), config.requestTimeout().plusNanos(10 * TICK_NANOS))) {
       freeBytes.release(config.bufferBytes());
     }
     loop.execute(this::stop);

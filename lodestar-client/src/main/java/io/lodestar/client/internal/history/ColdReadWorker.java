@@ -151,7 +151,7 @@ final class ColdReadWorker {
     if (!closed) {
       try {
         acceptResult.run();
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         failure = HistoryErrors.convertFailure(table.getInfo(), e);
       }
     }
@@ -207,7 +207,7 @@ final class ColdReadWorker {
         byteCount += block.getRetainedBytes();
       }
       return new Chunk(blocks, false, null);
-    } catch (IOException | RuntimeException | LinkageError e) {
+    } catch (IOException | RuntimeException | Error e) {
       return new Chunk(blocks, true, e);
     }
   }

@@ -58,7 +58,8 @@ final class StreamChangeSource implements ChangeSource {
                     : columns.stream()
                         .mapToObj(column -> schema.getColumn(column).name())
                         .toList());
-    stream = table.getClient().await(() -> SessionStream.open(table, options));
+    stream =
+        SessionStream.awaitOpening(table.getClient(), () -> SessionStream.open(table, options));
     remainingCount = ranges.stream().mapToLong(OffsetRange::countChanges).sum();
   }
 

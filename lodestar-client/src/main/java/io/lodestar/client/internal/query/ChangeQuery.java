@@ -22,7 +22,10 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,14 +58,28 @@ public record ChangeQuery(
 
   public void run(Table table, ResultSink sink, ScanAdmission admission) {
     checkArgument(columns == null || !columns.isEmpty(), "the column list is empty");
-    boolean fromSnapshot =
-        from.equalsIgnoreCase("snapshot")
-            && (readerName == null
-                || table.getReaders().findOffsets(readerName).keySet().stream()
-                    .noneMatch(bucket -> buckets == null || buckets.contains(bucket)));
+    List<Integer> selected =
+        buckets != null
+            ? buckets
+            : IntStream.range(0, table.getInfo().bucketCount()).boxed().toList();
     var formatter = new ChangeFormatter(sink);
-    StreamStart start =
-        fromSnapshot ? emitSnapshot(table, sink, admission, formatter) : parseStart(table);
+    boolean fromSnapshot = false;
+    StreamStart start;
+    if (from.equalsIgnoreCase("snapshot")) {
+      TablePosition position =
+          TablePosition.copyOf(
+                  readerName == null ? Map.of() : table.getReaders().findOffsets(readerName))
+              .selectBuckets(selected);
+      List<Integer> newBuckets =
+          selected.stream().filter(Predicate.not(position::containsKey)).toList();
+      fromSnapshot = position.isEmpty() || !newBuckets.isEmpty();
+      if (fromSnapshot) {
+        position = emitSnapshot(table, newBuckets, sink, admission, formatter).merge(position);
+      }
+      start = new StreamStart.AtOffsets(position);
+    } else {
+      start = parseStart(table);
+    }
     StreamOptions options =
         StreamOptions.DEFAULT
             .withStart(readerName == null ? start : new StreamStart.Committed(readerName, start))
@@ -78,8 +95,7 @@ public record ChangeQuery(
   }
 
   private StreamStart parseStart(Table table) {
-    // A reader that has resumed takes no second snapshot.
-    if (from.equalsIgnoreCase("earliest") || from.equalsIgnoreCase("snapshot")) {
+    if (from.equalsIgnoreCase("earliest")) {
       return StreamStart.EARLIEST;
     }
     if (from.equalsIgnoreCase("latest")) {
@@ -98,9 +114,13 @@ public record ChangeQuery(
             .await(() -> PositionVerifier.fillEpochs(getContext(table), position)));
   }
 
-  private StreamStart emitSnapshot(
-      Table table, ResultSink sink, ScanAdmission admission, ChangeFormatter formatter) {
-    ScanPlan plan = new ScanQuery(null, columns, null, buckets).plan(table);
+  private TablePosition emitSnapshot(
+      Table table,
+      List<Integer> newBuckets,
+      ResultSink sink,
+      ScanAdmission admission,
+      ChangeFormatter formatter) {
+    ScanPlan plan = new ScanQuery(null, columns, null, newBuckets).plan(table);
     int[] indexes =
         plan.getColumns().stream()
             .map(Column::name)
@@ -118,7 +138,7 @@ public record ChangeQuery(
                 ChangeType.INSERT,
                 null,
                 new Projection(reader.getRowReader(), indexes)));
-    return new StreamStart.AtOffsets(plan.getEndOffsets());
+    return plan.getEndOffsets();
   }
 
   private void emitStream(

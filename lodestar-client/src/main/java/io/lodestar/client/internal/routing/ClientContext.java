@@ -31,15 +31,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the parts of one client share. Its methods may be called from any thread unless they say
  * otherwise. Its futures complete on the event loop, and fail with {@link LodestarException}.
  */
 public final class ClientContext {
+  private record ConnectionFailure(String message, long nanos) {}
+
   private final ClientConfig config;
   private final Environment environment;
   private final EventLoop loop;
@@ -51,6 +55,7 @@ public final class ClientContext {
   private final Set<Runnable> closeListeners = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile FileOpener fileOpener = FileOpener.newDefault();
   private volatile boolean closed;
+  private volatile @Nullable ConnectionFailure lastConnectionFailure;
 
   public ClientContext(ClientConfig config, Environment environment, EventLoop loop) {
     this.config = config;
@@ -118,6 +123,25 @@ public final class ClientContext {
     fileOpener = opener;
   }
 
+  /**
+   * Keeps the reason of a failed attempt that will be retried, such as a node's connection limit.
+   */
+  public void recordConnectionFailure(Throwable failure) {
+    lastConnectionFailure =
+        new ConnectionFailure(String.valueOf(failure.getMessage()), loop.getNanoTime());
+  }
+
+  /**
+   * Returns the suffix of a timeout's message, which is empty unless an attempt failed within it.
+   */
+  public String describeConnectionFailure(long timeoutMillis) {
+    ConnectionFailure failure = lastConnectionFailure;
+    return failure == null
+            || TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - failure.nanos()) > timeoutMillis
+        ? ""
+        : "; the client's last failed attempt: " + failure.message();
+  }
+
   public boolean isClosed() {
     return closed;
   }
@@ -177,11 +201,16 @@ public final class ClientContext {
    */
   @CanIgnoreReturnValue
   public <T> T await(Supplier<CompletableFuture<T>> call) {
+    return await(call, ClientContext::newClosedException);
+  }
+
+  private <T> T await(
+      Supplier<CompletableFuture<T>> call, Supplier<LodestarException> closeFailure) {
     checkState(
         environment.isBlockingAllowed(),
         "a blocking method was called on an event loop; use its asynchronous form");
     try {
-      return call.get().get();
+      return failOnClose(call.get().copy(), closeFailure).get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LodestarException(ErrorCode.UNAVAILABLE, "interrupted while waiting", e);
@@ -194,7 +223,8 @@ public final class ClientContext {
   @CanIgnoreReturnValue
   public <T> T awaitMutation(Supplier<CompletableFuture<T>> call) {
     try {
-      return await(call);
+      return await(
+          call, () -> new OutcomeUnknownException("the client was closed during the call"));
     } catch (LodestarException e) {
       if (e.getCause() instanceof InterruptedException) {
         throw new OutcomeUnknownException(
@@ -202,6 +232,21 @@ public final class ClientContext {
       }
       throw e;
     }
+  }
+
+  /**
+   * Fails {@code result} when the client closes, since its stopped loop would never complete it.
+   */
+  @CanIgnoreReturnValue
+  public <T> CompletableFuture<T> failOnClose(
+      CompletableFuture<T> result, Supplier<LodestarException> failure) {
+    Runnable abort = () -> result.completeExceptionally(failure.get());
+    addCloseListener(abort);
+    result.whenComplete((response, cause) -> removeCloseListener(abort));
+    if (closed) {
+      abort.run();
+    }
+    return result;
   }
 
   /** Runs {@code listener} on the event loop when the client closes. */
@@ -243,17 +288,15 @@ public final class ClientContext {
   private <Q, R> CompletableFuture<R> startCall(
       RpcMethod<Q, R> method, Supplier<Q> request, boolean mutation, Runnable onUnansweredAttempt) {
     var result = new CompletableFuture<R>();
-    Runnable abort =
-        () ->
-            result.completeExceptionally(
-                mutation
-                    ? new OutcomeUnknownException("the client was closed during " + method.name())
-                    : newClosedException());
-    addCloseListener(abort);
-    result.whenComplete((response, failure) -> removeCloseListener(abort));
     if (closed) {
       result.completeExceptionally(newClosedException());
     } else {
+      failOnClose(
+          result,
+          () ->
+              mutation
+                  ? new OutcomeUnknownException("the client was closed during " + method.name())
+                  : newClosedException());
       loop.execute(
           () ->
               new ControlCall<>(this, method, request.get(), mutation, onUnansweredAttempt, result)

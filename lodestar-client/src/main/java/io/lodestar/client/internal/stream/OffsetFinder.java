@@ -193,8 +193,9 @@ public final class OffsetFinder {
     return new LodestarException(
         ErrorCode.UNAVAILABLE,
         String.format(
-            "bucket %d of table '%s' had no reachable leader for %d ms",
-            bucket, table.getInfo().name(), millis));
+                "bucket %d of table '%s' had no reachable leader for %d ms",
+                bucket, table.getInfo().name(), millis)
+            + table.getClient().describeConnectionFailure(millis));
   }
 
   private CompletableFuture<TablePosition> searchHistory(

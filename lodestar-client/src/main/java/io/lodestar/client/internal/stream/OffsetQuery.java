@@ -156,6 +156,7 @@ final class OffsetQuery {
       result.completeExceptionally(ClientContext.convertFailure(failure));
       return List.of();
     }
+    table.getClient().recordConnectionFailure(failure);
     buckets.forEach(bucket -> table.reportNotLeader(bucket, leader.nodeId(), NodeInfo.NO_NODE));
     table.requestRoutingRefresh();
     return buckets;

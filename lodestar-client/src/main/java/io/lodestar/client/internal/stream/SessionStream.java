@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,37 @@ public final class SessionStream implements ChangeStream {
               return stream;
             },
             table.getClient().getLoop());
+  }
+
+  /** Returns a future that the client's close fails, and whose cancellation closes the stream. */
+  public static CompletableFuture<ChangeStream> guardOpening(
+      ClientContext client, CompletableFuture<ChangeStream> opening) {
+    CompletableFuture<ChangeStream> result =
+        client.failOnClose(opening.copy(), ClientContext::newClosedException);
+    result.whenComplete(
+        (stream, failure) -> {
+          if (failure != null) {
+            opening.thenAccept(ChangeStream::close);
+          }
+        });
+    return result;
+  }
+
+  /** Waits for a stream, which is closed if it opens after an interrupt has ended the wait. */
+  public static ChangeStream awaitOpening(
+      ClientContext client, Supplier<CompletableFuture<ChangeStream>> call) {
+    var abandoned = new CompletableFuture<Boolean>();
+    try {
+      return client.await(
+          () -> {
+            CompletableFuture<ChangeStream> opening = call.get();
+            opening.thenAcceptBoth(abandoned, (stream, unused) -> stream.close());
+            return opening;
+          });
+    } catch (LodestarException e) {
+      abandoned.complete(true);
+      throw e;
+    }
   }
 
   @Override

@@ -203,6 +203,8 @@ final class StreamSession {
               ErrorCode.PERMISSION_DENIED, String.valueOf(cause.getMessage()), cause));
     } else if (cause instanceof MalformedDataException) {
       stop(new LodestarException(ErrorCode.INTERNAL, String.valueOf(cause.getMessage()), cause));
+    } else if (cause != null) {
+      client.recordConnectionFailure(cause);
     }
     for (BucketState state : buckets.values()) {
       if (state.flow == flow) {

@@ -220,7 +220,8 @@ public final class RandomRun {
     settings.put("balance.leader-delay", pick(random, "500ms", "10s"));
     settings.put("controller.snapshot-entries", pick(random, "3", "1000"));
     settings.put("session.timeout", pick(random, "2s", "10m", "10m"));
-    settings.put("lease", pick(random, "off", "off", "off", "use"));
+    // Recorded seeds keep their schedules only with the same draws.
+    random.nextInt(4);
     if (random.nextInt(3) == 0) {
       settings.put("history.compaction-interval", "3s");
       settings.put("history.base-interval", "4s");
