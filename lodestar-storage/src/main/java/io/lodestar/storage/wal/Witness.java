@@ -151,10 +151,11 @@ public final class Witness {
     if (legacy == null || state == null) {
       return;
     }
-    if (disk.exists(path)) {
-      legacy.delete();
-    } else if (isOwnStartId.test(state.startId())) {
+    // After a rollback to that release, its file is the newer one.
+    if (isOwnStartId.test(state.startId())) {
       disk.renameFile(legacy.path, path);
+    } else if (disk.exists(path)) {
+      legacy.delete();
     }
   }
 

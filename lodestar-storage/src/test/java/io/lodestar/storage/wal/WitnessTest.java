@@ -110,6 +110,20 @@ class WitnessTest {
     assertThat(fixture.wal.hasLostData()).isFalse();
   }
 
+  @Test
+  void secondUpgradeAfterRollbackIsProven() throws IOException {
+    MemoryDisk backup = fixture.disk.copy();
+    for (int start = 0; start < 3; start++) {
+      openAsNode(fixture, CLUSTER_ID, 1);
+      markCurrent(fixture);
+    }
+    fixture.disk = backup;
+    fixture.open();
+    markCurrent(fixture);
+    openAsNode(fixture, CLUSTER_ID, 1);
+    assertThat(fixture.wal.isCurrent()).isTrue();
+  }
+
   /** Appends to a copy of the WAL, and then opens the original again. */
   private void runOnCopy(Witness witness) throws IOException {
     openAtOriginalPath();
