@@ -313,6 +313,19 @@ class SinkRecoveryIT {
   }
 
   @Test
+  void idleJobWithoutCheckpointsReportsRejectedWrite() throws Exception {
+    cluster.createTable("strict", COLUMNS + ", note STRING NOT NULL", "id");
+    orders.upsertRow(createRow(0, 1));
+
+    JobID job =
+        startCopy(
+            new LodestarSink(cluster.getAddress().bindTable("strict", "id", "amount")),
+            Map.of("restart-strategy.type", "none"));
+
+    assertThat(flink.waitForFailure(job)).contains("'note'");
+  }
+
+  @Test
   void stopWithSavepointReportsRejectedWrite() throws Exception {
     cluster.createTable("bars", "id INT, bar STRING", "id");
     orders.upsertRow(createRow(1, 1_100_000));

@@ -14,6 +14,7 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.StreamOptions;
@@ -168,6 +169,17 @@ class SecureClusterIT {
     try (Lodestar client = connect("writer")) {
       var reference = HistoryRpcs.TableReference.of(client.openTable("orders").getInfo());
       assertThatThrownBy(() -> getContext(client).call(HistoryRpcs.GET_OFFSETS, reference).join())
+          .hasMessageContaining("lacks the read permission");
+    }
+  }
+
+  /** The Flink sink needs them to detect lost writes. */
+  @Test
+  void writerFindsOnlyEndOffsets() {
+    try (Lodestar client = connect("writer")) {
+      var finder = new OffsetFinder(getContext(client.openTable("orders")));
+      assertThat(finder.findEndOffsets(List.of(0)).join().get(0)).isPositive();
+      assertThatThrownBy(() -> finder.findOffsetsAsOf(List.of(0), 0).join())
           .hasMessageContaining("lacks the read permission");
     }
   }

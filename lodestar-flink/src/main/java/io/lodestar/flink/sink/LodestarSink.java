@@ -1,7 +1,6 @@
 package io.lodestar.flink.sink;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.lodestar.client.Table;
@@ -167,7 +166,7 @@ public final class LodestarSink
           startWrites(connection.table(), task, restored),
           writtenFields,
           requireNonNullElse(deleteMode, defaultMode),
-          requireNonNull(hasCheckpointBuffer),
+          Boolean.TRUE.equals(hasCheckpointBuffer),
           task,
           context.getProcessingTimeService());
     } catch (IOException | RuntimeException e) {
@@ -181,7 +180,7 @@ public final class LodestarSink
     try {
       WriterToken token = TokenAcquisition.acquireToken(table, task, restored);
       var writes = new FencedWrites(table, token, new WrittenOffsets(table, restored));
-      if (rollsBack && requireNonNull(hasCheckpointBuffer)) {
+      if (rollsBack && Boolean.TRUE.equals(hasCheckpointBuffer)) {
         new TableRollback(table, task, writes)
             .revertLaterChanges(task.getRestoredCheckpointId().orElse(0), restored);
       }

@@ -1,0 +1,18 @@
+# An inner lookup join keeps a row whose match was deleted first
+
+Status: open.
+
+**Found** by an independent tester (a model) of the Flink connector. A product is deleted, and then an order that had matched it. The order stays in the sink.
+
+**Cause.** Flink repeats the lookup to retract a row, and drops a retraction without a match.
+
+**Other attempts.** Only the first was run; the others were rejected by reading Flink's source.
+
+| Option | Result |
+|---|---|
+| Flink's materialized lookup | Correct with `TRY_RESOLVE` and `upsert-materialize` = `FORCE`. A connector could only set these for the whole session, where they change every plan and refuse other queries. Flink also omits it if no looked-up value column is used. |
+| Remembering deleted matches in the lookup function | It sees the key, but neither the input row nor its kind, so it would also match new rows. |
+| A retraction padded with nulls | Wrong before a filter or an aggregate. |
+| Refusing the query | The lookup does not know whether its input has retractions, and the same join on a table without deletes is correct. |
+
+**Tests.** `RetractionIT.lookupJoinRetractsMatchThatWasDeleted` is the expected failure, and `lookupJoinWithMaterializedSinkRetractsMatchThatWasDeleted` tests the workaround. The reproduction still shows the bug.
