@@ -154,20 +154,30 @@ public final class Admin {
   }
 
   public CompletableFuture<List<RestorableTable>> listRestorableTablesAsync() {
-    return collectRestorableTables("", new ArrayList<>());
+    return collectPages(
+        cursor -> context.call(HistoryRpcs.LIST_RESTORABLE, new HistoryRpcs.ListRestorable(cursor)),
+        HistoryRpcs.RestorablePage::tables,
+        HistoryRpcs.RestorablePage::nextCursor,
+        "",
+        new ArrayList<>());
   }
 
-  private CompletableFuture<List<RestorableTable>> collectRestorableTables(
-      String cursor, List<RestorableTable> tables) {
-    return context
-        .call(HistoryRpcs.LIST_RESTORABLE, new HistoryRpcs.ListRestorable(cursor))
+  /** Adds the pages from {@code cursor} on to {@code items}. */
+  private static <P, T> CompletableFuture<List<T>> collectPages(
+      Function<String, CompletableFuture<P>> fetchPage,
+      Function<P, List<T>> getItems,
+      Function<P, @Nullable String> getNextCursor,
+      String cursor,
+      List<T> items) {
+    return fetchPage
+        .apply(cursor)
         .thenCompose(
             page -> {
-              tables.addAll(page.tables());
-              String nextCursor = page.nextCursor();
+              items.addAll(getItems.apply(page));
+              String nextCursor = getNextCursor.apply(page);
               return nextCursor == null
-                  ? CompletableFuture.completedFuture(tables)
-                  : collectRestorableTables(nextCursor, tables);
+                  ? CompletableFuture.completedFuture(items)
+                  : collectPages(fetchPage, getItems, getNextCursor, nextCursor, items);
             });
   }
 
@@ -221,15 +231,18 @@ public final class Admin {
     return changeOptions(table, options, /* expiryConfirmed= */ true);
   }
 
-  /** Returns the tables that the caller may read or write, by name. */
+  /** Returns the tables that the caller may read or write, by name. It needs the controller. */
   public List<TableInfo> listTables() {
     return context.await(this::listTablesAsync);
   }
 
   public CompletableFuture<List<TableInfo>> listTablesAsync() {
-    return context
-        .call(AdminRpcs.LIST_TABLES, Empty.INSTANCE)
-        .thenApply(AdminRpcs.TableList::tables);
+    return collectPages(
+        cursor -> context.call(AdminRpcs.LIST_TABLES, new AdminRpcs.ListTables(cursor)),
+        AdminRpcs.TableList::tables,
+        AdminRpcs.TableList::nextCursor,
+        "",
+        new ArrayList<>());
   }
 
   public ClusterStatus getClusterStatus() {

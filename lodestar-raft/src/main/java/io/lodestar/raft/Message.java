@@ -35,12 +35,29 @@ public sealed interface Message {
    * Answers the {@link VoteRequest} of {@code requestTerm}.
    *
    * @param intact true if the candidate's log covers every entry that this voter helped to commit
+   * @param dropped whether the voter knows that the group is being deleted. The host sets and reads
+   *     it.
    */
-  record VoteResponse(long term, long requestTerm, boolean preVote, boolean granted, boolean intact)
+  record VoteResponse(
+      long term,
+      long requestTerm,
+      boolean preVote,
+      boolean granted,
+      boolean intact,
+      boolean dropped)
       implements Message {
+    public VoteResponse(
+        long term, long requestTerm, boolean preVote, boolean granted, boolean intact) {
+      this(term, requestTerm, preVote, granted, intact, /* dropped= */ false);
+    }
+
     /** Creates a refusal, or the answer to a pre-vote. */
     public VoteResponse(long term, long requestTerm, boolean preVote, boolean granted) {
       this(term, requestTerm, preVote, granted, false);
+    }
+
+    public VoteResponse withDrop() {
+      return new VoteResponse(term, requestTerm, preVote, granted, intact, /* dropped= */ true);
     }
   }
 

@@ -76,6 +76,7 @@ public final class MessageCodec {
         out.writeBoolean(response.preVote());
         out.writeBoolean(response.granted());
         out.writeBoolean(response.intact());
+        out.writeBoolean(response.dropped());
       }
       case TimeoutNow timeout -> {
         writeHeader(out, TIMEOUT_NOW, message);
@@ -159,7 +160,12 @@ public final class MessageCodec {
       case VOTE_REQUEST -> new VoteRequest(term, in.readBoolean(), readPosition(in));
       case VOTE_RESPONSE ->
           new VoteResponse(
-              term, readUnsigned(in), in.readBoolean(), in.readBoolean(), in.readBoolean());
+              term,
+              readUnsigned(in),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(term, readReadiness(in));
       case RECOVERY_REQUEST -> new RecoveryRequest(term, in.readLong(), in.readBoolean());
       case RECOVERY_RESPONSE ->

@@ -11,7 +11,6 @@ import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.client.internal.routing.TableDefinition;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.admin.AdminRpcs;
-import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
 import java.sql.SQLException;
@@ -64,10 +63,10 @@ final class SqlCatalog {
   void defineTables(String query) throws SQLException {
     QueryWords words = new QueryWords(query);
     ClientContext context = getContext(client);
-    AdminRpcs.TableList tableList =
-        context.await(() -> context.call(AdminRpcs.LIST_TABLES, Empty.INSTANCE));
+    AdminRpcs.TableNames tableList =
+        context.await(() -> context.call(AdminRpcs.LIST_TABLE_NAMES, Empty.INSTANCE));
     isTableListUnconfirmed = tableList.unconfirmed();
-    List<String> names = tableList.tables().stream().map(TableInfo::name).toList();
+    List<String> names = tableList.names();
     boolean definesAll = words.readsCatalog() || names.stream().noneMatch(words::mentionsTable);
     Set<String> foldedNames = names.stream().map(SqlCatalog::foldCase).collect(Collectors.toSet());
     for (String name : names) {

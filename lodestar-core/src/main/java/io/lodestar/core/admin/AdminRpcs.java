@@ -126,8 +126,16 @@ public final class AdminRpcs {
       long baseVersion,
       Map<String, String> options) {}
 
-  /** The tables that the caller may describe, by name; {@code unconfirmed} as in a routing. */
-  public record TableList(List<TableInfo> tables, boolean unconfirmed) {}
+  /** Asks for the tables whose names follow {@code cursor}, which is empty at first. */
+  public record ListTables(String cursor) {}
+
+  /**
+   * Some tables that the caller may describe, by name. {@code nextCursor} is null after the last.
+   */
+  public record TableList(List<TableInfo> tables, @Nullable String nextCursor) {}
+
+  /** The names that the caller may describe, in order; {@code unconfirmed} as in a routing. */
+  public record TableNames(List<String> names, boolean unconfirmed) {}
 
   /** The dropped tables that the caller may describe, oldest first. */
   public record DroppedTableList(List<DroppedTable> tables) {}
@@ -157,9 +165,13 @@ public final class AdminRpcs {
   public static final RpcMethod<ProbeBucket, Empty> PROBE_BUCKET =
       RpcMethod.of("admin.probeBucket", ProbeBucket.class, Empty.class, Permission.AUTHENTICATED);
 
+  /** Reflects every acknowledged change, and so needs the controller. */
+  public static final RpcMethod<ListTables, TableList> LIST_TABLES =
+      RpcMethod.of("admin.listTables", ListTables.class, TableList.class, Permission.AUTHENTICATED);
+
   /** Needs no controller. */
-  public static final RpcMethod<Empty, TableList> LIST_TABLES =
-      RpcMethod.of("admin.listTables", Empty.class, TableList.class, Permission.AUTHENTICATED);
+  public static final RpcMethod<Empty, TableNames> LIST_TABLE_NAMES =
+      RpcMethod.of("admin.listTableNames", Empty.class, TableNames.class, Permission.AUTHENTICATED);
 
   /** Reflects every change that was acknowledged before the call. */
   public static final RpcMethod<GetGeneration, Generation> GET_GENERATION =

@@ -201,11 +201,21 @@ final class LodestarCatalog extends TableOnlyCatalog {
     if (!databaseExists(path.getDatabaseName())) {
       return Optional.empty();
     }
-    // The planner also asks for names that are not valid for a table.
-    return getClient().getAdmin().listTables().stream()
-        .filter(table -> table.name().equals(path.getObjectName()))
-        .map(TableInfo::schema)
-        .findFirst();
+    try {
+      Column.checkName("table", path.getObjectName());
+    } catch (IllegalArgumentException e) {
+      // The planner also asks for names that are not valid for a table.
+      return Optional.empty();
+    }
+    // Unlike a listing, this needs no controller.
+    try {
+      return Optional.of(getClient().openTable(path.getObjectName()).getSchema());
+    } catch (LodestarException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   private Lodestar getClient() {

@@ -85,6 +85,11 @@ public record Commit(String headName, Head head) {
             segments.removeSegmentsBelow(bases.getEarliestOffsets());
             yield DataOperations.DELETE;
           }
+          case HistoryUpdate.RelocateIceberg _ -> {
+            segments.rewriteManifests();
+            bases.rewritePages();
+            yield DataOperations.REPLACE;
+          }
           case HistoryUpdate.StartEpochs start -> {
             epochs = parent.listEpochs().withStarts(start.starts());
             yield DataOperations.APPEND;
@@ -106,11 +111,15 @@ public record Commit(String headName, Head head) {
             epochs,
             segments.getCompactions());
     CommitInvariants.checkSuccessor(parent, draft);
+    // The earlier snapshots name the old location.
+    Head previous =
+        update instanceof HistoryUpdate.RelocateIceberg ? Head.createEmpty(table, 0) : parent;
     Head head =
         draft.withIcebergTables(
-            iceberg.writeTable(TableKind.CHANGELOG, parent, draft, operation, context.nowMicros()),
-            iceberg.writeTable(TableKind.SNAPSHOT, parent, draft, operation, context.nowMicros()),
-            iceberg.writeTable(TableKind.BASES, parent, draft, operation, context.nowMicros()));
+            iceberg.writeTable(
+                TableKind.CHANGELOG, previous, draft, operation, context.nowMicros()),
+            iceberg.writeTable(TableKind.SNAPSHOT, previous, draft, operation, context.nowMicros()),
+            iceberg.writeTable(TableKind.BASES, previous, draft, operation, context.nowMicros()));
     return new Commit(context.store().writeHead(head, names), head);
   }
 

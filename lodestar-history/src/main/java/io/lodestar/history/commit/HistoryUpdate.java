@@ -30,7 +30,12 @@ public sealed interface HistoryUpdate {
       case ReplaceFile replace -> getFileLengths(replace.files());
       case AddBases add -> getBaseFileLengths(add.bases());
       case ReplaceBases replace -> getBaseFileLengths(replace.bases());
-      case ExpireHistory _, StartEpochs _, StartCompactions _, AbortCompaction _ -> Map.of();
+      case RelocateIceberg _,
+          ExpireHistory _,
+          StartEpochs _,
+          StartCompactions _,
+          AbortCompaction _ ->
+          Map.of();
     };
   }
 
@@ -64,6 +69,9 @@ public sealed interface HistoryUpdate {
    * aborts its compaction.
    */
   record ReplaceFile(String name, List<ChangelogFile> files) implements HistoryUpdate {}
+
+  /** Rewrites the Iceberg tables, whose locations are absolute, after the blob store has moved. */
+  record RelocateIceberg() implements HistoryUpdate {}
 
   /** Records where new epochs start, by bucket. */
   record StartEpochs(SortedMap<Integer, EpochHistory.Start> starts) implements HistoryUpdate {}

@@ -87,6 +87,14 @@ final class SegmentEditor {
     }
   }
 
+  /** The indexes keep their names, by which compactions find their segments. */
+  void rewriteManifests() {
+    segments.replaceAll(
+        segment ->
+            segment.withManifest(
+                iceberg.writeChangelogManifest(store.readIndex(segment).getFiles())));
+  }
+
   void abortCompaction(Compaction aborted) {
     compactions.removeIf(aborted::equals);
   }

@@ -92,7 +92,7 @@ public record FindRestorePointTask(
     for (UUID uuid : uuids) {
       // The reader's cached marker may precede a purge, or markers that another cluster collected.
       TableStore table = store.getTable(uuid);
-      long sequence = table.findLatestSequence();
+      long sequence = store.isUnregistered(uuid) ? 0 : table.findLatestSequence();
       if (sequence > 0) {
         String headName = table.readMarker(sequence).head();
         candidates.add(new Commit(headName, table.readHead(headName)));

@@ -16,11 +16,14 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The histories of all tables in a blob store, with one bounded metadata cache. Thread-safe. */
 public final class HistoryStore {
   public static final long DEFAULT_CACHE_BYTES = 64L << 20;
 
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
   private static final long MAX_CACHE_BYTES = 512L << 20;
   private static final String NAME_DIRECTORY = "names";
   private static final String UUID_SYNTAX = "[-0-9a-f]{36}";
@@ -124,6 +127,17 @@ public final class HistoryStore {
     blobs.delete(
         Streams.stream(blobs.list(directory)).filter(name -> !name.equals(newestName)).toList());
     blobs.deleteDirectory(directory);
+    try {
+      blobs.write(getTombstoneName(tableUuid), new byte[0]);
+    } catch (RuntimeException e) {
+      // A full store must not keep the purge from freeing space.
+      LOG.warn("Cannot write the tombstone of purged table {}: {}", tableUuid, e.toString());
+    }
+  }
+
+  /** Returns whether a table is being purged. A delayed upload can still give it an old marker. */
+  public boolean isUnregistered(UUID tableUuid) {
+    return blobs.exists(getTombstoneName(tableUuid));
   }
 
   /** Deletes a dropped table. Its markers go first, so that a remainder cannot be restored. */
@@ -131,6 +145,12 @@ public final class HistoryStore {
     blobs.delete(List.of(getNameObject(tableName, tableUuid)));
     unregisterTable(tableUuid);
     blobs.deleteDirectory(getTable(tableUuid).getDirectory());
+    blobs.delete(List.of(getTombstoneName(tableUuid)));
+  }
+
+  /** It is outside the directories that a backup copies. */
+  private static String getTombstoneName(UUID tableUuid) {
+    return "purges/" + tableUuid;
   }
 
   private static String getNameObject(String tableName, UUID tableUuid) {

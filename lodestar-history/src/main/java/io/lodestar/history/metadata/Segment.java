@@ -41,10 +41,18 @@ public record Segment(
   }
 
   public Segment withLevel(int newLevel) {
+    return createCopy(manifest, newLevel);
+  }
+
+  public Segment withManifest(Manifest newManifest) {
+    return createCopy(newManifest, level);
+  }
+
+  private Segment createCopy(Manifest newManifest, int newLevel) {
     return new Segment(
         index,
         frontierLength,
-        manifest,
+        newManifest,
         compacted,
         newLevel,
         createdMicros,

@@ -175,6 +175,7 @@ public final class Bucket implements StateMachine {
    * Stops serving and indexing permanently. As the leader, now or later, this replica also commits
    * the fence, which does the same to the replicas whose nodes have not learned of the drop.
    */
+  @Override
   public void markDropped() {
     if (!dropped) {
       dropped = true;

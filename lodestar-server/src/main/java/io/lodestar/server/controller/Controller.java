@@ -183,7 +183,7 @@ public final class Controller {
     public void onLeadershipGained() {
       Replica raftReplica = findReplica().orElseThrow();
       LOG.info("Leading the controller in term {}", raftReplica.getTerm());
-      var leadership = new Leadership(node, state, replica, planningExecutor);
+      var leadership = new Leadership(node, state, replica, age, planningExecutor);
       var dropper = new TableDropper(node.controlLoop(), leadership, state.getModules());
       leader =
           new Leader(

@@ -46,6 +46,7 @@ public final class ControllerRpcs {
    * @param indexedVoters the voters that the leader reaches and that could serve from their index
    * @param placementVersion the newest placement that this configuration has acted on, or -1 while
    *     it has learners
+   * @param serving whether the leader has started its epoch, and has a ready index
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record LeaderReport(
@@ -55,7 +56,8 @@ public final class ControllerRpcs {
       List<Integer> indexedVoters,
       long placementVersion,
       DropPhase dropPhase,
-      BucketLoad load) {
+      BucketLoad load,
+      boolean serving) {
     public LeaderReport {
       requireNonNull(voters);
       requireNonNull(indexedVoters);
@@ -63,7 +65,8 @@ public final class ControllerRpcs {
       requireNonNull(load);
     }
 
-    public static LeaderReport create(Replica replica, DropPhase dropPhase, BucketLoad load) {
+    public static LeaderReport create(
+        Replica replica, DropPhase dropPhase, BucketLoad load, boolean serving) {
       Configuration configuration = replica.getCommittedConfiguration();
       return new LeaderReport(
           replica.getGroupId(),
@@ -72,7 +75,8 @@ public final class ControllerRpcs {
           replica.listServableVoters(),
           configuration.learners().isEmpty() ? configuration.placementVersion() : -1,
           dropPhase,
-          load);
+          load,
+          serving);
     }
 
     /** Returns whether {@code other} differs in nothing but its load. */
@@ -86,7 +90,8 @@ public final class ControllerRpcs {
                   other.indexedVoters,
                   other.placementVersion,
                   other.dropPhase,
-                  load));
+                  load,
+                  other.serving));
     }
   }
 

@@ -34,6 +34,7 @@ final class Leadership {
   private final NodeContext node;
   private final ControllerState state;
   private final ControllerReplica replica;
+  private final AgeModule age;
   private final Executor planningExecutor;
   private final NodeTracker tracker;
 
@@ -48,7 +49,9 @@ final class Leadership {
       NodeContext node,
       ControllerState state,
       ControllerReplica replica,
+      AgeModule age,
       Executor planningExecutor) {
+    this.age = age;
     this.node = node;
     this.state = state;
     this.replica = replica;
@@ -63,9 +66,13 @@ final class Leadership {
 
   /** Returns the state before the administration calls of the last {@code elapsedNanos}. */
   ChangeTimes.Baseline getBaseline(long elapsedNanos) {
-    return replica
-        .getRecentChanges()
-        .getBaseline(node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());
+    ChangeTimes.Baseline applied =
+        replica
+            .getRecentChanges()
+            .getBaseline(node.controlLoop().getNanoTime() - elapsedNanos, getMetadata());
+    return age.findBaseline(elapsedNanos)
+        .filter(logged -> logged.version() > applied.version())
+        .orElse(applied);
   }
 
   NodeTracker getTracker() {

@@ -171,7 +171,7 @@ public final class NodeTracker {
         .allMatch(
             groupId -> {
               LeaderReport report = findLeaderReport(groupId);
-              return report != null && report.indexedVoters().contains(getLeader(groupId));
+              return report != null && report.serving() && getLeader(groupId) != NodeInfo.NO_NODE;
             });
   }
 

@@ -92,7 +92,10 @@ final class PlacementDriver {
     if (hasSettled(
         metadata.controller(),
         LeaderReport.create(
-            controllerReplica, ControllerRpcs.DropPhase.NONE, BucketLoad.UNKNOWN))) {
+            controllerReplica,
+            ControllerRpcs.DropPhase.NONE,
+            BucketLoad.UNKNOWN,
+            /* serving= */ true))) {
       settledGroups.add(GroupIds.CONTROLLER);
     }
     metadata.forEachBucket(

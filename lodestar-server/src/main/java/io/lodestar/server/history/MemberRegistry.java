@@ -10,6 +10,7 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -35,6 +36,7 @@ public final class MemberRegistry {
   private final BlobStore blobs;
   private final Executor executor;
   private final EventLoop loop;
+  private final Map<UUID, Address> announcedPeers = new TreeMap<>();
 
   public MemberRegistry(BlobStore blobs, Executor executor, EventLoop loop) {
     this.blobs = blobs;
@@ -62,25 +64,39 @@ public final class MemberRegistry {
         });
   }
 
+  /**
+   * Records a node that has said that this one belongs to {@code clusterId}. Call it on the loop.
+   */
+  public void addAnnouncedPeer(UUID clusterId, Address address) {
+    announcedPeers.put(clusterId, address);
+  }
+
   /** Completes with the other members of each cluster to which {@code address} has belonged. */
   public CompletableFuture<SortedMap<UUID, List<Address>>> findFormerPeers(Address address) {
     return Futures.callBlocking(
-        executor,
-        loop,
-        () -> {
-          SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
-          for (String name : blobs.list(DIRECTORY)) {
-            Matcher matcher = OBJECT_NAME.matcher(name);
-            if (matcher.matches()) {
-              clusters
-                  .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
-                  .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
-            }
-          }
-          clusters.values().removeIf(members -> !members.contains(address));
-          clusters.values().forEach(members -> members.remove(address));
-          return clusters;
-        });
+            executor,
+            loop,
+            () -> {
+              SortedMap<UUID, List<Address>> clusters = new TreeMap<>();
+              for (String name : blobs.list(DIRECTORY)) {
+                Matcher matcher = OBJECT_NAME.matcher(name);
+                if (matcher.matches()) {
+                  clusters
+                      .computeIfAbsent(UUID.fromString(matcher.group(1)), _ -> new ArrayList<>())
+                      .add(Address.parse(URLDecoder.decode(matcher.group(2), UTF_8)));
+                }
+              }
+              clusters.values().removeIf(members -> !members.contains(address));
+              clusters.values().forEach(members -> members.remove(address));
+              return clusters;
+            })
+        .thenApply(
+            clusters -> {
+              announcedPeers.forEach(
+                  (clusterId, peer) ->
+                      clusters.computeIfAbsent(clusterId, _ -> new ArrayList<>()).add(peer));
+              return clusters;
+            });
   }
 
   /** Returns the absolute location of a cluster's records, for messages. */

@@ -57,7 +57,10 @@ final class RestorableTables {
       String name = registration.substring(0, separator);
       Head head;
       try {
-        head = store.getTable(uuid).withPrivateCache(0).findLatestHead();
+        head =
+            store.isUnregistered(uuid)
+                ? null
+                : store.getTable(uuid).withPrivateCache(0).findLatestHead();
       } catch (RuntimeException e) {
         if (!DamagedObjects.isDamage(e)) {
           throw e;

@@ -3,6 +3,7 @@ package io.lodestar.server.history;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
@@ -14,6 +15,8 @@ import io.lodestar.history.commit.CommitConflictException;
 import io.lodestar.history.commit.CommitVerifier;
 import io.lodestar.history.commit.HistoryUpdate;
 import io.lodestar.history.commit.MissingFileException;
+import io.lodestar.history.iceberg.IcebergLocation;
+import io.lodestar.history.maintenance.DamagedObjects;
 import io.lodestar.history.metadata.ChangelogFile;
 import io.lodestar.history.metadata.Frontier;
 import io.lodestar.history.metadata.Head;
@@ -56,6 +59,7 @@ final class TablePublisher {
   /** The newest commit that has a marker, or null until the first recovery. */
   private @Nullable Commit marked;
 
+  private boolean needsRelocation;
   private boolean busy;
 
   TablePublisher(LeaderContext context, TableInfo table) {
@@ -114,6 +118,9 @@ final class TablePublisher {
     HistoryUpdate epochUpdate = parent == null ? null : epochs.findUpdate(parent.head(), state);
     if (parent == null) {
       runStep(recover());
+    } else if (needsRelocation) {
+      // Any other commit could record the new location, and so hide the old manifests.
+      runStep(relocateIceberg());
     } else if (epochUpdate != null) {
       runStep(commitUpdate(epochUpdate, 0, Long.MAX_VALUE));
     } else if (!state.getAcceptedFiles().isEmpty()
@@ -286,7 +293,29 @@ final class TablePublisher {
             })
         .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
         .thenCompose(this::restoreColumns)
+        .thenCompose(this::detectMove)
         .thenAccept(commit -> marked = commit);
+  }
+
+  private CompletableFuture<Commit> detectMove(Commit commit) {
+    return context
+        .runBlocking(() -> IcebergLocation.hasMoved(store, commit.head()))
+        .thenApply(
+            hasMoved -> {
+              needsRelocation = hasMoved;
+              return commit;
+            });
+  }
+
+  /** Damage to old metadata must not stop the tiering of new changes. */
+  private CompletableFuture<?> relocateIceberg() {
+    return commitUpdate(new HistoryUpdate.RelocateIceberg(), 0, Long.MAX_VALUE)
+        .whenComplete(
+            (_, failure) ->
+                needsRelocation =
+                    failure != null
+                        && Throwables.getCausalChain(failure).stream()
+                            .noneMatch(DamagedObjects::isDamage));
   }
 
   private CompletableFuture<Commit> restoreColumns(Commit commit) {

@@ -23,16 +23,21 @@ import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeTracker;
 import io.lodestar.server.controller.StatusBuilder;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the administration calls that must work without the controller. */
 final class AdminService {
   private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long STATUS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A page of tables then has at most about 2 MB of JSON. */
+  private static final int PAGE_COLUMN_COUNT = 10_000;
 
   private final NodeContext node;
   private final MetadataCache cache;
@@ -57,8 +62,18 @@ final class AdminService {
     server.register(AdminRpcs.GET_ROUTING, this::getRouting);
     server.register(
         AdminRpcs.LIST_TABLES,
+        (request, context) ->
+            refreshMetadata()
+                .thenApply(isCurrent -> listTables(request, context.caller(), isCurrent)));
+    server.register(
+        AdminRpcs.LIST_TABLE_NAMES,
         (_, context) ->
-            refreshMetadata().thenApply(isCurrent -> listTables(context.caller(), isCurrent)));
+            refreshMetadata()
+                .thenApply(
+                    isCurrent ->
+                        new AdminRpcs.TableNames(
+                            streamTables(context.caller()).map(TableInfo::name).toList(),
+                            !isCurrent)));
     server.register(
         AdminRpcs.GET_CLUSTER_STATUS,
         (_, context) -> getStatus().thenApply(status -> status.restrictTo(context.caller())));
@@ -101,13 +116,34 @@ final class AdminService {
         });
   }
 
-  private AdminRpcs.TableList listTables(Caller caller, boolean isCurrent) {
-    return new AdminRpcs.TableList(
-        cache.getMetadata().listLiveTables().stream()
-            .filter(table -> caller.canDescribe(table.name()))
-            .sorted(Comparator.comparing(TableInfo::name))
-            .toList(),
-        !isCurrent);
+  private AdminRpcs.TableList listTables(
+      AdminRpcs.ListTables request, Caller caller, boolean isCurrent) {
+    checkArgument(request.cursor() != null, "the request has no cursor");
+    if (!isCurrent) {
+      throw new RpcException(
+          RpcError.UNAVAILABLE,
+          "node %d cannot reach the controller to confirm its list of tables"
+              .formatted(node.self().id()));
+    }
+    List<TableInfo> page = new ArrayList<>();
+    int columnCount = 0;
+    for (TableInfo table :
+        streamTables(caller)
+            .filter(listed -> listed.name().compareTo(request.cursor()) > 0)
+            .toList()) {
+      if (columnCount >= PAGE_COLUMN_COUNT) {
+        return new AdminRpcs.TableList(page, page.getLast().name());
+      }
+      page.add(table);
+      columnCount += table.schema().getColumnCount();
+    }
+    return new AdminRpcs.TableList(page, null);
+  }
+
+  private Stream<TableInfo> streamTables(Caller caller) {
+    return cache.getMetadata().listLiveTables().stream()
+        .filter(table -> caller.canDescribe(table.name()))
+        .sorted(Comparator.comparing(TableInfo::name));
   }
 
   /**

@@ -60,6 +60,7 @@ final class Joiner {
   private final List<Address> seeds;
   private final NodeStore.@Nullable Identity identity;
   private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+  private final long startNanos;
   private int attemptCount;
 
   /** {@code identity} is null, unless only the node's copy of the metadata is missing. */
@@ -73,6 +74,7 @@ final class Joiner {
     this.config = config;
     this.loop = loop;
     this.identity = identity;
+    startNanos = loop.getNanoTime();
     // These connections open before the cluster id is known, so they are not used afterwards.
     client = new RpcClient(network, loop);
     candidate = describeCandidate(config);
@@ -167,6 +169,9 @@ final class Joiner {
                         .map(registry::getLocation)
                         .collect(Collectors.joining(" and "))));
       }
+    }
+    if (loop.getNanoTime() - startNanos < SeedAnnouncer.LISTENING_NANOS) {
+      throw new RpcException(RpcError.UNAVAILABLE, "a sole seed listens for its former peers");
     }
     if (!clusterIds.isEmpty() && identity == null) {
       LOG.warn(

@@ -97,6 +97,7 @@ public final class Node {
     self = Joiner.describeCandidate(config);
     rpcServer.setStarting(true);
     rpcServer.registerImmediate(NodeRpcs.DESCRIBE, (request, _) -> describeSelf(request));
+    SeedAnnouncer.registerRpc(rpcServer, registry);
   }
 
   /** Starts the node, and returns at once. The listener learns of its progress. */
@@ -291,6 +292,7 @@ public final class Node {
     new ClockSynchronizer(
             context.self().id(), loop, context.rpcClient(), context.metadata(), context.clock())
         .start(context.rpcServer());
+    SeedAnnouncer.announceMember(context, () -> stopping != null);
     return Member.open(context, resources, leaderClient, newCache, registry, this::markReady);
   }
 

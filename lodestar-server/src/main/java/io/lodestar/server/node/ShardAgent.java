@@ -100,7 +100,9 @@ final class ShardAgent {
                 nowNanos,
                 bucket.countRequests(),
                 index == null ? BucketLoad.UNKNOWN_SIZE : index.getDiskBytes());
-        leaders.add(LeaderReport.create(replica, getDropPhase(bucket), load));
+        leaders.add(
+            LeaderReport.create(
+                replica, getDropPhase(bucket), load, bucket.isLeader() && index != null));
       }
     }
     meters = currentMeters;

@@ -441,6 +441,11 @@ public final class RaftReplicaHost implements ReplicaHost {
       if (message instanceof Append) {
         replica.getContext().setAppendLink(link);
       }
+      // A drop without a fence rests on every host's mark, which a restored disk can forget. Such a
+      // host needs a vote from one that remembers before it can serve.
+      if (message instanceof Message.VoteResponse vote && vote.dropped()) {
+        replica.getStateMachine().markDropped();
+      }
       replica.getRaft().receive(senderId, message);
       replica.wake();
       if (message instanceof RecoveryResponse) {

@@ -67,6 +67,9 @@ final class ReplicaContext implements RaftContext {
         && !appendLink.isClosed()) {
       appendLink.addReply(groupId, message);
       host.requestFlush();
+    } else if (message instanceof Message.VoteResponse vote
+        && replica.getStateMachine().isDropped()) {
+      host.send(nodeId, groupId, vote.withDrop());
     } else {
       host.send(nodeId, groupId, message);
     }

@@ -105,4 +105,7 @@ public interface StateMachine {
   default boolean isDropped() {
     return false;
   }
+
+  /** Reports that another replica {@link #isDropped}. */
+  default void markDropped() {}
 }

@@ -94,7 +94,8 @@ class MetadataSizeTest {
             List.of(1, 2, 3),
             1L << 33,
             ControllerRpcs.DropPhase.NONE,
-            new BucketLoad(50L << 30, 100_000));
+            new BucketLoad(50L << 30, 100_000),
+            /* serving= */ true);
 
     assertThat(
             Json.encode(Collections.nCopies(TableAdmin.MAX_TOTAL_BUCKET_COUNT / 2, leader)).length)

@@ -62,7 +62,8 @@ class NodeTrackerTest {
             List.of(1, 2, 3),
             1,
             ControllerRpcs.DropPhase.NONE,
-            BucketLoad.UNKNOWN);
+            BucketLoad.UNKNOWN,
+            /* serving= */ true);
     reportNode(1, /* diskUnproven= */ false, List.of(leader));
     reportNode(1, /* diskUnproven= */ false, List.of());
     assertThat(tracker.getLeader(GROUP_ID)).isEqualTo(NodeInfo.NO_NODE);
@@ -116,6 +117,7 @@ class NodeTrackerTest {
                     List.of(nodeId),
                     1,
                     ControllerRpcs.DropPhase.NONE,
-                    BucketLoad.UNKNOWN))));
+                    BucketLoad.UNKNOWN,
+                    /* serving= */ true))));
   }
 }

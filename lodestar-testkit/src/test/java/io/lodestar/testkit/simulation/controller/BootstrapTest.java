@@ -10,6 +10,7 @@ import io.lodestar.client.WriteResult;
 import io.lodestar.core.admin.BucketPlacement;
 import io.lodestar.core.admin.ClusterMetadata;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
@@ -162,6 +163,39 @@ class BootstrapTest {
     admin.await(admin.getClient().getAdmin().dropTableAsync("stock"));
     simulation.runFor(Duration.ofMinutes(1));
     assertThat(objects).containsAllEntriesOf(history);
+  }
+
+  @Test
+  void soleSeedWithEmptyDiskAndEmptyStoreRejoinsItsCluster() {
+    Table table = growFromSoleSeed();
+
+    assertSeedCreatesNoCluster();
+
+    cluster.awaitHealthy();
+    assertRow(table);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sole-seed-creates-second-cluster", symptom = "the seed's cluster")
+  void soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers() {
+    growFromSoleSeed();
+    cluster.partitionFromNodes(cluster.getNode(1));
+
+    assertSeedCreatesNoCluster();
+  }
+
+  private void assertSeedCreatesNoCluster() {
+    SimulatedNode seed = cluster.getNode(1);
+    UUID clusterId = getClusterId(seed);
+    seed.replaceDisk(new MemoryDisk());
+    cluster.getBlobs().getObjects().keySet().removeIf(location -> location.contains("/members/"));
+    simulation.runFor(Duration.ofSeconds(30));
+    seed.start();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(seed.findMetadata().map(metadata -> metadata.clusterId()).orElse(clusterId))
+        .as("the seed's cluster")
+        .isEqualTo(clusterId);
   }
 
   private void startCluster(int nodeCount) {

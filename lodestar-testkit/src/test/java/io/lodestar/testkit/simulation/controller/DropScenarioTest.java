@@ -17,6 +17,7 @@ import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.HistoryStore;
 import io.lodestar.server.bucket.Bucket;
@@ -342,6 +343,59 @@ class DropScenarioTest {
     admin.await(api.dropAndPurgeTableAsync(NAME));
 
     awaitRemoval(table);
+  }
+
+  @Test
+  void hostThatForgetsAnUnfencedPurgeLearnsOfItFromItsVoters() {
+    startCluster(3, Map.of());
+    Table table = createTableWithKeys(1);
+    long groupId = table.getInfo().getGroupId(0);
+    SimulatedNode host = cluster.findLeader(groupId).orElseThrow();
+    // An uncommitted write gives this host the longest log.
+    cluster.partitionFromNodes(host);
+    writeKey(table, 20);
+    simulation.runFor(Duration.ofMillis(100));
+    List<SimulatedNode> peers =
+        cluster.getNodes().stream().filter(node -> !node.equals(host)).toList();
+    peers.forEach(cluster::partitionFromNodes);
+    host.kill();
+    // As if every host had stored the mark, and one had returned with an older disk.
+    for (SimulatedNode peer : peers) {
+      Shard shard = peer.getNode().getShards().getFirst();
+      shard.getLoop().execute(() -> shard.findBucket(groupId).markDropped());
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().resetConnections(host.getHostName(), 1);
+    simulation.getNetwork().heal();
+    simulation
+        .getNetwork()
+        .partition(peers.getFirst().getHostName(), List.of(peers.getLast().getHostName()));
+    host.start();
+
+    assertThatThrownBy(() -> admin.await(writeKey(table, 21))).hasMessageContaining("dropped");
+  }
+
+  @Test
+  void listThroughOutdatedNodeLacksTheDroppedTable() {
+    startCluster(4, Map.of());
+    createTableWithKeys(4);
+    cluster.partitionFromNodes(cluster.getNode(4));
+    admin.await(api.dropTableAsync(NAME));
+
+    assertThat(admin.await(startClient(4).getAdmin().listTablesAsync())).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "cut-off-node-shows-dropped-table",
+      symptom = "Expecting code to raise a throwable")
+  void outdatedNodeRefusesTheHistoryOfADroppedTable() {
+    startCluster(4, Map.of());
+    var reference = HistoryRpcs.TableReference.of(createTableWithKeys(4).getInfo());
+    cluster.partitionFromNodes(cluster.getNode(4));
+    admin.await(api.dropTableAsync(NAME));
+
+    assertFails(getContext(startClient(4)).call(HistoryRpcs.GET_OFFSETS, reference), "dropped");
   }
 
   /** The nodes have cached the table's first commit, which has no rows and needs no file. */

@@ -117,6 +117,23 @@ class ExternalRestoreScenarioTest extends RestoreScenario {
         .containsExactly(tuple("damaged", true), tuple("source", false));
   }
 
+  @Test
+  void markerThatArrivesAfterThePurgeRevivesNoTable() {
+    Map<String, byte[]> objects = Map.copyOf(cluster.getBlobs().getObjects());
+    await(admin.dropAndPurgeTableAsync("source"));
+    cluster.pollUntil(
+        "the markers are deleted", () -> copyObjects(/* areMarkers= */ true).isEmpty());
+    cluster
+        .getBlobs()
+        .getObjects()
+        .putAll(Maps.filterKeys(objects, location -> location.matches(".*/(commits|names)/.*")));
+    startTarget(cluster.getBlobs());
+
+    assertThat(awaitTarget(targetAdmin.listRestorableTablesAsync())).isEmpty();
+    assertThatThrownBy(() -> awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1)))
+        .hasMessageContaining("no history");
+  }
+
   private void verifyRestoreFromBackup() {
     TableInfo copy = awaitTarget(targetAdmin.restoreTableAsync("copy", "source", null, 1));
     assertThat(new BlobChecker(target, copy).listChanges(endOffsets)).isEqualTo(expectedChanges);

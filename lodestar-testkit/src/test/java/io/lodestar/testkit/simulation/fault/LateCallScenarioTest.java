@@ -130,6 +130,24 @@ class LateCallScenarioTest {
   }
 
   @Test
+  void callsWithoutAnOpenTableWaitThroughARestartOfTheController() {
+    TableInfo expected = await(admin.createTableAsync(SPEC));
+    await(admin.createTableAsync(TableSpec.of("other", SPEC.toSchema()).withBucketCount(1)));
+    await(admin.setTableOptionsAsync("other", Map.of("retention", "90d")));
+    simulation.runFor(Duration.ofMinutes(1));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    Admin waitingAdmin = cluster.startClient(SimulatedCluster.TIMEOUT).client().getAdmin();
+    var drop = waitingAdmin.dropTableAsync(NAME);
+    var change =
+        waitingAdmin.setTableOptionsAndExpireHistoryAsync("other", Map.of("retention", "1d"));
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(await(drop)).isEqualTo(expected);
+    assertThat(await(change).options()).containsEntry("retention", "1d");
+  }
+
+  @Test
   void callsThatWaitForAPausedNodeDoNotUndoLaterCalls() {
     await(admin.createTableAsync(TableSpec.of("other", SPEC.toSchema()).withBucketCount(1)));
     SimulatedNode pausedNode = cluster.getNode(3);

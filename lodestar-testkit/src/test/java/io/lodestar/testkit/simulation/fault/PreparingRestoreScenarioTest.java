@@ -158,6 +158,9 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
     CompletableFuture<TableInfo> restore = admin.restoreTableAsync("copy", "source", null, 0);
     simulation.runUntil(
         "the copy exists", SimulatedCluster.TIMEOUT, () -> findTable("copy").isPresent());
+    // The buckets first have leaders that cannot start their epochs, and then load their indexes.
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    simulation.runFor(Duration.ofSeconds(5));
     cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
     simulation.runFor(Duration.ofSeconds(10));
     SimulatedNode leader = getControllerLeader();

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A cluster whose table {@code source} has compacted files and bases, for restore scenarios. */
@@ -112,6 +113,10 @@ abstract class RestoreScenario {
 
   /** Background copies have the stamp of a commit, and those before the creation have 0. */
   void stallBackgroundCopies() {
+    stallCopies(location -> !location.contains("/000000000000-"));
+  }
+
+  private void stallCopies(Predicate<String> locationFilter) {
     String sourceUuid = source.getInfo().uuid().toString();
     cluster
         .getBlobs()
@@ -120,7 +125,7 @@ abstract class RestoreScenario {
                 operation == Operation.WRITE
                     && location.endsWith(".parquet")
                     && !location.contains(sourceUuid)
-                    && !location.contains("/000000000000-"));
+                    && locationFilter.test(location));
   }
 
   TableInfo restoreWithStalledCopy(String name, String sourceName) {
@@ -169,14 +174,7 @@ abstract class RestoreScenario {
 
   /** Returns a restore that stays in {@code preparing} until the store accepts its files. */
   CompletableFuture<TableInfo> startStalledRestore(Admin caller, int replicaCount) {
-    String sourceUuid = source.getInfo().uuid().toString();
-    cluster
-        .getBlobs()
-        .setFaultInjector(
-            (operation, location) ->
-                operation == Operation.WRITE
-                    && location.endsWith(".parquet")
-                    && !location.contains(sourceUuid));
+    stallCopies(_ -> true);
     CompletableFuture<TableInfo> restore =
         caller.restoreTableAsync("copy", "source", null, replicaCount);
     simulation.runUntil(

@@ -1,0 +1,50 @@
+package io.lodestar.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.history.commit.Commit;
+import io.lodestar.history.commit.HistoryUpdate;
+import io.lodestar.history.iceberg.IcebergLocation;
+import io.lodestar.history.iceberg.TableKind;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.HistoryStore;
+import io.lodestar.history.metadata.TableStore;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.StaticTableOperations;
+import org.junit.jupiter.api.Test;
+
+class MovedStoreTest {
+  @Test
+  void relocatedIcebergTablesNameOnlyTheNewLocation() throws IOException {
+    BlobStore oldBlobs = new MemoryFileIO().openStore();
+    var table = new TestTable(oldBlobs, 4, 1, Map.of());
+    for (int round = 0; round < 20; round++) {
+      table.tierChanges();
+      table.runMaintenance();
+    }
+    var newBlobs = new BlobStore(new MemoryFileIO(), "memory://moved", BlobStore.Signer.NONE);
+    oldBlobs.list("tables").forEach(name -> newBlobs.write(name, oldBlobs.read(name)));
+    TableStore store = new HistoryStore(newBlobs, 0).getTable(table.info.uuid());
+    assertThat(IcebergLocation.hasMoved(store, table.getHead())).isTrue();
+
+    var context = new Commit.Context(store, 1, table.info, table.nowMicros, table.nowMicros, 1);
+    Head head = Commit.write(table.getHead(), new HistoryUpdate.RelocateIceberg(), context).head();
+
+    assertThat(IcebergLocation.hasMoved(store, head)).isFalse();
+    for (TableKind kind : TableKind.values()) {
+      String location = store.getLocation(kind.getState(head).metadataFile());
+      var iceberg =
+          new BaseTable(new StaticTableOperations(location, newBlobs.getFileIO()), kind.name());
+      try (var files = iceberg.newScan().planFiles()) {
+        assertThat(files)
+            .isNotEmpty()
+            .hasSize((int) kind.getState(table.getHead()).snapshots().getLast().fileCount())
+            .allMatch(task -> newBlobs.getFileIO().newInputFile(task.file().location()).exists());
+      }
+    }
+  }
+}
