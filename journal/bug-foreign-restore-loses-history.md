@@ -14,6 +14,7 @@ A cluster also keeps the pins of a table that is itself pinned, since the restor
 **Rejected.** Rewriting the source's newer files without the added column covers neither a purge nor retention. A pin that expires would lose the history whenever the restoring cluster is down for longer.
 
 **Tests.** The three cases of `ExternalRestoreScenarioTest.sourceClusterKeepsBorrowedFilesUntilTheyAreCopied` failed before the fix. The reproduction waits for the source to delete the files, and so ends with a timeout of its harness.
+Changed to wait 70 s instead, it passes with an added column and with a purge.
 
 **Cost.** The pin of a cluster that is gone keeps one head's files until an operator deletes it. An idle source collects them only with its next commit. Each collection makes one more request.
 A restore that build 4e0750cc started gets no pin; if it has lost files, restore the source again.

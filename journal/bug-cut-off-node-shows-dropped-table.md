@@ -1,0 +1,18 @@
+# A node that is cut off shows a dropped table
+
+Status: open.
+
+Found by the developers, who had documented it as a limit.
+
+**Symptom.** Through a node without the controller, `table list` showed a dropped table and lacked a new one. `table buckets` and an old handle's history calls answer for the dropped table.
+
+**Cause.** These calls use the node's cached metadata.
+
+**Partial fix.** A node lists tables only after the controller has confirmed its metadata; otherwise the client asks another. Flink's catalog opens a table instead of listing all, so it still plans without a controller.
+
+**What remains.** The node cannot know of the drop. A history call would have to ask the controller or a leader, but cold reads are promised without the one, and `table buckets` must work
+without both. They return only the history of the handle's own table, never that of a later one with its name.
+
+**Tests.** `DropScenarioTest.listThroughOutdatedNodeLacksTheDroppedTable` failed before the fix. `outdatedNodeRefusesTheHistoryOfADroppedTable` is the expected failure.
+
+**Cost.** Tables cannot be listed without a controller majority.

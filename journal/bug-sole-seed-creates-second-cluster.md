@@ -1,0 +1,19 @@
+# A sole seed with an empty disk creates a second cluster
+
+Status: open.
+
+Found by an independent tester (a model) of recovery.
+
+**Symptom.** The seed created a cluster beside its old one, and acknowledged writes, if its blob volume was not mounted, or if its peers had joined during a blob outage.
+
+**Cause.** An empty listing of `members/` counted as proof of a first start.
+
+**Partial fix.** Up to eight members call their sole seed every 250 ms, and a sole seed without metadata listens for 2 s before it creates a cluster. It rejoins the cluster that calls.
+
+**What remains.** If no peer reaches it in that time, the seed sees exactly what it sees at a first start, and creates a cluster. Only an explicit request to create one can close that.
+That was not built, since it changes the first start of every single-node server. Three seeds avoid the case.
+
+**Tests.** `BootstrapTest.soleSeedWithEmptyDiskAndEmptyStoreRejoinsItsCluster` failed before the fix, and the reproduction passes.
+`soleSeedWithEmptyDiskAndEmptyStoreWaitsForUnreachablePeers` is the expected failure.
+
+**Cost.** The first start of a sole seed takes 2 s longer, and it receives up to 32 small calls a second.
