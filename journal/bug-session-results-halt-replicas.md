@@ -20,7 +20,7 @@ Refusing new sessions was rejected, because a few killed clients would lock out 
 ## Tests
 
 `ReplicaHostTest.snapshotLargerThanFrameIsStoredAndReachesWipedFollower` fails on build 4e0750cc with the same exception. `SessionOverlayTest` and `ExpiryScenarioTest` cover the limits and the confirmations.
-Both reproductions pass; their variants that fill the heap were not run again.
+Both reproductions pass, and so does the variant that filled a heap of 512 MiB on 32 buckets.
 
 Three nodes that build 4e0750cc had halted this way started on the fix, with all 1,001 rows and 1,144 changes and an equal audit. They accepted a write, and rebuilt a wiped node.
 
