@@ -24,13 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the pages of one column, and keeps them until their row group is complete. */
 public final class ChunkWriter {
   /**
-   * The number of chunks for which a dictionary, or compression, is not tried again after it did
-   * not reduce the size enough.
+   * The number of chunks for which a dictionary is not tried again after it did not reduce the size
+   * enough.
    */
   private static final int BACKOFF_CHUNK_COUNT = 16;
-
-  /** A smaller chunk says too little about its column. */
-  private static final int MIN_SAMPLE_BYTES = 1024;
 
   private final String name;
   private final DataType dataType;
@@ -42,9 +39,7 @@ public final class ChunkWriter {
   private final ByteWriter dataPages = new ByteWriter();
   private final Set<Encoding> encodings = EnumSet.noneOf(Encoding.class);
   private @Nullable ChunkReader sourceReader;
-  private CompressionCodec codec = CompressionCodec.ZSTD;
   private int dictionaryBackoff;
-  private int compressionBackoff;
   private long rowCount;
   private long nullCount;
   private long uncompressedLength;
@@ -95,7 +90,7 @@ public final class ChunkWriter {
         new PageHeader()
             .setData_page_header(
                 new DataPageHeader(pageRowCount, encoding, Encoding.RLE, Encoding.RLE));
-    uncompressedLength += compressor.writePage(header, body, codec, dataPages);
+    uncompressedLength += compressor.writePage(header, body, dataPages);
     rowCount += pageRowCount;
     nullCount += pageRowCount - page.valueCount;
     page.clear();
@@ -104,14 +99,9 @@ public final class ChunkWriter {
   /**
    * Appends the pages of a chunk of the same column, which is at {@code offset} of {@code array}.
    * The buffer must be empty. A page is copied as it is, unless it refers to the source's
-   * dictionary or has another codec than this chunk.
+   * dictionary or is uncompressed.
    */
   public void appendChunk(ChunkInfo source, byte[] array, int offset) throws IOException {
-    CompressionCodec sourceCodec =
-        source.isCompressed() ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
-    if (rowCount == 0) {
-      codec = sourceCodec;
-    }
     if (sourceReader == null) {
       sourceReader = new ChunkReader(dataType, required, compressor.getDecompressor());
     }
@@ -130,7 +120,7 @@ public final class ChunkWriter {
       }
       int pageRowCount = header.getData_page_header().getNum_values();
       Encoding encoding = header.getData_page_header().getEncoding();
-      if (encoding == Encoding.RLE_DICTIONARY || codec != sourceCodec) {
+      if (encoding == Encoding.RLE_DICTIONARY || !source.isCompressed()) {
         page.copyPage(sourceReader.readDensePage((int) (rowCount - initialRowCount)), pageRowCount);
         finishPage(pageRowCount);
       } else {
@@ -157,7 +147,7 @@ public final class ChunkWriter {
             new PageHeader()
                 .setDictionary_page_header(
                     new DictionaryPageHeader(dictionary.getEntryCount(), Encoding.PLAIN));
-        uncompressedLength += compressor.writePage(header, dictionary.getEntries(), codec, output);
+        uncompressedLength += compressor.writePage(header, dictionary.getEntries(), output);
         encodings.add(Encoding.PLAIN);
         metadata.setDictionary_page_offset(position);
       }
@@ -178,20 +168,11 @@ public final class ChunkWriter {
         .setType(type)
         .setEncodings(List.copyOf(encodings))
         .setPath_in_schema(List.of(name))
-        .setCodec(codec)
+        .setCodec(CompressionCodec.ZSTD)
         .setNum_values(rowCount)
         .setTotal_uncompressed_size(uncompressedLength)
         .setTotal_compressed_size(output.getLength() - start)
         .setStatistics(statistics);
-    if (compressionBackoff > 0) {
-      compressionBackoff--;
-    } else if (codec == CompressionCodec.ZSTD
-        && uncompressedLength >= MIN_SAMPLE_BYTES
-        && metadata.getTotal_compressed_size() > uncompressedLength * 9 / 10) {
-      // Bit-packed random numbers and random bytes do not compress.
-      compressionBackoff = BACKOFF_CHUNK_COUNT;
-    }
-    codec = compressionBackoff == 0 ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
     dataPages.clear();
     encodings.clear();
     rowCount = 0;

@@ -7,7 +7,6 @@ import io.lodestar.core.bytes.ByteWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.zip.CRC32;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
@@ -25,8 +24,13 @@ public final class PageCompressor implements AutoCloseable {
   final ByteWriter body = new ByteWriter();
   final long[] scratchValues = new long[ColumnBuffer.MAX_ROW_COUNT];
 
+  // Iceberg verifies no page checksum on S3, but every Zstandard decoder verifies that of a frame.
   private final ZstdCompressCtx context =
-      new ZstdCompressCtx().setLevel(LEVEL).setMinMatch(MIN_MATCH_LENGTH).setHashLog(HASH_BITS);
+      new ZstdCompressCtx()
+          .setLevel(LEVEL)
+          .setMinMatch(MIN_MATCH_LENGTH)
+          .setHashLog(HASH_BITS)
+          .setChecksum(true);
   private final ByteWriter compressed = new ByteWriter();
   private final ByteArrayOutputStream headerBytes = new ByteArrayOutputStream();
   private final CRC32 checksum = new CRC32();
@@ -40,9 +44,8 @@ public final class PageCompressor implements AutoCloseable {
   }
 
   /** Completes {@code header}, appends it and the body, and returns their uncompressed length. */
-  int writePage(PageHeader header, ByteWriter pageBody, CompressionCodec codec, ByteWriter output)
-      throws IOException {
-    ByteWriter stored = codec == CompressionCodec.ZSTD ? compress(pageBody) : pageBody;
+  int writePage(PageHeader header, ByteWriter pageBody, ByteWriter output) throws IOException {
+    ByteWriter stored = compress(pageBody);
     int length = stored.getLength();
     checksum.reset();
     checksum.update(stored.getArray(), 0, length);
