@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Json;
@@ -14,6 +15,7 @@ import io.lodestar.history.metadata.TableStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -31,7 +33,22 @@ public final class IcebergTables {
   /** The changelog's property that lists the offset from which each bucket is complete. */
   public static final String EARLIEST_OFFSETS_PROPERTY = "lodestar.earliest-offsets";
 
+  /**
+   * No file has this location. It is the only part of an engine's error that the catalog chooses.
+   */
+  private static final String UNREADABLE_LOCATION =
+      "older commits are not listed - read them in batch, and set stream-from-timestamp to the time of a recent commit";
+
   private IcebergTables() {}
+
+  /**
+   * Returns the id of the snapshots of a commit. A stream's checkpoint names no table, so the ids
+   * of different tables must differ.
+   */
+  public static long getSnapshotId(TableStore store, long sequence) {
+    long hash = Hashing.sha256().hashString(store.getDirectory(), StandardCharsets.UTF_8).asLong();
+    return (1L << 62) + (hash >>> 3) + sequence;
+  }
 
   /**
    * Returns the table metadata of {@code kind}, with the current snapshot and those that were
@@ -78,20 +95,28 @@ public final class IcebergTables {
 
     ArrayNode snapshotNodes = metadata.putArray("snapshots");
     ArrayNode log = metadata.putArray("snapshot-log");
-    for (int index = 0; index < snapshots.size(); index++) {
+    int firstIndex = Math.max(0, snapshots.size() - 1);
+    while (firstIndex > 0 && snapshots.get(firstIndex).timestampMillis() > supersededAfterMillis) {
+      firstIndex--;
+    }
+    if (kind == TableKind.CHANGELOG
+        && (firstIndex > 0 || snapshots.size() >= IcebergWriter.MAX_SNAPSHOT_COUNT)) {
+      snapshotNodes.add(
+          createSnapshot(
+              createUnreadableParent(store, snapshots, firstIndex), UNREADABLE_LOCATION));
+    }
+    for (int index = firstIndex; index < snapshots.size(); index++) {
       boolean current = index == snapshots.size() - 1;
-      if (!current && snapshots.get(index + 1).timestampMillis() <= supersededAfterMillis) {
-        continue;
-      }
       IcebergState.Snapshot snapshot = snapshots.get(index);
-      ObjectNode node = createSnapshot(store, snapshot);
-      if (index > 0) {
-        node.put("parent-snapshot-id", snapshots.get(index - 1).sequence());
+      ObjectNode node = createSnapshot(snapshot, store.getLocation(snapshot.manifestList()));
+      if (!snapshotNodes.isEmpty()) {
+        node.set(
+            "parent-snapshot-id", snapshotNodes.get(snapshotNodes.size() - 1).get("snapshot-id"));
       }
       snapshotNodes.add(node);
       log.addObject()
           .put("timestamp-ms", snapshot.timestampMillis())
-          .put("snapshot-id", snapshot.sequence());
+          .put("snapshot-id", snapshot.id());
       if (current) {
         node.withObjectProperty("summary")
             .put(END_OFFSETS_PROPERTY, Longs.join(",", kind.getEndOffsets(head)));
@@ -99,11 +124,11 @@ public final class IcebergTables {
           node.withObjectProperty("summary")
               .put(EARLIEST_OFFSETS_PROPERTY, Longs.join(",", head.earliestOffsets()));
         }
-        metadata.put("current-snapshot-id", snapshot.sequence());
+        metadata.put("current-snapshot-id", snapshot.id());
         metadata
             .putObject("refs")
             .putObject("main")
-            .put("snapshot-id", snapshot.sequence())
+            .put("snapshot-id", snapshot.id())
             .put("type", "branch");
       }
     }
@@ -119,12 +144,31 @@ public final class IcebergTables {
     return Json.decode(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
   }
 
-  private static ObjectNode createSnapshot(TableStore store, IcebergState.Snapshot snapshot) {
+  /**
+   * Returns a snapshot that stands for all before {@code index}. Iceberg starts a stream at the
+   * oldest listed snapshot if it finds none that is old enough, so reading that one has to fail.
+   */
+  private static IcebergState.Snapshot createUnreadableParent(
+      TableStore store, List<IcebergState.Snapshot> snapshots, int index) {
+    IcebergState.Snapshot child = snapshots.get(index);
+    IcebergState.Snapshot parent = index > 0 ? snapshots.get(index - 1) : null;
+    long sequence = parent == null ? child.sequence() - 1 : parent.sequence();
+    return new IcebergState.Snapshot(
+        sequence,
+        parent == null ? child.timestampMillis() - 1 : parent.timestampMillis(),
+        DataOperations.APPEND,
+        UNREADABLE_LOCATION,
+        0,
+        0,
+        parent == null ? getSnapshotId(store, sequence) : parent.id());
+  }
+
+  private static ObjectNode createSnapshot(IcebergState.Snapshot snapshot, String listLocation) {
     ObjectNode node = JsonNodeFactory.instance.objectNode();
-    node.put("snapshot-id", snapshot.sequence());
+    node.put("snapshot-id", snapshot.id());
     node.put("sequence-number", snapshot.sequence());
     node.put("timestamp-ms", snapshot.timestampMillis());
-    node.put("manifest-list", store.getLocation(snapshot.manifestList()));
+    node.put("manifest-list", listLocation);
     node.putObject("summary")
         .put("operation", snapshot.operation())
         .put("total-data-files", String.valueOf(snapshot.fileCount()))

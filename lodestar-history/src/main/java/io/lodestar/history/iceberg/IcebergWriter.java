@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class IcebergWriter {
   static final int FORMAT_VERSION = 2;
 
   /** Some minutes of commits, for readers that follow the changelog snapshot by snapshot. */
-  private static final int MAX_SNAPSHOT_COUNT = 64;
+  static final int MAX_SNAPSHOT_COUNT = 64;
 
   private static final org.apache.iceberg.Schema MANIFEST_LIST_SCHEMA =
       new org.apache.iceberg.Schema(
@@ -156,7 +157,8 @@ public final class IcebergWriter {
             operation,
             writeManifestList(kind, manifests),
             manifests.stream().mapToLong(Manifest::countFiles).sum(),
-            manifests.stream().mapToLong(Manifest::countRows).sum()));
+            manifests.stream().mapToLong(Manifest::countRows).sum(),
+            getSnapshotId(sequence)));
     if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
       snapshots.removeFirst();
     }
@@ -218,7 +220,7 @@ public final class IcebergWriter {
     var partitions = new IntSummaryStatistics();
     DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
     ManifestWriter<DataFile> writer =
-        ManifestFiles.write(FORMAT_VERSION, spec, newOutputFile(name), sequence);
+        ManifestFiles.write(FORMAT_VERSION, spec, newOutputFile(name), getSnapshotId(sequence));
     try (writer) {
       for (Entry entry : entries) {
         for (int field = 0; field < entry.partition().size(); field++) {
@@ -238,7 +240,8 @@ public final class IcebergWriter {
         if (entry.sequence() == sequence) {
           writer.add(file, sequence);
         } else {
-          writer.existing(file, entry.sequence(), entry.sequence(), entry.sequence());
+          writer.existing(
+              file, getSnapshotId(entry.sequence()), entry.sequence(), entry.sequence());
         }
       }
     } catch (IOException e) {
@@ -266,11 +269,17 @@ public final class IcebergWriter {
             .named("manifest_file")
             .createWriterFunc(DataWriter::create)
             .meta("format-version", String.valueOf(FORMAT_VERSION))
-            .meta("snapshot-id", String.valueOf(sequence))
+            .meta("snapshot-id", String.valueOf(getSnapshotId(sequence)))
             .meta("sequence-number", String.valueOf(sequence))
             .overwrite()
             .build()) {
-      manifests.forEach(manifest -> appender.add(createListEntry(kind, manifest)));
+      // A stream reads the positions below the count of added files, and those of a manifest start
+      // after all files of the commit's preceding manifests.
+      manifests.stream()
+          .sorted(
+              Comparator.comparing(
+                  manifest -> manifest.sequence() != sequence || manifest.addedFileCount() == 0))
+          .forEach(manifest -> appender.add(createListEntry(kind, manifest)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + store.getLocation(name), e);
     }
@@ -290,7 +299,7 @@ public final class IcebergWriter {
     entry.setField("content", 0);
     entry.setField("sequence_number", manifest.sequence());
     entry.setField("min_sequence_number", manifest.minSequence());
-    entry.setField("added_snapshot_id", manifest.sequence());
+    entry.setField("added_snapshot_id", getSnapshotId(manifest.sequence()));
     entry.setField("added_files_count", manifest.addedFileCount());
     entry.setField("existing_files_count", manifest.existingFileCount());
     entry.setField("deleted_files_count", 0);
@@ -300,6 +309,10 @@ public final class IcebergWriter {
     // Summaries are optional, and must cover all partition fields or none.
     entry.setField("partitions", kind == TableKind.BASES ? null : List.of(summary));
     return entry;
+  }
+
+  private long getSnapshotId(long commitSequence) {
+    return IcebergTables.getSnapshotId(store, commitSequence);
   }
 
   private OutputFile newOutputFile(String name) {

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 public record IcebergState(@Nullable String metadataFile, List<Snapshot> snapshots) {
   public static final IcebergState EMPTY = new IcebergState(null, List.of());
 
-  /** An Iceberg snapshot. Its id is {@code sequence}, the commit that created it. */
+  /**
+   * An Iceberg snapshot.
+   *
+   * @param sequence the commit that created it
+   * @param id absent before format version 4, where it equals {@code sequence}
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Snapshot(
       long sequence,
@@ -21,5 +26,10 @@ public record IcebergState(@Nullable String metadataFile, List<Snapshot> snapsho
       String operation,
       String manifestList,
       long fileCount,
-      long rowCount) {}
+      long rowCount,
+      long id) {
+    public Snapshot {
+      id = id == 0 ? sequence : id;
+    }
+  }
 }

@@ -43,7 +43,7 @@ public final class TableStore {
   /** A decoded object and its approximate size in memory. */
   record CachedObject(Object value, int memoryBytes) {}
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final String TABLE_DIRECTORY = "tables";
   private static final String FENCE_NAME = "fence";
 

@@ -39,17 +39,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the read endpoints of the Iceberg REST catalog API. The namespace {@code default} has, for
  * each table NAME, the table {@code NAME_changelog} and the views of {@link ViewName}. The suffix
- * {@code @SEQUENCE} gives the changelog as of that commit. Without a position, both are refused
- * while history lags; {@code @tiered} skips that check. A caller sees only the tables that it may
- * read.
+ * {@code @SEQUENCE} or {@code @SNAPSHOT_ID} gives the changelog as of that commit. Without a
+ * position, both are refused while history lags; {@code @tiered} skips that check. A caller sees
+ * only the tables that it may read.
  */
 public final class IcebergCatalog implements HttpHandler {
   public static final String PATH = "/iceberg";
 
   private static final String NAMESPACE = "default";
+  private static final long MAX_SEQUENCE = 999_999_999_999L;
   private static final Pattern TABLE_SYNTAX =
       Pattern.compile(
-          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12})(?:@([-0-9a-f]{36}))?)?");
+          "(\\w+)_(changelog|snapshot|bases)(?:@tiered|@(\\d{1,12}|[1-8]\\d{18})(?:@([-0-9a-f]{36}))?)?");
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -104,6 +105,7 @@ public final class IcebergCatalog implements HttpHandler {
       return Map.of("namespaces", parent.isPresent() ? List.of() : List.of(List.of(NAMESPACE)));
     }
     if (path.size() >= 3 && path.subList(0, 2).equals(List.of("v1", "namespaces"))) {
+      checkIdentifier(path.subList(2, path.size()));
       checkNamespace(path.get(2));
       List<String> rest = path.subList(3, path.size());
       if (rest.isEmpty()) {
@@ -162,7 +164,7 @@ public final class IcebergCatalog implements HttpHandler {
               reader ->
                   sequence == null
                       ? reader.openIndex(table)
-                      : reader.findIndex(table, Long.parseLong(sequence)));
+                      : findCommit(reader, table, Long.parseLong(sequence)));
       if (index != null) {
         if (!name.contains("@")) {
           checkLag(name, table, index);
@@ -179,6 +181,13 @@ public final class IcebergCatalog implements HttpHandler {
         404,
         "NoSuchTableException",
         "Table does not exist: " + name + (isView(call, name) ? "; " + describeView(name) : ""));
+  }
+
+  private static @Nullable RangeIndex findCommit(
+      HistoryReader reader, TableInfo table, long sequenceOrId) {
+    long firstId = IcebergTables.getSnapshotId(reader.getStore().getTable(table.uuid()), 0);
+    long sequence = sequenceOrId >= firstId ? sequenceOrId - firstId : sequenceOrId;
+    return sequence <= MAX_SEQUENCE ? reader.findIndex(table, sequence) : null;
   }
 
   private boolean isView(HttpCall call, String name) {
@@ -302,6 +311,24 @@ public final class IcebergCatalog implements HttpHandler {
 
   private long getNowMillis() {
     return node.clock().readTime().micros() / 1000;
+  }
+
+  /**
+   * Iceberg also tries {@code default.history} as a metadata table of {@code default} in the empty
+   * namespace, whose segment the path lacks. It tries the next meaning only after these errors.
+   */
+  private static void checkIdentifier(List<String> path) {
+    if (path.size() < 2 || path.getFirst().equals(NAMESPACE)) {
+      return;
+    }
+    String kind = Map.of("tables", "Table", "views", "View").get(path.get(path.size() - 2));
+    if (kind != null) {
+      throw new CatalogException(
+          404,
+          "NoSuch" + kind + "Exception",
+          "%s does not exist: %s; the only namespace is '%s'"
+              .formatted(kind, path.getLast(), NAMESPACE));
+    }
   }
 
   private static void checkNamespace(String namespace) {
