@@ -14,12 +14,13 @@ from pyiceberg.exceptions import (
     RESTError,
     ServiceUnavailableError,
 )
-from pyiceberg.expressions import And, BooleanExpression
-from pyiceberg.expressions.parser import parse
+from pyiceberg.expressions import And
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.table import Table
+from pyiceberg.typedef import Identifier
 
 from lodestar_iceberg.files import read_files
+from lodestar_iceberg.filters import RowFilter
 from lodestar_iceberg.keys import Key, KeyFilter, encode_value, format_time
 from lodestar_iceberg.replay import (
     TIMESTAMP_TYPE,
@@ -28,6 +29,8 @@ from lodestar_iceberg.replay import (
     Replay,
     create_bucket_filter,
 )
+from lodestar_iceberg.syntax import Filter, parse_filter
+from lodestar_iceberg.tables import ExactTable
 
 Time = datetime.datetime | str
 """A time with a zone, or its text in ISO 8601. Text without an offset is UTC."""
@@ -44,13 +47,19 @@ class LodestarCatalog(RestCatalog):
     commit when it is called, and reads files as its result is consumed.
     """
 
+    def load_table(self, identifier: str | Identifier) -> Table:
+        table = super().load_table(identifier)
+        return ExactTable(
+            table.name(), table.metadata, table.metadata_location, table.io, self, table.config
+        )
+
     def scan_rows(
         self,
         table: str,
         *,
         as_of: Time | None = None,
         columns: Sequence[str] | None = None,
-        row_filter: str | BooleanExpression = "true",
+        row_filter: Filter = "true",
         keys: Sequence[Key] | None = None,
     ) -> pa.RecordBatchReader:
         """Returns the rows after all tiered changes, or after those up to `as_of`.
@@ -67,7 +76,7 @@ class LodestarCatalog(RestCatalog):
         end: Time,
         *,
         columns: Sequence[str] | None = None,
-        row_filter: str | BooleanExpression = "true",
+        row_filter: Filter = "true",
         keys: Sequence[Key] | None = None,
     ) -> pa.RecordBatchReader:
         """Returns each version of a row that was current at some time from `start` to `end`.
@@ -82,19 +91,20 @@ class LodestarCatalog(RestCatalog):
         table: str,
         *,
         columns: Sequence[str] | None = None,
-        row_filter: str | BooleanExpression = "true",
+        row_filter: Filter = "true",
         keys: Sequence[Key] | None = None,
     ) -> pa.RecordBatchReader:
         """Returns the rows of `TABLE_changelog`, in no particular order."""
         changelog = self.load_table((_NAMESPACE, f"{table}_changelog"))
         schema = _select_columns(changelog, columns or changelog.schema().column_names)
-        expression = _parse_filter(row_filter)
+        expression = parse_filter(row_filter)
         key_filter = None
         if keys is not None:
             expression = And(expression, create_bucket_filter(self.find_buckets(table, keys)))
-            key_filter = KeyFilter(keys, changelog.schema().as_arrow())
+            key_filter = KeyFilter(keys, changelog.schema())
         tasks = changelog.scan(expression).plan_files()
-        batches = read_files(changelog, tasks, _list_inputs(schema, key_filter), expression)
+        bound_filter = RowFilter(expression, changelog.schema())
+        batches = read_files(changelog.io, tasks, _list_inputs(schema, key_filter), bound_filter)
         return _create_reader(schema, batches, key_filter)
 
     def find_buckets(self, table: str, keys: Sequence[Key]) -> list[int]:
@@ -115,7 +125,7 @@ class LodestarCatalog(RestCatalog):
         table: str,
         suffix: str,
         columns: Sequence[str] | None,
-        row_filter: str | BooleanExpression,
+        row_filter: Filter,
         keys: Sequence[Key] | None,
     ) -> pa.RecordBatchReader:
         if "@" in table:
@@ -133,9 +143,9 @@ class LodestarCatalog(RestCatalog):
         buckets, key_filter = None, None
         if keys is not None:
             buckets = self.find_buckets(table, keys)
-            key_filter = KeyFilter(keys, bases.schema().as_arrow())
+            key_filter = KeyFilter(keys, bases.schema())
         batches = Replay(properties, bases, changelog, buckets).read_batches(
-            _list_inputs(schema, key_filter), _parse_filter(row_filter)
+            _list_inputs(schema, key_filter), parse_filter(row_filter)
         )
         for name in intervals:
             schema = schema.append(pa.field(name, TIMESTAMP_TYPE))
@@ -164,10 +174,6 @@ def load_catalog(uri: str, **properties: str) -> LodestarCatalog:
 
 def _format_time(time: Time) -> str:
     return time.replace(" ", "T", 1) if isinstance(time, str) else format_time(time)
-
-
-def _parse_filter(row_filter: str | BooleanExpression) -> BooleanExpression:
-    return parse(row_filter) if isinstance(row_filter, str) else row_filter
 
 
 def _select_columns(table: Table, columns: Sequence[str]) -> pa.Schema:

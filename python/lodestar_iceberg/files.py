@@ -3,13 +3,17 @@
 from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
-from pyiceberg.expressions import BooleanExpression
-from pyiceberg.io.pyarrow import ArrowScan, schema_to_pyarrow
-from pyiceberg.table import FileScanTask, Table
+import pyarrow.dataset as ds
+from pyiceberg.io import FileIO
+from pyiceberg.table import FileScanTask
+from pyiceberg.utils.concurrent import ExecutorFactory
+
+from lodestar_iceberg.checksums import VerifiedFile
+from lodestar_iceberg.filters import RowFilter
 
 _BUCKET_FIELD_ID = 1
 
-# PyIceberg decodes all the files of one call at the same time, and keeps their rows.
+# Files of this total length are decoded at the same time.
 _MAX_CALL_BYTES = 128 << 20
 
 
@@ -22,17 +26,38 @@ def get_bucket_bounds(task: FileScanTask) -> tuple[int, int]:
 
 
 def read_files(
-    table: Table,
-    tasks: Iterable[FileScanTask],
-    columns: Sequence[str],
-    row_filter: BooleanExpression,
+    io: FileIO, tasks: Iterable[FileScanTask], columns: Sequence[str], row_filter: RowFilter
 ) -> Iterator[pa.RecordBatch]:
-    schema = table.schema().select(*set(columns))
-    arrow_schema = schema_to_pyarrow(schema, include_field_ids=False)
-    scan = ArrowScan(table.metadata, table.io, schema, row_filter)
+    """Yields the distinct `columns`, with the types of the filter's storage schema."""
+    names = list(dict.fromkeys(columns))
+
+    def read_task(task: FileScanTask) -> pa.Table:
+        try:
+            table = _read_file(io, task, {*names, *row_filter.columns}, row_filter)
+        except (OSError, pa.ArrowInvalid) as error:
+            raise OSError(f"cannot read {task.file.file_path}: {error}") from error
+        return table.filter(row_filter.condition).select(names)
+
     for chunk in _split_tasks(tasks):
-        for batch in scan.to_record_batches(chunk):
-            yield batch.cast(arrow_schema)
+        for table in ExecutorFactory.get_or_create().map(read_task, chunk):
+            yield from (batch for batch in table.to_batches() if batch.num_rows)
+
+
+def _read_file(
+    io: FileIO, task: FileScanTask, columns: set[str], row_filter: RowFilter
+) -> pa.Table:
+    """Reads the row groups that may match. A column that the file predates is null."""
+    schema = row_filter.storage_schema
+    partition = None
+    if "_base_offset" in schema.names:
+        partition = ds.field("_base_offset") == task.file.partition[1]
+    with io.new_input(task.file.file_path).open() as stream:
+        file = VerifiedFile(stream, task.file.file_size_in_bytes)
+        file_format = ds.ParquetFileFormat(pre_buffer=False, arrow_extensions_enabled=False)
+        whole = file_format.make_fragment(file.buffer, partition_expression=partition)
+        fragment = whole.subset(row_filter.condition, schema)
+        file.fetch_chunks(whole.metadata, [group.id for group in fragment.row_groups], columns)
+    return fragment.to_table(schema, columns=list(columns))
 
 
 def _split_tasks(tasks: Iterable[FileScanTask]) -> Iterator[list[FileScanTask]]:

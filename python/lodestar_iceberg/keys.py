@@ -9,6 +9,10 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
+from pyiceberg.schema import Schema
+
+from lodestar_iceberg.constants import locate_constant
+from lodestar_iceberg.filters import create_storage_schema
 
 Key = Mapping[str, object]
 """The value of each column of a table's bucket key."""
@@ -37,43 +41,39 @@ def encode_value(value: object) -> object:
         return str(value)
     if isinstance(value, float) and not math.isfinite(value):
         return str(decimal.Decimal(value))
-    return value
+    # The shortest digits of a large whole float spell another integer.
+    return int(value) if isinstance(value, float) and value.is_integer() else value
 
 
 class KeyFilter:
     """Selects the rows that have one of some bucket keys."""
 
-    def __init__(self, keys: Sequence[Key], schema: pa.Schema) -> None:
+    def __init__(self, keys: Sequence[Key], schema: Schema) -> None:
+        fields = create_storage_schema(schema)
         self.columns = list(keys[0]) if keys else []
         self._keys = pa.table(
             {
-                name: _convert_column(name, [key[name] for key in keys], schema.field(name).type)
+                name: _convert_column(fields.field(name), [key[name] for key in keys])
                 for name in self.columns
             }
         )
 
     def select_rows(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        candidates = pa.table({name: _get_storage(batch[name]) for name in self.columns})
+        candidates = pa.table({name: batch[name] for name in self.columns})
         candidates = candidates.append_column(_ROW_INDEX, pa.array(np.arange(batch.num_rows)))
         matches = candidates.join(self._keys, self.columns, join_type="left semi")
         return batch.take(np.sort(matches[_ROW_INDEX].to_numpy()))
 
 
-def _convert_column(name: str, values: list[object], column_type: pa.DataType) -> pa.Array:
-    if isinstance(column_type, pa.BaseExtensionType):
-        return pa.array([uuid.UUID(str(value)).bytes for value in values], column_type.storage_type)
-    try:
-        column = pa.array(values).cast(column_type)
-    except pa.ArrowException as error:
-        raise ValueError(f"key column '{name}' has the type {column_type}: {error}") from error
-    is_binary = pa.types.is_binary(column_type) or pa.types.is_large_binary(column_type)
-    # The server would read a string as base64, and Arrow as UTF-8.
-    if is_binary and not all(isinstance(value, bytes) for value in values):
-        raise ValueError(f"key column '{name}' needs values of the type bytes")
-    # A key stores -0.0 as 0.0, and the join compares bits.
-    return pa.array(column.to_numpy() + 0) if pa.types.is_floating(column_type) else column
-
-
-def _get_storage(column: pa.Array) -> pa.Array:
-    """Arrow cannot join on its extension type for UUIDs."""
-    return column.storage if isinstance(column, pa.ExtensionArray) else column
+def _convert_column(field: pa.Field, values: list[object]) -> pa.Array:
+    neighbors = []
+    for value in values:
+        constant = locate_constant(field, value.item() if isinstance(value, np.generic) else value)
+        if pa.types.is_floating(field.type):
+            # As in a write, the key is rounded and -0.0 becomes 0.0. The join compares bits.
+            neighbors.append(constant.neighbor + 0.0)
+        elif constant.order == 0:
+            neighbors.append(constant.neighbor)
+        else:
+            raise ValueError(f"key column '{field.name}' of type {field.type} cannot hold {value}")
+    return pa.array(neighbors, field.type)

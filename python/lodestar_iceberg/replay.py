@@ -17,6 +17,7 @@ from pyiceberg.expressions.parser import parse
 from pyiceberg.table import FileScanTask, Table
 
 from lodestar_iceberg.files import get_bucket_bounds, read_files
+from lodestar_iceberg.filters import RowFilter
 
 Longs = npt.NDArray[np.int64]
 
@@ -70,13 +71,14 @@ class Replay:
         fields = ["_bucket", "_offset", *columns]
         if "lodestar.valid-from" in self._properties:
             fields.append("_timestamp")
+        base_filter = RowFilter(row_filter, self._bases.schema())
         base_tasks = self._plan_bases()
         change_tasks = [(get_bucket_bounds(task), task) for task in self._plan_changes()]
         for group in self._group_buckets():
             tasks = [task for bounds, task in change_tasks if _overlaps(group, *bounds)]
             replacements = self._read_replacements(tasks, group)
             group_bases = (task for bucket in group for task in base_tasks.get(bucket, []))
-            for batch in read_files(self._bases, group_bases, fields, row_filter):
+            for batch in read_files(self._bases.io, group_bases, fields, base_filter):
                 yield self._select_versions(batch, replacements)
             is_version = And(parse("_op != 'delete'"), row_filter)
             for batch in self._read_changes(tasks, group, fields, is_version):
@@ -134,7 +136,8 @@ class Replay:
         row_filter = self._create_range_filter(buckets)
         for other in filters:
             row_filter = And(row_filter, other)
-        for batch in read_files(self._changelog, tasks, columns, row_filter):
+        bound_filter = RowFilter(row_filter, self._changelog.schema())
+        for batch in read_files(self._changelog.io, tasks, columns, bound_filter):
             bucket, offset = _get_longs(batch, "_bucket"), _get_longs(batch, "_offset")
             yield batch.filter(
                 (offset >= self._base_offsets[bucket]) & (offset < self._end_offsets[bucket])

@@ -1,14 +1,23 @@
 """Settings and point-in-time joins for PySpark."""
 
 import datetime
+import functools
+import re
 from collections.abc import Sequence
 from typing import Any
 
-from pyspark.sql import DataFrame, functions
+from pyspark.sql import DataFrame, DataFrameReader, functions
 from pyspark.sql.types import TimestampType
 
 from lodestar_iceberg.keys import format_time
 from lodestar_iceberg.replay import VALID_FROM, VALID_TO
+
+_TIME_TRAVEL_OPTIONS = (
+    *("timestampAsOf", "versionAsOf", "as-of-timestamp", "snapshot-id", "branch", "tag"),
+    *("start-snapshot-id", "end-snapshot-id", "start-timestamp", "end-timestamp"),
+)
+# Only the catalog's views read tables under such names.
+_BASE_TABLE_NAME = re.compile(r"_(snapshot|bases)@\d+@[-0-9a-f]{36}")
 
 
 def create_spark_settings(uri: str, catalog: str = "lodestar") -> dict[str, Any]:
@@ -21,6 +30,7 @@ def create_spark_settings(uri: str, catalog: str = "lodestar") -> dict[str, Any]
         f"{prefix}.uri": uri,
         # With the cache, repeated queries of a changelog keep reading one commit.
         f"{prefix}.cache-enabled": "false",
+        f"{prefix}.hadoop.parquet.page.verify-checksum.enabled": "true",
     }
 
 
@@ -40,7 +50,7 @@ def join_as_of(
     time. This fails if any event is beyond the retention, or later than what is tiered.
 
     Args:
-        events: Evaluated twice, so it must be deterministic or cached.
+        events: Evaluated once, by this call, and kept in the executors' memory and on their disks.
         on: The columns of the table's primary key, which `events` has under the same names. With
             only some of them, an event gets each matching row.
         time_column: A column of `events` with the type TIMESTAMP.
@@ -53,6 +63,9 @@ def join_as_of(
             f"time_column '{time_column}' has the type {time_type.simpleString()};"
             " expected timestamp"
         )
+    # Each action would read a live source again, and find events beyond the range of versions.
+    # A cache would also serve these rows to the session's later queries of that source.
+    events = events.localCheckpoint()
     event_time = events[_quote_name(time_column)]
     micros = functions.unix_micros(event_time)
     start, end = events.agg(functions.min(micros), functions.max(micros)).collect()[0]
@@ -78,6 +91,24 @@ def join_as_of(
     )
 
 
+def _refuse_ignored_options() -> None:
+    """Wraps `DataFrameReader.table`: Spark drops a view's options before it asks the catalog."""
+    read_table = DataFrameReader.table
+
+    @functools.wraps(read_table)
+    def read_checked_table(self: DataFrameReader, tableName: str) -> DataFrame:
+        result = read_table(self, tableName)
+        names = list(filter(self._jreader.extraOptions().contains, _TIME_TRAVEL_OPTIONS))
+        if names and _BASE_TABLE_NAME.search(result._jdf.queryExecution().analyzed().toString()):
+            raise ValueError(
+                f"Spark ignores the options {names} on the view {tableName}; read `NAME@TIME` for"
+                " older rows, or NAME_changelog for changes"
+            )
+        return result
+
+    DataFrameReader.table = read_checked_table  # type: ignore[method-assign]
+
+
 def _format_micros(micros: int) -> str:
     epoch = datetime.datetime.fromtimestamp(0, datetime.UTC)
     return format_time(epoch + datetime.timedelta(microseconds=micros))
@@ -85,3 +116,6 @@ def _format_micros(micros: int) -> str:
 
 def _quote_name(name: str) -> str:
     return "`" + name.replace("`", "``") + "`"
+
+
+_refuse_ignored_options()

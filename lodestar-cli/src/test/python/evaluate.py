@@ -2,8 +2,8 @@
 
 Usage: python evaluate.py CATALOG_URI ICEBERG_CLASS_PATH
 
-The expression gives an Arrow reader or a Spark DataFrame, whose rows are printed as JSON Lines.
-An empty line ends each result. That of a failure is one row with the field _error.
+The expression gives a list, an Arrow reader or a Spark DataFrame, whose rows are printed as JSON
+Lines. An empty line ends each result. That of a failure is one row with the field _error.
 """
 
 import datetime
@@ -31,9 +31,32 @@ settings = create_spark_settings(uri) | {
 }
 # Gives a small table several groups of buckets.
 replay.MAX_GROUP_CHANGE_COUNT = 150
+spark = SparkSession.builder.master("local[2]").config(map=settings).getOrCreate()
+
+
+def run_stream(
+    table: str, checkpoint: str, options: dict[str, str] | None = None
+) -> list[dict[str, object]]:
+    """Returns the changes that a stream finds after its checkpoint."""
+    rows: list[dict[str, object]] = []
+    query = (
+        spark.readStream.options(**options or {})
+        .table(f"lodestar.default.{table}_changelog")
+        .writeStream.option("checkpointLocation", f"checkpoints/{checkpoint}")
+        .foreachBatch(lambda batch, _: rows.extend(row.asDict() for row in batch.collect()))
+        .start()
+    )
+    try:
+        query.processAllAvailable()
+    finally:
+        query.stop()
+    return rows
+
+
 names = {
     "catalog": lodestar_iceberg.load_catalog(uri),
-    "spark": SparkSession.builder.master("local[2]").config(map=settings).getOrCreate(),
+    "spark": spark,
+    "run_stream": run_stream,
     "join_as_of": join_as_of,
     "datetime": datetime,
     "decimal": decimal,
@@ -42,8 +65,10 @@ names = {
 for line in sys.stdin:
     try:
         result = eval(line, names)
-        table = result.toArrow() if isinstance(result, DataFrame) else result.read_all()
-        print_rows(table.to_pylist())
+        if not isinstance(result, list):
+            table = result.toArrow() if isinstance(result, DataFrame) else result.read_all()
+            result = table.to_pylist()
+        print_rows(result)
     except Exception:  # noqa: BLE001 (the test reports it)
         print_rows([{"_error": traceback.format_exc()}])
     print(flush=True)

@@ -109,7 +109,8 @@ final class S3Scripts implements AutoCloseable {
     server.close();
   }
 
-  private List<JsonNode> submitLine(Process process, String line) throws IOException {
+  /** Like {@link #fetchRows}, but a failure is one row with the field {@code _error}. */
+  List<JsonNode> submitLine(Process process, String line) throws IOException {
     process.outputWriter(StandardCharsets.UTF_8).append(line).append('\n').flush();
     return readRows(process);
   }

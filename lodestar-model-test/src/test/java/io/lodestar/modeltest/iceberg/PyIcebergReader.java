@@ -7,13 +7,13 @@ import io.lodestar.modeltest.format.TextFormat;
 import io.lodestar.modeltest.generator.QueryGenerator;
 import io.lodestar.modeltest.harness.ModelCluster;
 import io.lodestar.modeltest.harness.RandomTable;
+import io.lodestar.modeltest.model.ByteString;
 import io.lodestar.modeltest.model.FilterTerm;
 import io.lodestar.modeltest.model.ModelColumn;
 import io.lodestar.modeltest.model.Relation;
 import io.lodestar.modeltest.model.Selection;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -30,17 +30,13 @@ public final class PyIcebergReader implements Closeable {
 
   public void checkTables(RandomTable table, Random random) {
     for (IcebergRelation relation : catalog.awaitRelationsAndViews(table, random)) {
-      Selection selection =
-          QueryGenerator.drawSelection(random, relation.expected())
-              .retainTerms(PyIcebergReader::hasLiteralSyntax)
-              .addNullTests();
+      Selection drawn = QueryGenerator.drawSelection(random, relation.expected());
+      var selection =
+          new Selection(drawn.columns(), QueryGenerator.perturbOperands(random, drawn.filter()));
       String filter =
           selection.filter().isEmpty()
               ? "true"
-              : FilterTerm.formatAll(
-                  selection.filter(),
-                  "\"",
-                  term -> TextFormat.formatOperand(term).replace("Z", "+00:00"));
+              : FilterTerm.formatAll(selection.filter(), "\"", PyIcebergReader::formatOperand);
       List<Map<String, Object>> rows =
           process.fetchRows(
               Map.of(
@@ -65,11 +61,9 @@ public final class PyIcebergReader implements Closeable {
     process.close();
   }
 
-  /** PyIceberg's filter syntax cannot spell every value of the other types. */
-  private static boolean hasLiteralSyntax(FilterTerm term) {
-    return term.operand() == null
-        || term.operand() instanceof Integer
-        || term.operand() instanceof Long
-        || (term.operand() instanceof Instant time && time.toString().startsWith("20"));
+  private static String formatOperand(FilterTerm term) {
+    return term.operand() instanceof ByteString bytes
+        ? "X'" + bytes.hex() + "'"
+        : TextFormat.formatOperand(term);
   }
 }
