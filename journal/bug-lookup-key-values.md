@@ -6,7 +6,9 @@ Status: fixed.
 
 **Cause.** The key's size was checked only by the client's call, and rows were compared as boxed numbers and parsed UUIDs.
 
-**Fix.** A probe that no key can hold matches nothing. Floating-point values compare with `==`, and a UUID by its text.
+**Fix.** A probe that no key can hold matches nothing. Both zeros are equal, and a UUID compares by its text.
+
+**Other attempts.** With `==` alone, a NaN key no longer matched itself, which `RandomTablesIT` found.
 
 **Tests.** `SqlIT.lookupJoinComparesKeysLikeSql` fails without the fix. The reproduction passes.
 

@@ -115,11 +115,11 @@ public final class RowLookupFunction extends AsyncLookupFunction {
     }
   }
 
-  /** Compares like SQL, in which 0.0 equals -0.0. */
+  /** 0.0 equals -0.0, as in SQL, and NaN equals itself, as in a key. */
   private static boolean isEqual(@Nullable Object stored, Object probe) {
-    return (stored instanceof Double || stored instanceof Float)
-        ? ((Number) stored).doubleValue() == ((Number) probe).doubleValue()
-        : Objects.deepEquals(stored, probe);
+    return Objects.deepEquals(stored, probe)
+        || ((stored instanceof Double || stored instanceof Float)
+            && ((Number) stored).doubleValue() == ((Number) probe).doubleValue());
   }
 
   private boolean satisfiesAll(Row row, Map<String, Object> equalities) {
