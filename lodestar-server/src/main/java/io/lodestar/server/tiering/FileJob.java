@@ -40,11 +40,13 @@ final class FileJob {
 
   private static final int MAX_READ_AHEAD_COUNT = 64;
   private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+  private static final long MAX_CATCH_UP_FILE_BYTES = 64 << 20;
   private static final long BUCKET_ENDED = Long.MAX_VALUE;
 
   private final TieringContext context;
   private final TableStore store;
   private final String name;
+  private final long maxByteCount;
   private final ArrayDeque<Input> inputs;
 
   /** The suffix of {@link #inputs} whose first read has not started. */
@@ -67,6 +69,11 @@ final class FileJob {
     this.name = name;
     this.inputs = new ArrayDeque<>(inputs);
     unreadInputs = new ArrayDeque<>(inputs);
+    // A round that started at the size threshold normally fits one file. A longer backlog gets
+    // larger files, because each costs an upload and two calls to the controller.
+    long backlogBytes = inputs.stream().mapToLong(input -> input.backlog().estimatedBytes()).sum();
+    maxByteCount =
+        Math.max(2 * context.fileBytes(), Math.min(backlogBytes / 2, MAX_CATCH_UP_FILE_BYTES));
   }
 
   /** The result completes on the control loop. */
@@ -218,9 +225,8 @@ final class FileJob {
     return true;
   }
 
-  /** A round that started at the size threshold normally fits one file. */
   private boolean isFull() {
-    return byteCount >= 2 * context.fileBytes() || (writer != null && writer.isFull());
+    return byteCount >= maxByteCount || (writer != null && writer.isFull());
   }
 
   /** Returns the newest schema of the inputs, of which there must be at least one. */

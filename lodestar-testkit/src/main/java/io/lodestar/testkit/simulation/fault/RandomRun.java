@@ -96,10 +96,6 @@ public final class RandomRun {
     if (seed >= 100 && seed / 100 % 3 != 0) {
       settings.put("controller.complete-nodes", losesMajority || movesDuringLoss ? "4" : "3");
     }
-    if (cutsLinks) {
-      // At three rows per file, the heaviest load can exceed the throughput of tiering.
-      settings.replace("tiering.size", "4KiB", "32KiB");
-    }
     if (restoresCopies) {
       settings.putAll(RestoreChain.SETTINGS);
     }
