@@ -3,6 +3,9 @@
 A decoder's limit that no writer enforces [made a table unreadable](bug-wide-table-footer-unreadable.md). This list of the limits in the Parquet and history decoders is from reading the code.
 `SizeLimitsTest`, `WideTableTest` and `WideTableHistoryTest` exercise those of the files at 1,000 columns, names of 128 characters and rows of 1 MB.
 
+The maxima were also run together, once, on one node: 1,000 columns with names of 128 characters, 4,000 buckets, and 8,000 rows, 400 of them of 1,040,000 bytes. The node and the clients each had a heap of 512 MiB.
+The longest footer after tiering and compaction had 6.5 MB. While bases were being written, `scan` and `changes` each returned 8,000 rows.
+
 ## Parquet files
 
 | What | The decoder's limit | What is admitted | Enforced by |

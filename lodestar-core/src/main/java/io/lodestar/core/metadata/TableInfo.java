@@ -15,6 +15,8 @@ import java.util.UUID;
  * restored table gets new ones.
  *
  * @param options per-table settings, such as retention
+ * @param initialColumnCount the number of columns that every version of this definition has, and
+ *     that buckets therefore do not store; 0 for a table from before release 0.3.0
  */
 public record TableInfo(
     int id,
@@ -23,7 +25,8 @@ public record TableInfo(
     Schema schema,
     int bucketCount,
     int replicaCount,
-    Map<String, String> options) {
+    Map<String, String> options,
+    int initialColumnCount) {
   /** Marks a restored table. Its value is the UUID of the source table. */
   public static final String RESTORED_OPTION = "restored-from";
 
@@ -35,15 +38,34 @@ public record TableInfo(
         bucketCount,
         Limits.MAX_BUCKET_COUNT);
     checkArgument(replicaCount >= 1, "replica count %s is below 1", replicaCount);
+    checkArgument(
+        initialColumnCount >= 0 && initialColumnCount <= schema.getColumnCount(),
+        "initialColumnCount=%s is outside 0..%s",
+        initialColumnCount,
+        schema.getColumnCount());
     options = Collections.unmodifiableMap(new TreeMap<>(options));
   }
 
+  /** Creates the first definition of a table. */
+  public TableInfo(
+      int id,
+      UUID uuid,
+      String name,
+      Schema schema,
+      int bucketCount,
+      int replicaCount,
+      Map<String, String> options) {
+    this(id, uuid, name, schema, bucketCount, replicaCount, options, schema.getColumnCount());
+  }
+
   public TableInfo withSchema(Schema newSchema) {
-    return new TableInfo(id, uuid, name, newSchema, bucketCount, replicaCount, options);
+    return new TableInfo(
+        id, uuid, name, newSchema, bucketCount, replicaCount, options, initialColumnCount);
   }
 
   public TableInfo withOptions(Map<String, String> newOptions) {
-    return new TableInfo(id, uuid, name, schema, bucketCount, replicaCount, newOptions);
+    return new TableInfo(
+        id, uuid, name, schema, bucketCount, replicaCount, newOptions, initialColumnCount);
   }
 
   public void checkBucket(int bucket) {

@@ -7,12 +7,15 @@ import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.LookupRequests.PageRange;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.raft.Snapshot;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
 import io.lodestar.storage.index.BucketIndex;
 import io.lodestar.storage.index.engine.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -589,10 +592,12 @@ public final class Bucket implements StateMachine {
 
   private void adoptLoggedSchema() {
     Schema schema = table.schema();
-    if (state.getColumns().size() > schema.getColumnCount()) {
+    if (table.initialColumnCount() + state.getColumns().size() > schema.getColumnCount()) {
+      List<Column> columns =
+          new ArrayList<>(schema.getColumns().subList(0, table.initialColumnCount()));
+      columns.addAll(state.getColumns());
       updateTable(
-          table.withSchema(
-              new Schema(state.getColumns(), schema.getPrimaryKey(), schema.getBucketKey())));
+          table.withSchema(new Schema(columns, schema.getPrimaryKey(), schema.getBucketKey())));
     }
   }
 

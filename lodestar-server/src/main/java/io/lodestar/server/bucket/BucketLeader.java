@@ -7,6 +7,7 @@ import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.protocol.Refusal;
 import io.lodestar.core.protocol.WriteRun;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Schema;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.replication.StateMachine;
@@ -51,6 +52,7 @@ final class BucketLeader implements Proposer.RunListener {
   private final RunQueue queue;
   private final Evaluator.Target target;
   private Evaluator evaluator;
+  private final int initialColumnCount;
   private int loggedColumnCount;
   private int entryWriteCount;
   private long unappliedBytes;
@@ -86,7 +88,8 @@ final class BucketLeader implements Proposer.RunListener {
     queue = new RunQueue(workspace, rows, loader);
     target = new Evaluator.Target(overlay, loader, entry);
     evaluator = workspace.getEvaluator(table.schema());
-    loggedColumnCount = state.getColumns().size();
+    initialColumnCount = table.initialColumnCount();
+    loggedColumnCount = initialColumnCount + state.getColumns().size();
     expiry =
         new ExpiryScheduler(context, state.getSessions(), sessions, entry, proposer, followsOutage);
   }
@@ -217,7 +220,8 @@ final class BucketLeader implements Proposer.RunListener {
   /** Fills one entry, and returns whether it ended only because it is full. */
   private boolean evaluateQueue(List<PendingRun> evaluatedRuns) {
     if (evaluator.getSchema().getColumnCount() > loggedColumnCount) {
-      entry.addSchema(evaluator.getSchema());
+      List<Column> columns = evaluator.getSchema().getColumns();
+      entry.addSchema(columns.subList(initialColumnCount, columns.size()));
       loggedColumnCount = evaluator.getSchema().getColumnCount();
     }
     entryWriteCount = 0;

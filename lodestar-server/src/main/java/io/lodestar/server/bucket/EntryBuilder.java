@@ -6,7 +6,7 @@ import io.lodestar.core.history.UnreliableTimes;
 import io.lodestar.core.protocol.WriteRun;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.schema.Schema;
+import java.util.List;
 
 /** Collects a leader's changes and records, and seals them into consecutive {@link Entries}. */
 final class EntryBuilder {
@@ -186,9 +186,10 @@ final class EntryBuilder {
     records.writeByte(Entries.FENCE);
   }
 
-  void addSchema(Schema schema) {
+  /** Logs the columns that follow the table's initial ones. */
+  void addSchema(List<Column> addedColumns) {
     records.writeByte(Entries.SCHEMA);
-    records.writeString(Column.formatList(schema.getColumns()));
+    records.writeString(Column.formatList(addedColumns));
   }
 
   /** Returns the entry and starts the next. Its timestamp is never below the previous entry's. */

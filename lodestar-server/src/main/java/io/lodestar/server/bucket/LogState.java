@@ -70,7 +70,7 @@ final class LogState {
     return position;
   }
 
-  /** Returns the columns of the newest schema in the log, or none if it has no schema yet. */
+  /** Returns the columns that the log has added to the table's initial ones. */
   List<Column> getColumns() {
     return columns;
   }

@@ -116,10 +116,11 @@ class SessionOverlayTest {
   void stateWithAllSessionsResultsKeysAndColumnsFitsIntoSnapshot() {
     entry.addSchema(
         Schema.parse(
-            IntStream.range(0, 1000)
-                .mapToObj("c%0127d INT"::formatted)
-                .collect(Collectors.joining(",")),
-            "c%0127d".formatted(0)));
+                IntStream.range(0, 1000)
+                    .mapToObj("c%0127d INT"::formatted)
+                    .collect(Collectors.joining(",")),
+                "c%0127d".formatted(0))
+            .getColumns());
     for (int id = 1; id <= 100_000; id++) {
       WriteRun run = new WriteRun(0, 0, 0, id, 500, 0, 0, 0, 0, 0, 0, 6000, new byte[0], 0, 0);
       if (checkRun(run, NOW_MICROS) != null) {

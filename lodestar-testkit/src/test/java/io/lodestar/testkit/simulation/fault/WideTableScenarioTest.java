@@ -9,10 +9,15 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +26,12 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.io.FileInfo;
 import org.junit.jupiter.api.Test;
 
-/** A table with the most columns. */
+/** The sizes of tiered files and of replicas' states. */
 class WideTableScenarioTest {
+  private static final int MAX_STATE_BYTES = 4096;
   private static final Schema SCHEMA =
       Schema.parse(
-          IntStream.range(1, Limits.MAX_COLUMN_COUNT)
+          IntStream.range(1, Limits.MAX_COLUMN_COUNT - 1)
               .mapToObj(column -> "c" + column + " BYTES")
               .collect(Collectors.joining(",", "id INT,", "")),
           "id");
@@ -48,12 +54,7 @@ class WideTableScenarioTest {
                 "8MiB",
                 "index.memory",
                 "64MiB"));
-    cluster.awaitHealthy();
-    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
-    awaitResult(
-        client
-            .getAdmin()
-            .createTableAsync(TableSpec.of("wide", SCHEMA).withBucketCount(1).withReplicaCount(1)));
+    Lodestar client = createTable(cluster, SCHEMA);
     Table table = awaitResult(client.openTableAsync("wide"));
     byte[] value = new byte[1_000_000];
     new SplittableRandom(1).nextBytes(value);
@@ -61,15 +62,76 @@ class WideTableScenarioTest {
       awaitResult(table.writeAsync(Write.upsert(Row.of("id", id).withValue("c" + id, value))));
     }
 
-    cluster.pollUntil(
-        "all rows are tiered",
-        () ->
-            cluster.getNode(1).listBuckets().getFirst().getChangelog().getTieredOffset()
-                == rowCount);
+    assertThat(awaitTieredFiles(cluster, rowCount)).hasSize(2);
+  }
 
-    assertThat(Streams.stream(cluster.getBlobs().listPrefix("memory://")).map(FileInfo::location))
-        .filteredOn(location -> location.contains("/changelog/"))
-        .hasSize(2);
+  /** Each file costs two calls to the controller, which would otherwise limit the throughput. */
+  @Test
+  void backlogOfManyTimesTheTieringSizeTakesFewFiles() {
+    var cluster =
+        new SimulatedCluster(
+            simulation, 1, Map.of("controller.replicas", "1", "tiering.size", "4KiB"));
+    Table table =
+        awaitResult(
+            createTable(cluster, Schema.parse("id INT, c BYTES", "id")).openTableAsync("wide"));
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    for (int id = 0; id < 300; id++) {
+      awaitResult(table.writeAsync(Write.upsert(Row.of("id", id).withValue("c", new byte[3000]))));
+    }
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+
+    assertThat(awaitTieredFiles(cluster, 300).size()).isBetween(1, 5);
+  }
+
+  @Test
+  void replicaStoresNoColumnThatTheTableWasCreatedWith() {
+    assertThat(measureReplicaState(SCHEMA, 1)).isLessThan(MAX_STATE_BYTES);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "schema-per-replica", symptom = "the bytes of a replica's state")
+  void replicaStoresNoCopyOfManyAddedColumns() {
+    assertThat(measureReplicaState(Schema.parse("id INT", "id"), 50))
+        .as("the bytes of a replica's state")
+        .isLessThan(MAX_STATE_BYTES);
+  }
+
+  /** Returns the length of the state at the start of a replica's log, which stays in the heap. */
+  private int measureReplicaState(Schema initialSchema, int addedColumnCount) {
+    var cluster =
+        new SimulatedCluster(
+            simulation, 1, Map.of("controller.replicas", "1", "wal.retained-size", "0"));
+    Lodestar client = createTable(cluster, initialSchema);
+    for (int index = 0; index < addedColumnCount; index++) {
+      awaitResult(
+          client.getAdmin().addColumnAsync("wide", Column.parse("a%0127d BYTES".formatted(index))));
+    }
+    Table table = awaitResult(client.openTableAsync("wide"));
+    Row row = Row.of("id", 1).withValue("a%0127d".formatted(0), new byte[100_000]);
+    for (int count = 0; count < 3; count++) {
+      awaitResult(table.writeAsync(Write.upsert(row)));
+    }
+    Bucket bucket = cluster.getNode(1).listBuckets().getFirst();
+    cluster.pollUntil("the log is cut", () -> bucket.getChangelog().getHotStartOffset() > 0);
+    return bucket.getReplica().getLogStart().payload().length;
+  }
+
+  private static List<String> awaitTieredFiles(SimulatedCluster cluster, int rowCount) {
+    Bucket bucket = cluster.getNode(1).listBuckets().getFirst();
+    cluster.pollUntil(
+        "all rows are tiered", () -> bucket.getChangelog().getTieredOffset() == rowCount);
+    return Streams.stream(cluster.getBlobs().listPrefix("memory://"))
+        .map(FileInfo::location)
+        .filter(location -> location.contains("/changelog/"))
+        .toList();
+  }
+
+  private Lodestar createTable(SimulatedCluster cluster, Schema schema) {
+    cluster.awaitHealthy();
+    Lodestar client = cluster.startClient(SimulatedCluster.TIMEOUT).client();
+    TableSpec spec = TableSpec.of("wide", schema).withBucketCount(1).withReplicaCount(1);
+    awaitResult(client.getAdmin().createTableAsync(spec));
+    return client;
   }
 
   @CanIgnoreReturnValue
