@@ -71,6 +71,7 @@ final class CachedShardIndex implements ShardIndex {
   private @Nullable Flush runningFlush;
   private boolean isFlushRequested;
   private boolean isFlushFailing;
+  private boolean isEvicting;
   private boolean isBacklogPollScheduled;
   private long putBytesAtLastFlush;
   private long flushCount;
@@ -198,9 +199,16 @@ final class CachedShardIndex implements ShardIndex {
 
   @Override
   public void evictExcessRows() {
+    if (!isEvicting) {
+      runEvictionStep();
+    }
+  }
+
+  private void runEvictionStep() {
     batch.drain();
-    if (cache.evictExcess()) {
-      executeOnLoop(this::evictExcessRows);
+    isEvicting = cache.evictExcess();
+    if (isEvicting) {
+      executeOnLoop(this::runEvictionStep);
     }
   }
 

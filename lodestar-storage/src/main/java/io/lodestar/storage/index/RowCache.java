@@ -52,6 +52,9 @@ final class RowCache {
   /** The bytes that eviction may still scan. Negative after a batch that exceeded them. */
   private long scanCredit;
 
+  /** The bytes that eviction has scanned since the memory was last within its limit. */
+  private long excessScanBytes;
+
   @SuppressWarnings("UnusedVariable") // See RecordMemory.touchRecord.
   private long touchSum;
 
@@ -240,10 +243,18 @@ final class RowCache {
         scanCredit = 0;
         break;
       }
-      scanCredit -= scanBatch(chunk);
+      int scannedBytes = scanBatch(chunk);
+      scanCredit -= scannedBytes;
+      excessScanBytes += scannedBytes;
       if (chunk.scanOffset == chunk.length) {
         log.freeChunk(chunk);
       }
+    }
+    if (getMemoryBytes() <= limitBytes) {
+      excessScanBytes = 0;
+    } else if (excessScanBytes > getMemoryBytes()) {
+      // Moving every row has not freed enough, as when large rows fill their chunks only in part.
+      capacityBytes = limitBytes;
     }
     limits.reportCacheUsage(getMemoryBytes());
     onDirtyBytesAdded.run();

@@ -74,6 +74,31 @@ class IndexMemoryTest {
   }
 
   @Test
+  void evictsRowsThatFitTheLimitWhileTheirChunksExceedIt() throws IOException {
+    var budget = new MemoryBudget(16 << 20);
+    IndexHarness harness = openHarness(budget);
+    List<ModelBucket> buckets = openBuckets(harness, 1);
+    // Two rows fill two thirds of a chunk of 128 KiB.
+    for (int id = 0; id < 600; id++) {
+      buckets.getFirst().putRow(new RowKey(id, id), 43_700);
+      harness.getEnvironment().runUntilIdle();
+    }
+    harness.flush();
+    var sessions = budget.openAccount(MemoryPool.SESSIONS, 1);
+
+    for (int usedBytes = 0; usedBytes < 3 << 20; usedBytes += 256 << 10) {
+      sessions.reportUsage(usedBytes);
+      harness.getIndex().evictExcessRows();
+      harness.getEnvironment().runUntilIdle();
+      assertThat(harness.getIndex().getStatistics().cacheBytes())
+          .isLessThanOrEqualTo(
+              budget.getLimitBytes(MemoryPool.ROWS)
+                  + budget.getLimitBytes(MemoryPool.WRITE_BUFFERS));
+    }
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
   void readsOfLargeRowsWaitForMemory() throws IOException {
     var budget = new MemoryBudget(1 << 20);
     IndexHarness harness = openHarness(budget);
