@@ -120,6 +120,22 @@ final class RunIndexTest extends IndexContract {
   }
 
   @Test
+  void acceptsPutsUntilTheDiskIsFullAlthoughMergesDoNotFit() throws IOException {
+    IndexHarness harness = openHarness(MEMORY_BYTES, new SplittableRandom(1));
+    List<ModelBucket> buckets = openBuckets(harness, 1);
+    disk.setCapacityBytes(32 << 20);
+    for (int id = 0; !harness.getIndex().isFlushFailing(); id++) {
+      assertThat(harness.getIndex().isFull())
+          .as("isFull with %s bytes free", disk.getFreeBytes(directory))
+          .isFalse();
+      buckets.getFirst().putRow(new RowKey(id, id), 10_000);
+      harness.getEnvironment().runUntilIdle();
+    }
+    assertThat(disk.getFreeBytes(directory)).isLessThan(1 << 20);
+    checkAllRows(harness, buckets);
+  }
+
+  @Test
   void matchesModelWithDirectIo() throws IOException {
     Assumptions.assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(directory).type()));
     RandomGenerator random = new SplittableRandom(1);
@@ -342,8 +358,7 @@ final class RunIndexTest extends IndexContract {
     List<ModelBucket> buckets = openBuckets(harness, 1);
     fillBuckets(harness, buckets, 20_000);
     ShardIndex index = harness.getIndex();
-    for (int id = 0; !index.isFull(); id++) {
-      assertThat(id).isLessThan(200);
+    for (int id = 0; id < 100; id++) {
       // The free space suffices for a flush, but for no merge.
       disk.setCapacityBytes(disk.getUsedBytes() + 60_000);
       buckets.getFirst().putRow(new RowKey(id, id), 20_000);
@@ -351,10 +366,17 @@ final class RunIndexTest extends IndexContract {
     }
 
     disk.setCapacityBytes(Long.MAX_VALUE);
+    buckets.getFirst().putRow(new RowKey(0, 0), 200);
+    index.flush(() -> {});
+    while (!index.isFull()) {
+      assertThat(harness.getEnvironment().runTask()).isTrue();
+    }
     long mergedBytes = index.getStatistics().mergedBytes();
     long[] mergedBytesAtAdmission = {-1};
     index.whenNotFull(() -> mergedBytesAtAdmission[0] = index.getStatistics().mergedBytes());
-    harness.getEnvironment().runOneSecond();
+    while (harness.getEnvironment().runTask()) {
+      harness.getEnvironment().runDueTasks();
+    }
     assertThat(mergedBytesAtAdmission[0]).as("bytes of completed merges").isEqualTo(mergedBytes);
     checkAllRows(harness, buckets);
   }

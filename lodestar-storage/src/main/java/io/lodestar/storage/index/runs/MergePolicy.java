@@ -37,9 +37,10 @@ final class MergePolicy {
    * Returns the runs to merge, none of which is being merged, or an empty list.
    *
    * @param isSpaceScarce whether to merge a cached bucket early, while the output still fits
+   * @param maxLength the total length of the longest merge that can start
    */
   static List<Run> chooseRuns(
-      RunPartition partition, List<Run> newestFirst, boolean isSpaceScarce) {
+      RunPartition partition, List<Run> newestFirst, boolean isSpaceScarce, long maxLength) {
     double maxAmplification =
         isSpaceScarce ? MAX_SCARCE_SPACE_AMPLIFICATION : MAX_CACHED_SPACE_AMPLIFICATION;
     int idleCount = 0;
@@ -59,7 +60,7 @@ final class MergePolicy {
       boolean hasDividedTiers =
           depth > MAX_CACHED_RUN_COUNT
               && !RunLists.listRanges(newestFirst.subList(0, depth - 1)).isEmpty();
-      if (hasExcessData || hasDividedTiers) {
+      if ((hasExcessData || hasDividedTiers) && Merge.getLength(newestFirst) <= maxLength) {
         return newestFirst;
       }
     }
@@ -71,18 +72,29 @@ final class MergePolicy {
     for (int start = 0; mergesTiers && start + TIER_RUN_COUNT <= idleCount; start++) {
       int end = findTierEnd(idleRuns, start);
       if (end - start >= TIER_RUN_COUNT) {
-        return idleRuns.subList(start, end);
+        while (Merge.getLength(idleRuns.subList(start, end)) > maxLength) {
+          end--;
+        }
+        if (end - start >= (hasExcessRuns(newestFirst) ? 2 : TIER_RUN_COUNT)) {
+          return idleRuns.subList(start, end);
+        }
       }
     }
     for (Run run : idleRuns) {
       RunFile file = run.getFile();
       if (run.getRange() == null
+          && Merge.getLength(List.of(run)) <= maxLength
           && file.getLength() > MIN_SPARSE_FILE_LENGTH
           && 4 * file.getLiveLength() < file.getLength()) {
         return List.of(run);
       }
     }
     return List.of();
+  }
+
+  /** Returns whether any merge is better than waiting for the most efficient one. */
+  static boolean hasExcessRuns(List<Run> newestFirst) {
+    return RunLists.getDepth(newestFirst) > MAX_CACHED_RUN_COUNT;
   }
 
   /**

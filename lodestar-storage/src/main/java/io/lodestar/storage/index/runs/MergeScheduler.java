@@ -1,5 +1,6 @@
 package io.lodestar.storage.index.runs;
 
+import com.google.common.primitives.Booleans;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.IoClass;
 import io.lodestar.storage.index.engine.CorruptIndexException;
@@ -41,6 +42,7 @@ final class MergeScheduler {
   private final AtomicLong mergedBytes = new AtomicLong();
   private volatile IndexEngine.CorruptionListener listener = (partition, cause) -> {};
   private volatile boolean isClosed;
+  private volatile boolean isIdle;
 
   private volatile LongConsumer stepListener = _ -> {};
 
@@ -73,6 +75,11 @@ final class MergeScheduler {
 
   long getMergedBytes() {
     return mergedBytes.get();
+  }
+
+  /** Returns whether the last planning found no merge that is running or can start. */
+  boolean isIdle() {
+    return isIdle;
   }
 
   void setStepListener(LongConsumer newListener) {
@@ -116,6 +123,7 @@ final class MergeScheduler {
     } catch (IOException e) {
       LOG.warn("Cannot plan index merges", e);
     }
+    isIdle = !Booleans.contains(hasJob, true);
     backlog =
         candidates.stream()
             .mapToDouble(
@@ -131,7 +139,7 @@ final class MergeScheduler {
     for (Map.Entry<RunPartition, List<Run>> candidate : candidates) {
       RunPartition partition = candidate.getKey();
       List<Run> runs = candidate.getValue();
-      List<Run> inputs = MergePolicy.chooseRuns(partition, runs, isSpaceScarce);
+      List<Run> inputs = chooseRuns(partition, runs, availableBytes);
       long length = Merge.getLength(inputs);
       if (inputs.isEmpty()
           || partition.isCorrupt
@@ -154,6 +162,15 @@ final class MergeScheduler {
       hasJob[sizeClass] = true;
       executor.execute(new Job(sizeClass, merges));
     }
+  }
+
+  private List<Run> chooseRuns(RunPartition partition, List<Run> runs, long maxLength) {
+    List<Run> inputs = MergePolicy.chooseRuns(partition, runs, isSpaceScarce, maxLength);
+    int sizeClass = getSizeClass(Merge.getLength(inputs));
+    // The job of another bucket may occupy the size class for minutes.
+    return sizeClass > 0 && hasJob[sizeClass] && MergePolicy.hasExcessRuns(runs)
+        ? chooseRuns(partition, runs, SIZE_CLASS_LIMITS[sizeClass - 1])
+        : inputs;
   }
 
   private static int getSizeClass(long length) {

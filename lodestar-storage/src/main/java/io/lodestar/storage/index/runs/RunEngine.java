@@ -169,7 +169,8 @@ public final class RunEngine implements IndexEngine {
   @Override
   public double getAdmissionRatio() {
     int excessCount = catalog.getMaxRunCount() - MAX_UNTHROTTLED_RUN_COUNT;
-    return excessCount <= 0
+    // If no merge fits on the disk, writes continue until a flush fails, which is reported.
+    return excessCount <= 0 || merges.isIdle()
         ? Double.POSITIVE_INFINITY
         : MAX_ADMISSION_RATIO * Math.pow(0.5, excessCount / HALVING_RUN_COUNT);
   }
