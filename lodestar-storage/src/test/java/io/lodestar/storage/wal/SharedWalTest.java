@@ -10,11 +10,15 @@ import io.lodestar.storage.disk.MemoryDisk.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedWalTest {
   private static final int SEGMENT_SIZE = 16384;
@@ -69,6 +73,83 @@ class SharedWalTest {
         .hasMessageContaining("entry 2 of group 1 is damaged")
         .hasMessageEndingWith(fixture.listSegments().getFirst().toString());
     assertThat(fixture.witnessDisk.listAllFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 2", "2, 0", "2, 2"})
+  void readErrorCountsAsDamage(int segmentIndex, int successfulReadCount) throws IOException {
+    // The first two reads of a segment are those of its header.
+    failReads(fillThreeSegments().get(segmentIndex), index -> index >= successfulReadCount);
+
+    fixture.open();
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+    assertThat(fixture.wal.isCurrent()).isFalse();
+    fixture.wal.markCurrent();
+    fixture.appendEntries(fixture.wal.createGroup(2), 1, 10);
+    fixture.sync();
+    fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
+    fixture.open();
+    assertThat(fixture.readGroups()).containsKey(2L);
+  }
+
+  @Test
+  void unreadableTailIsNoTornWriteWithoutAWitness() throws IOException {
+    failReads(fillThreeSegments().getLast(), index -> index >= 2);
+    fixture.witnessDisk = new MemoryDisk();
+
+    fixture.open();
+
+    assertThat(fixture.wal.hasLostData()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void transientReadErrorLosesNothing(int failingIndex) throws IOException {
+    failReads(fillThreeSegments().get(1), index -> index == failingIndex);
+
+    fixture.open();
+
+    assertThat(fixture.wal.isCurrent()).isTrue();
+  }
+
+  @Test
+  void readErrorDiscardsNothingOfASoleReplica() throws IOException {
+    Path segment = fillThreeSegments().get(1);
+    failReads(segment, _ -> true);
+    fixture.config =
+        new WalConfig(
+            WalFixture.DIRECTORY,
+            SEGMENT_SIZE,
+            1 << 30,
+            fixture.config.cacheMemory(),
+            /* hasSoleReplica= */ true);
+
+    assertThatThrownBy(fixture::open).hasMessageContaining(segment + ": Input/output error");
+
+    fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
+    fixture.open();
+    assertThat(fixture.wal.isCurrent()).isTrue();
+  }
+
+  private List<Path> fillThreeSegments() {
+    while (fixture.listSegments().size() < 3) {
+      fixture.appendEntries(group, 1, 1000);
+      fixture.sync();
+    }
+    return fixture.listSegments();
+  }
+
+  private void failReads(Path segment, IntPredicate isFailingIndex) {
+    int[] readCount = {0};
+    fixture.disk.setFaultInjector(
+        (operation, path) -> {
+          if (operation == Operation.READ
+              && path.equals(segment)
+              && isFailingIndex.test(readCount[0]++)) {
+            throw new IOException("Input/output error");
+          }
+        });
   }
 
   @Test
