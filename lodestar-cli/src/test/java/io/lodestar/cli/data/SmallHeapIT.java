@@ -35,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -145,6 +146,41 @@ class SmallHeapIT {
       resume.complete(true);
     }
     assertThat(results).allMatch(CompletableFuture::join);
+  }
+
+  @Test
+  void clientsThatStopReadingDoNotBlockTheLookupsOfOthers() {
+    Table table = createTable("paused");
+    table.upsertRow(createKey(0, 0).withValue("value", new byte[ROW_BYTES]));
+    List<Table> tables = openTables("paused", 16);
+    var paused = new CompletableFuture<Boolean>();
+    var resume = new CompletableFuture<Boolean>();
+    var answerCount = new AtomicInteger();
+    // One callback blocks the loop of all these clients.
+    loop.execute(
+        () -> {
+          for (int i = 0; i < 16_000; i++) {
+            var unused =
+                tables
+                    .get(i % tables.size())
+                    .lookupRowAsync(createKey(0, 0))
+                    .thenApply(
+                        _ ->
+                            answerCount.incrementAndGet() == 1000
+                                && paused.complete(true)
+                                && resume.join());
+          }
+        });
+    paused.join();
+    try (Lodestar other =
+        Lodestar.connectToCluster(config.withRequestTimeout(Duration.ofSeconds(45)))) {
+      Table otherTable = other.openTable("paused");
+      for (int i = 0; i < 100; i++) {
+        assertThat(otherTable.lookupRowAsync(createKey(0, 0)).join()).isPresent();
+      }
+    } finally {
+      resume.complete(true);
+    }
   }
 
   @Test

@@ -70,7 +70,9 @@ final class Lookups {
         return false;
       }
       if (responder.isCongested()) {
-        responder.runWhenDrained(this::resume);
+        responder.runWhenDrained(
+            this::resume,
+            () -> refuse(Refusal.OVERLOADED, "the client is behind in reading its responses"));
         return false;
       }
       return true;

@@ -33,6 +33,9 @@ public interface Responder {
   /** Returns whether the client has too many unread responses to be sent a row now. */
   boolean isCongested();
 
-  /** Runs {@code task} once the congestion ends or the connection closes. */
-  void runWhenDrained(Runnable task);
+  /**
+   * Runs {@code task} once the congestion ends or the connection closes. If that takes too long, it
+   * runs {@code onTimeout} instead, which must free the request's credit for other clients.
+   */
+  void runWhenDrained(Runnable task, Runnable onTimeout);
 }

@@ -113,8 +113,8 @@ final class ClientEndpoint implements Responder {
   }
 
   @Override
-  public void runWhenDrained(Runnable task) {
-    responses.runWhenDrained(task);
+  public void runWhenDrained(Runnable task, Runnable onTimeout) {
+    responses.runWhenDrained(task, onTimeout);
   }
 
   private CreditPool.Account getAccount(RequestKind kind) {

@@ -30,13 +30,17 @@ final class ResponseBuffer {
   /** A shorter wait would save too few packets to justify its timer. */
   static final long MIN_RESULT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long DEFERRAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record DeferredTask(Runnable task, Runnable onTimeout, long deadlineNanos) {}
+
   private final EventLoop loop;
   private final ReplicaHost host;
   private final MemoryAccount memory;
   private final Connection connection;
   private final Consumer<ByteWriter> trailerWriter;
   private final ByteWriter frame = new ByteWriter();
-  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
   private final Runnable flushTask = this::runScheduledFlush;
   private final Runnable resultFlushTask = this::flushResults;
   private int retainedBytes;
@@ -44,6 +48,7 @@ final class ResponseBuffer {
   private long holdEndNanos;
   private boolean flushScheduled;
   private boolean resultFlushScheduled;
+  private boolean expiryScheduled;
   private boolean readingPaused;
   private boolean closed;
 
@@ -91,13 +96,15 @@ final class ResponseBuffer {
     return !closed && !connection.isWritable();
   }
 
-  void runWhenDrained(Runnable task) {
-    deferredTasks.addLast(task);
+  void runWhenDrained(Runnable task, Runnable onTimeout) {
+    deferredTasks.addLast(
+        new DeferredTask(task, onTimeout, loop.getNanoTime() + DEFERRAL_TIMEOUT_NANOS));
+    scheduleExpiry();
   }
 
   void onWritable() {
     while (!deferredTasks.isEmpty() && !isCongested()) {
-      deferredTasks.removeFirst().run();
+      deferredTasks.removeFirst().task().run();
     }
     if (readingPaused && !closed && !isCongested()) {
       readingPaused = false;
@@ -109,6 +116,22 @@ final class ResponseBuffer {
     closed = true;
     trimFrame();
     onWritable();
+  }
+
+  private void scheduleExpiry() {
+    if (!expiryScheduled && !deferredTasks.isEmpty()) {
+      expiryScheduled = true;
+      loop.schedule(DEFERRAL_TIMEOUT_NANOS / 4, this::expireTasks);
+    }
+  }
+
+  private void expireTasks() {
+    expiryScheduled = false;
+    long nowNanos = loop.getNanoTime();
+    while (!deferredTasks.isEmpty() && nowNanos - deferredTasks.getFirst().deadlineNanos() >= 0) {
+      deferredTasks.removeFirst().onTimeout().run();
+    }
+    scheduleExpiry();
   }
 
   private ByteWriter openFrame() {

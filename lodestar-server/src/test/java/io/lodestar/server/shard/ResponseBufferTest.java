@@ -62,6 +62,19 @@ class ResponseBufferTest {
     assertThat(frames).startsWith(new SentFrame(10, 11), new SentFrame(10, 1));
   }
 
+  @Test
+  void expiresEachDeferredTaskAfterItsOwnTimeout() {
+    ResponseBuffer buffer = createBuffer(Duration.ofMillis(1));
+    List<String> events = new ArrayList<>();
+    for (String name : List.of("first", "second")) {
+      buffer.runWhenDrained(() -> events.add(name + " ran"), () -> events.add(name + " expired"));
+      loop.runFor(Duration.ofMillis(700));
+    }
+    buffer.onWritable();
+    loop.runFor(Duration.ofSeconds(5));
+    assertThat(events).containsExactly("first expired", "second ran");
+  }
+
   /** Adds one result of one byte per millisecond. */
   private void addResults(ResponseBuffer buffer, int count) {
     for (int i = 0; i < count; i++) {
