@@ -68,6 +68,7 @@
             </goals>
             <configuration>
               <includes>
+                <include>**/DamagingProxy*</include>
                 <include>**/DiscardingConnection*</include>
                 <include>**/ExpectedFailure*</include>
                 <include>**/ForkedJvm*</include>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.cli.CliRun;
+import io.lodestar.core.net.DamagingProxy;
 import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.net.TransportConfig;
 import io.lodestar.core.rpc.RpcClient;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the credentials that {@code lodestar certs} issues against the real transport. */
 @Timeout(120)
@@ -118,6 +121,21 @@ class TlsTransportTest {
           startForwarding(outbound, inbound);
           assertThat(collector.frames.poll(30, TimeUnit.SECONDS)).containsExactly(1);
         }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damagedHandshakeIsRetriable(boolean damagesResponse) throws IOException {
+    // The record's type and version, the message's type, version and random, and the session id.
+    for (int byteIndex : new int[] {0, 1, 5, 9, 20, 50}) {
+      try (var proxy = new DamagingProxy(address, damagesResponse, byteIndex)) {
+        assertThatThrownBy(() -> call(proxy.getAddress(), "admin", ""))
+            .cause()
+            .as("failure for byteIndex=%s", byteIndex)
+            .extracting("error")
+            .isEqualTo(RpcError.UNAVAILABLE);
       }
     }
   }

@@ -35,6 +35,12 @@ final class CloseNotice extends IOException {
     return new CloseNotice(reason, permanent);
   }
 
+  /** Returns whether {@code input} starts like a result of {@link #encode}. */
+  static boolean hasLengthPrefix(ByteBuf input) {
+    int prefix = input.isReadable(Integer.BYTES) ? input.getIntLE(input.readerIndex()) : 0;
+    return prefix < 0 && prefix >= -MAX_BYTES;
+  }
+
   boolean isPermanent() {
     return permanent;
   }

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,9 @@ final class InboundHandshake extends HandshakeHandler {
     LOG.debug("Refused the connection from {}: {}", channel.remoteAddress(), cause.toString());
     if (cause instanceof CloseNotice notice) {
       channel.writeAndFlush(notice.encode()).addListener(ChannelFutureListener.CLOSE);
+    } else if (network.requiresTls() && channel.pipeline().get(SslHandler.class) == null) {
+      // After a damaged TLS record, a plaintext notice would mean that this server has no TLS.
+      channel.close();
     } else if (cause instanceof MalformedDataException || cause instanceof DamagedFrameException) {
       // A damaged length or magic is malformed too, so a retry may help.
       handleFailure(channel, new CloseNotice("invalid handshake: " + cause.getMessage(), false));

@@ -152,6 +152,10 @@ final class NettyNetwork implements Network {
     }
   }
 
+  boolean requiresTls() {
+    return authenticator != null;
+  }
+
   Caller authenticate(Channel channel, String token) throws CloseNotice {
     if (authenticator == null) {
       return Caller.UNRESTRICTED;
@@ -209,6 +213,7 @@ final class NettyNetwork implements Network {
                     channel
                         .pipeline()
                         .addLast(
+                            handshake.newPlaintextDetector(),
                             identity
                                 .tls()
                                 .newHandler(channel.alloc(), address.host(), address.port()));

@@ -5,23 +5,44 @@ import io.lodestar.core.bytes.MalformedDataException;
 import io.lodestar.core.runtime.HandshakeException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 
 /** The connecting side of the handshake. Frames stay queued until the acceptor has answered. */
 final class OutboundHandshake extends HandshakeHandler {
+  /** These alerts are encrypted, so damage in transit cannot cause them. */
+  private static final Pattern CERTIFICATE_ALERT =
+      Pattern.compile("Received fatal alert: (\\w*certificate|unknown_ca)");
+
   private final NettyNetwork network;
   private final Hello hello;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private NettyConnection connection;
+  private boolean hasPlaintextNotice;
 
   OutboundHandshake(NettyNetwork network, Hello hello, NettyConnection connection) {
     this.network = network;
     this.hello = hello;
     this.connection = connection;
+  }
+
+  /** Returns a handler to precede TLS, which recognizes the reply of a server without it. */
+  ChannelHandler newPlaintextDetector() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        hasPlaintextNotice = CloseNotice.hasLengthPrefix((ByteBuf) message);
+        context.pipeline().remove(this);
+        context.fireChannelRead(message);
+      }
+    };
   }
 
   void runWhenFinished(Runnable action) {
@@ -59,7 +80,8 @@ final class OutboundHandshake extends HandshakeHandler {
     channel.close();
   }
 
-  private static HandshakeException describeFailure(Throwable cause) {
+  /** A failure is permanent only if a damaged byte cannot explain it. */
+  private HandshakeException describeFailure(Throwable cause) {
     for (Throwable link : Throwables.getCausalChain(cause)) {
       if (link instanceof CloseNotice notice) {
         return new HandshakeException(String.valueOf(notice.getMessage()), notice.isPermanent());
@@ -67,11 +89,19 @@ final class OutboundHandshake extends HandshakeHandler {
         return new HandshakeException(
             "not a Lodestar server, or a damaged handshake: " + link.getMessage(), false);
       } else if (link instanceof NotSslRecordException) {
-        return new HandshakeException("credentials were given, but the server has no TLS", true);
+        return new HandshakeException(
+            hasPlaintextNotice
+                ? "credentials were given, but the server has no TLS"
+                : "not a Lodestar server, or a damaged handshake: the reply is no TLS record",
+            hasPlaintextNotice);
       } else if (link instanceof SSLHandshakeException
           && !(link instanceof SslHandshakeTimeoutException)) {
         String reason = Throwables.getRootCause(link).getMessage();
-        return new HandshakeException("the TLS handshake failed: " + reason, true);
+        boolean isCertificateRefused =
+            Throwables.getCausalChain(link).stream()
+                    .anyMatch(CertificateException.class::isInstance)
+                || CERTIFICATE_ALERT.matcher(String.valueOf(reason)).find();
+        return new HandshakeException("the TLS handshake failed: " + reason, isCertificateRefused);
       }
     }
     return new HandshakeException(String.valueOf(cause.getMessage()), false);

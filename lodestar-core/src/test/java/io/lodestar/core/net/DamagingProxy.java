@@ -9,13 +9,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Forwards one loopback connection, and flips a bit of one byte in one direction. */
-final class DamagingProxy implements AutoCloseable {
+public final class DamagingProxy implements AutoCloseable {
   private static final int NO_INDEX = -1;
 
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  DamagingProxy(Address target, boolean damagesResponse, int byteIndex) throws IOException {
+  public DamagingProxy(Address target, boolean damagesResponse, int byteIndex) throws IOException {
     var unused =
         threads.submit(
             () -> {
@@ -29,7 +29,7 @@ final class DamagingProxy implements AutoCloseable {
             });
   }
 
-  Address getAddress() {
+  public Address getAddress() {
     return new Address("127.0.0.1", listener.getLocalPort());
   }
 
