@@ -20,6 +20,10 @@ public final class MemoryGate {
     startTasks();
   }
 
+  public boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   public void release(long byteCount) {
     account.release(byteCount);
     startTasks();

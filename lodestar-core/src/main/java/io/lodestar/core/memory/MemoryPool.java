@@ -44,6 +44,9 @@ public enum MemoryPool {
   SESSIONS(MemoryClass.REQUESTS, 0, 25, 4, Integer.MAX_VALUE),
   /** The results of idempotency keys. A leader refuses new keys while its part is full. */
   IDEMPOTENCY_KEYS(MemoryClass.REQUESTS, 0, 20, 4, Integer.MAX_VALUE),
+  /** Half for the queued changes of HTTP streams, and half for their open files of history. */
+  HTTP_STREAMS(MemoryClass.REQUESTS, 0, 50, 1, Integer.MAX_VALUE),
+
   /** The first part of the row cache, which guarantees memory for rows that are not flushed yet. */
   WRITE_BUFFERS(MemoryClass.WRITE_BUFFERS, 15, 15, 0, Integer.MAX_VALUE),
   FILTERS(MemoryClass.FILTERS, 0, 50, 0, Integer.MAX_VALUE),
@@ -56,7 +59,7 @@ public enum MemoryPool {
   STREAM_CACHE(MemoryClass.CACHES, 5, 7, 0, 896),
   /** The last changes of each bucket, from which readers continue after a change of leader. */
   RECENT_CHANGES(MemoryClass.CACHES, 1, 1, 0, 128),
-  /** The buffers of HTTP scans and streams. */
+  /** The buffers of HTTP scans, and of the snapshots of HTTP streams. */
   SCANS(MemoryClass.SCANS, 4, 35, 0, Integer.MAX_VALUE);
 
   private final MemoryClass memoryClass;

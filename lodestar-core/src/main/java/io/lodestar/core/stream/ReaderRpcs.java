@@ -42,8 +42,11 @@ public final class ReaderRpcs {
   /** A call that was not {@code applied} can be repeated with a newer {@code baseVersion}. */
   public record EditResult(boolean applied) {}
 
-  /** Selects one reader of a table or, without a name, all of them. */
-  public record Selection(TableReference table, @Nullable String name) {}
+  /** Selects one reader of a table. */
+  public record Selection(TableReference table, String name) {}
+
+  /** Selects the readers that follow {@code afterName}, or the first ones if that is null. */
+  public record PageRequest(TableReference table, @Nullable String afterName) {}
 
   /**
    * The next offsets of a reader and their epochs, by bucket. {@code owner} is empty if it has
@@ -81,6 +84,11 @@ public final class ReaderRpcs {
   /** Needs the read permission. */
   public static final RpcMethod<Selection, ReaderList> LIST =
       RpcMethod.of("readers.list", Selection.class, ReaderList.class, Permission.AUTHENTICATED);
+
+  /** Needs the read permission. Only the page after the last reader is empty. */
+  public static final RpcMethod<PageRequest, ReaderList> LIST_PAGE =
+      RpcMethod.of(
+          "readers.listPage", PageRequest.class, ReaderList.class, Permission.AUTHENTICATED);
 
   /** Like {@link #LIST}, but refuses a caller that may not commit to the selected readers. */
   public static final RpcMethod<Selection, ReaderList> RESUME =

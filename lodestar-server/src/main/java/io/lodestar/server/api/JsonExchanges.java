@@ -56,7 +56,7 @@ final class JsonExchanges {
   }
 
   /** An interrupt must not turn a write that may apply into a rejection, so none is honored. */
-  static Object await(CompletableFuture<Object> result) {
+  static <T> T await(CompletableFuture<T> result) {
     try {
       return result.join();
     } catch (CompletionException e) {

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.ClientInternals;
 import io.lodestar.client.internal.query.ChangeQuery;
 import io.lodestar.client.internal.query.PositionThrottle;
 import io.lodestar.client.internal.query.ResultSink;
 import io.lodestar.client.internal.query.ScanQuery;
 import io.lodestar.core.json.JsonLinesWriter;
+import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpException;
@@ -31,18 +34,25 @@ import org.jspecify.annotations.Nullable;
 final class QueryRoutes {
   private static final int MAX_QUERY_COUNT = 256;
 
-  /** A stream buffers up to about 50 MiB, and one that keeps up almost nothing. */
+  /** The changes that a stream is sending, and those that it has queued meanwhile. */
+  private static final int STREAM_QUEUE_BYTES = 32 << 20;
+
+  /** Keeps the queues of all streams within their half of {@link MemoryPool#HTTP_STREAMS}. */
   private static final int HEAP_BYTES_PER_QUERY = 192 << 20;
 
   private static final Duration SCAN_MEMORY_TIMEOUT = Duration.ofSeconds(20);
 
   private final ReaderRoutes readers;
   private final BudgetedScans scans;
+  private final MemoryAccount streamQueues;
+  private final MemoryGate coldReadGate;
   private final int maxQueryCount;
   private final Semaphore freeQueries;
 
   QueryRoutes(long heapBytes, MemoryBudget memory, ReaderRoutes readers) {
     this.readers = readers;
+    streamQueues = memory.openSharedAccount(MemoryPool.HTTP_STREAMS, 2);
+    coldReadGate = new MemoryGate(memory.openAccount(MemoryPool.HTTP_STREAMS, 2));
     scans = new BudgetedScans(memory.openSharedAccount(MemoryPool.SCANS), SCAN_MEMORY_TIMEOUT);
     maxQueryCount = Math.clamp(heapBytes / HEAP_BYTES_PER_QUERY, 2, MAX_QUERY_COUNT);
     freeQueries = new Semaphore(maxQueryCount);
@@ -77,7 +87,20 @@ final class QueryRoutes {
             readerName.orElse(null),
             // Only the client knows which of the sent changes it has processed.
             /* commitsOffsets= */ false);
-    runQuery(call, sink -> query.run(table, sink, scans));
+    ClientInternals.getContext(table).setColdReadGate(coldReadGate);
+    if (query.follow()) {
+      call.markEndless();
+    }
+    runQuery(
+        call,
+        sink -> {
+          streamQueues.acquire(STREAM_QUEUE_BYTES);
+          try {
+            query.run(table, sink, scans);
+          } finally {
+            streamQueues.release(STREAM_QUEUE_BYTES);
+          }
+        });
   }
 
   private void runQuery(HttpCall call, Consumer<ResultSink> query) {

@@ -5,6 +5,7 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 
 import io.lodestar.client.Table;
 import io.lodestar.client.internal.routing.TableContext;
+import io.lodestar.client.internal.stream.NamedReaderClient;
 import io.lodestar.client.internal.stream.PositionVerifier;
 import io.lodestar.client.stream.NamedReaders;
 import io.lodestar.client.stream.TablePosition;
@@ -35,6 +36,7 @@ final class ReaderRoutes {
 
   private final NodeContext node;
   private final JsonExchanges exchanges;
+  private final ListingLimiter listings = new ListingLimiter();
 
   ReaderRoutes(NodeContext node, JsonExchanges exchanges) {
     this.node = node;
@@ -47,7 +49,10 @@ final class ReaderRoutes {
         call,
         Map.of(
             "readers",
-            table.getReaders().listLags().stream().map(ReaderRoutes::describeReader).toList()));
+            listings.collectListing(
+                () ->
+                    new NamedReaderClient(getContext(table))
+                        .mapLags(ReaderRoutes::describeReader))));
   }
 
   void commitPosition(HttpCall call, Table table, String readerName) throws IOException {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.lodestar.server.api.JsonExchanges.await;
 import static io.lodestar.server.api.JsonExchanges.newResult;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lodestar.client.LodestarException;
 import io.lodestar.client.LookupCallback;
@@ -35,6 +36,17 @@ final class RowRoutes {
   private static final int MAX_KEY_COUNT = 1000;
   private static final int MAX_PAGE_ROW_COUNT = 1000;
   private static final int MAX_RESULT_BYTES = 8 << 20;
+
+  // The budget multiplies a reservation by eight. These cover the objects around the values.
+  private static final int BYTES_PER_RESULT = 24;
+  private static final int BYTES_PER_DECODED_CELL = 2;
+  private static final int BYTES_PER_DECODED_VALUE = 8;
+
+  private record LookupResult(@Nullable EncodedRow row, int bucket, @Nullable Long version) {
+    Object describe() {
+      return newResult("row", row == null ? null : row.toProjection(), bucket, "version", version);
+    }
+  }
 
   private final JsonExchanges exchanges;
 
@@ -79,25 +91,25 @@ final class RowRoutes {
                   .map(parser::parseKey)
                   .map(Row::copyKeyOf)
                   .orElse(null);
+          // Charged on the client's event loop, before that decodes the page of another request.
           RowPage page =
-              table.scanBucketKey(
-                  Row.copyBucketKeyOf(parser.parseBucketKey(body)), afterKey, limit);
-          reservation.resize(
-              page.rows().stream().mapToInt(stored -> estimateBytes(stored.row())).sum(),
-              Duration.ZERO);
+              await(
+                  table
+                      .scanBucketKeyAsync(
+                          Row.copyBucketKeyOf(parser.parseBucketKey(body)), afterKey, limit)
+                      .thenApply(fetched -> reservePage(fetched, reservation)));
           Map<String, @Nullable Object> fields = new LinkedHashMap<>();
           fields.put(
               "results",
-              page.rows().stream()
-                  .map(
-                      stored ->
-                          newResult(
-                              "row",
-                              stored.row().toMap(),
-                              stored.bucket(),
-                              "version",
-                              stored.version()))
-                  .toList());
+              Lists.transform(
+                  page.rows(),
+                  stored ->
+                      newResult(
+                          "row",
+                          stored.row().toMap(),
+                          stored.bucket(),
+                          "version",
+                          stored.version())));
           fields.put(
               "next", page.nextKey() == null ? null : JsonValues.format(page.nextKey().toMap()));
           return fields;
@@ -126,30 +138,48 @@ final class RowRoutes {
   private static List<Object> lookUpKeys(Table table, List<byte[]> keys, Reservation results) {
     RequestBuffer buffer = table.newRequestBuffer();
     var resultBytes = new AtomicLong();
+    int overheadBytes =
+        keys.size() * (BYTES_PER_RESULT + table.getSchema().getColumnCount() / Long.SIZE);
+    results.resize(overheadBytes, Duration.ZERO);
     List<LookupResponse> responses = new ArrayList<>();
     for (byte[] key : keys) {
-      responses.add(new LookupResponse(new CompletableFuture<>(), resultBytes, results));
+      responses.add(
+          new LookupResponse(new CompletableFuture<>(), resultBytes, overheadBytes, results));
       buffer.addLookup(key, 0, key.length, responses.getLast());
     }
     buffer.submit();
-    return responses.stream().map(response -> await(response.result())).toList();
+    // The view decodes one row at a time, while the response is written.
+    return Lists.transform(
+        responses.stream().map(response -> await(response.result())).toList(),
+        LookupResult::describe);
+  }
+
+  private static RowPage reservePage(RowPage page, Reservation reservation) {
+    int byteCount = page.rows().stream().mapToInt(stored -> estimateBytes(stored.row())).sum();
+    reservation.resize(Math.min(byteCount, MAX_RESULT_BYTES), Duration.ZERO);
+    return page;
   }
 
   private static int estimateBytes(Row row) {
     int byteCount = 0;
     for (Object value : row.toMap().values()) {
       byteCount +=
-          switch (value) {
-            case String text -> text.length();
-            case byte[] bytes -> bytes.length;
-            case null, default -> Long.BYTES;
-          };
+          BYTES_PER_DECODED_CELL
+              + switch (value) {
+                case null -> 0;
+                case String text -> BYTES_PER_DECODED_VALUE + text.length();
+                case byte[] bytes -> BYTES_PER_DECODED_VALUE + bytes.length;
+                default -> BYTES_PER_DECODED_VALUE;
+              };
     }
     return byteCount;
   }
 
   private record LookupResponse(
-      CompletableFuture<Object> result, AtomicLong resultBytes, Reservation reservation)
+      CompletableFuture<LookupResult> result,
+      AtomicLong resultBytes,
+      int overheadBytes,
+      Reservation reservation)
       implements LookupCallback {
     @Override
     public void onRow(RowReader row, int bucket, long version) {
@@ -161,8 +191,9 @@ final class RowRoutes {
               "the rows exceed the limit of " + MAX_RESULT_BYTES + " bytes; ask for fewer keys");
         }
         // This is the client's event loop, which must not wait.
-        reservation.resize((int) totalBytes, Duration.ZERO);
-        result.complete(newResult("row", Row.copyOf(row).toMap(), bucket, "version", version));
+        reservation.resize(
+            (int) Math.min(totalBytes + overheadBytes, MAX_RESULT_BYTES), Duration.ZERO);
+        result.complete(new LookupResult(new EncodedRow(row), bucket, version));
       } catch (HttpException e) {
         result.completeExceptionally(e);
       }
@@ -170,7 +201,7 @@ final class RowRoutes {
 
     @Override
     public void onNoRow(int bucket) {
-      result.complete(newResult("row", null, bucket, "version", null));
+      result.complete(new LookupResult(null, bucket, null));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lodestar.server.api;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.io.Resources;
 import io.lodestar.client.ErrorCode;
 import io.lodestar.client.Lodestar;
@@ -16,7 +17,6 @@ import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +35,7 @@ public final class TableApi {
   private final NodeContext node;
   private final Supplier<Lodestar> client;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
+  private final ListingLimiter listings = new ListingLimiter();
   private final RowRoutes rows;
   private final WriteRoutes writes;
   private final ReaderRoutes readers;
@@ -65,10 +66,15 @@ public final class TableApi {
   }
 
   static void sendValue(HttpCall call, Object value) throws IOException {
-    call.sendBytes(
+    call.sendBody(
         200,
         "application/json",
-        (JsonValues.format(value) + "\n").getBytes(StandardCharsets.UTF_8));
+        output -> {
+          try (JsonGenerator generator = JsonValues.newGenerator(output)) {
+            JsonValues.write(generator, value);
+            generator.writeRaw('\n');
+          }
+        });
   }
 
   private void handle(HttpCall call) throws IOException {
@@ -81,7 +87,7 @@ public final class TableApi {
             call,
             Map.of(
                 "tables",
-                client.get().getAdmin().listTables().stream()
+                listings.collectListing(client.get().getAdmin()::listTables).stream()
                     .filter(table -> call.getCaller().canDescribe(table.name()))
                     .map(TableApi::describeTable)
                     .toList()));

@@ -135,7 +135,7 @@ public final class Settings {
           "shutdown.timeout",
           ofDuration("0"),
           "10s",
-          "How long a stopping node tries to hand over the buckets that it leads.");
+          "How long a stopping node waits for HTTP requests, and then how long it tries to hand over the buckets that it leads.");
 
   public static final Setting<Duration> SESSION_TIMEOUT =
       define(

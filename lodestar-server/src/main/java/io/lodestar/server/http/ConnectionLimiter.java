@@ -16,6 +16,8 @@ final class ConnectionLimiter {
 
   private static final int SHARED_HEAD_BYTES_PER_CONNECTION = 96 << 10;
 
+  private static final long RESPONSE_BYTES_PER_CONNECTION = 32 << 10;
+
   private final int maxConnectionCount;
   private final long maxSharedHeadBytes;
 
@@ -26,6 +28,7 @@ final class ConnectionLimiter {
   private final Map<Channel, Long> waitStartNanos = new HashMap<>();
 
   private long sharedHeadBytes;
+  private long responseBytes;
 
   ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
@@ -95,6 +98,27 @@ final class ConnectionLimiter {
               + maxSharedHeadBytes / 2
               + " bytes of memory for long URLs and headers");
     }
+  }
+
+  /** Charges a long response, or throws status 503 if the others have reached their limit. */
+  synchronized void reserveResponseBytes(long byteCount) {
+    long maxBytes = maxConnectionCount * RESPONSE_BYTES_PER_CONNECTION;
+    if (responseBytes >= maxBytes) {
+      throw new HttpException(
+          503,
+          "the node is at its limit of "
+              + maxBytes
+              + " bytes of responses that clients have not read");
+    }
+    responseBytes += byteCount;
+  }
+
+  synchronized void releaseResponseBytes(long byteCount) {
+    responseBytes -= byteCount;
+  }
+
+  synchronized boolean hasChannels() {
+    return !channels.isEmpty();
   }
 
   private long getSharedHeadBytes(Channel channel) {

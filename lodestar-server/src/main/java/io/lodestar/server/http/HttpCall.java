@@ -8,6 +8,7 @@ import com.google.common.base.Utf8;
 import io.lodestar.core.rpc.Json;
 import io.lodestar.core.security.Caller;
 import io.lodestar.core.security.Permission;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -22,6 +23,11 @@ import java.util.Optional;
 
 /** One HTTP request and its response. */
 public final class HttpCall {
+  /** Writes the same bytes each time that it is called. */
+  public interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
   /** Far more than any resource has. A short part takes many times its length in memory. */
   private static final int MAX_URL_PART_COUNT = 100;
 
@@ -113,6 +119,27 @@ public final class HttpCall {
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
     setHeader("Content-Type", contentType);
     exchange.sendResponse(status, body);
+  }
+
+  /** Sends a body of any length in constant memory. It is produced once more if it is long. */
+  public void sendBody(int status, String contentType, BodyWriter body) throws IOException {
+    var probe = new BodyProbe();
+    body.writeBody(probe);
+    if (probe.hasWholeBody()) {
+      sendBytes(status, contentType, probe.toByteArray());
+      return;
+    }
+    setHeader("Content-Type", contentType);
+    var output =
+        new BufferedOutputStream(
+            exchange.openLongResponse(status, probe.getLength()), HttpExchange.MAX_WRITE_BYTES);
+    body.writeBody(output);
+    output.flush();
+  }
+
+  /** Declares that the response never ends, so that a stopping node does not wait for it. */
+  public void markEndless() {
+    exchange.markEndless();
   }
 
   /**

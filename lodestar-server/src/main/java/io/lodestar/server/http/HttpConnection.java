@@ -42,6 +42,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   private final Condition inputChanged = inputLock.newCondition();
   private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
   private boolean inputEnded;
+  private long responseBytes;
 
   HttpConnection(Channel channel, ConnectionLimiter limiter, Duration timeout) {
     this.channel = channel;
@@ -53,6 +54,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements AutoC
   /** See {@link ConnectionLimiter#checkHeadBytes}. */
   void checkHeadBytes() {
     limiter.checkHeadBytes(channel);
+  }
+
+  /** See {@link ConnectionLimiter#reserveResponseBytes}. */
+  void reserveResponseBytes(long byteCount) {
+    limiter.reserveResponseBytes(byteCount);
+    responseBytes += byteCount;
+  }
+
+  void releaseResponseBytes() {
+    limiter.releaseResponseBytes(responseBytes);
+    responseBytes = 0;
   }
 
   SSLSession getTlsSession() {

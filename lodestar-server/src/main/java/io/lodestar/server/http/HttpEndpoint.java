@@ -47,6 +47,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private final HttpListener listener;
   private final ConnectionLimiter limiter;
+  private final RequestDrainer drainer = new RequestDrainer();
   private final boolean isLoopback;
   private final @Nullable Authenticator authenticator;
 
@@ -74,6 +75,7 @@ public final class HttpEndpoint implements AutoCloseable {
             new InetSocketAddress(host, address.port()),
             credentials == null ? null : TlsContexts.createServerContext(credentials),
             limiter,
+            drainer,
             clientTimeout,
             this::serveExchange);
   }
@@ -98,6 +100,15 @@ public final class HttpEndpoint implements AutoCloseable {
    */
   public void markStarted() {
     started = true;
+  }
+
+  /**
+   * Refuses new connections, which a load balancer can safely retry on another node, and waits up
+   * to {@code timeout} for the requests of the open ones.
+   */
+  public void drainRequests(Duration timeout) {
+    listener.stopAccepting();
+    drainer.drainRequests(timeout, limiter::hasChannels);
   }
 
   @Override
@@ -137,6 +148,7 @@ public final class HttpEndpoint implements AutoCloseable {
       throw new HttpException(503, "the node is starting");
     }
     if (!path.equals(HEALTH_PATH)) {
+      drainer.checkAdmission();
       limiter.checkRequestCount();
     }
     for (var entry : routes.entrySet()) {

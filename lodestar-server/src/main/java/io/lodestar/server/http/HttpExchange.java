@@ -30,14 +30,15 @@ import org.jspecify.annotations.Nullable;
  * The framing of one request and its response. Every response has a length or a final chunk, so a
  * client can tell a partial body from a complete one however the connection ends.
  */
-final class HttpExchange {
+final class HttpExchange implements AutoCloseable {
   /** The send timeout applies to each write, so a slow client may take longer for a large body. */
-  private static final int MAX_WRITE_BYTES = 64 << 10;
+  static final int MAX_WRITE_BYTES = 64 << 10;
 
   private static final int MAX_DISCARDED_BYTES = 16 << 20;
 
   private final HttpConnection connection;
   private final HttpRequest request;
+  private final RequestDrainer drainer;
   private final long startNanos = System.nanoTime();
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private @Nullable URI uri;
@@ -45,22 +46,40 @@ final class HttpExchange {
   private boolean requestEnded;
   private boolean responseStarted;
   private boolean responseEnded;
+  private boolean keepsAlive;
 
-  private HttpExchange(HttpConnection connection, HttpRequest request) {
+  private HttpExchange(HttpConnection connection, HttpRequest request, RequestDrainer drainer) {
+    this.drainer = drainer;
     this.connection = connection;
     this.request = request;
   }
 
   /** Waits for the head of the connection's next request. */
-  static HttpExchange readRequest(HttpConnection connection) throws IOException {
+  static HttpExchange readRequest(HttpConnection connection, RequestDrainer drainer)
+      throws IOException {
     var request = (HttpRequest) connection.readMessage(System.nanoTime());
     // The placeholder for a malformed head has an empty buffer.
     ReferenceCountUtil.release(request);
+    var exchange = new HttpExchange(connection, request, drainer);
+    drainer.addExchange(exchange);
+    return exchange;
+  }
+
+  void sendContinueIfExpected() throws IOException {
     if (HttpUtil.is100ContinueExpected(request)) {
       connection.writeMessage(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    return new HttpExchange(connection, request);
+  }
+
+  void markEndless() {
+    drainer.removeExchange(this);
+  }
+
+  @Override
+  public void close() {
+    connection.releaseResponseBytes();
+    drainer.removeExchange(this);
   }
 
   /**
@@ -133,13 +152,12 @@ final class HttpExchange {
   }
 
   void sendResponse(int status, byte[] body) throws IOException {
-    responseHeaders.setInt("Content-Length", body.length);
     int length = getMethod().equals("HEAD") ? 0 : body.length;
     if (length > MAX_WRITE_BYTES) {
-      sendHead(status);
-      sendContent(body, 0, length);
+      openLongResponse(status, length).write(body);
       return;
     }
+    responseHeaders.setInt("Content-Length", body.length);
     startResponse();
     responseEnded = true;
     connection.writeMessage(
@@ -149,6 +167,17 @@ final class HttpExchange {
             Unpooled.wrappedBuffer(body, 0, length),
             responseHeaders,
             EmptyHttpHeaders.INSTANCE));
+  }
+
+  /** Returns the unbuffered body of a response of {@code length} bytes, or throws status 503. */
+  OutputStream openLongResponse(int status, long length) throws IOException {
+    // Other methods may have had an effect, so their handlers reserve memory beforehand.
+    if (status == 200 && getMethod().equals("GET")) {
+      connection.reserveResponseBytes(length);
+    }
+    responseHeaders.set("Content-Length", length);
+    sendHead(status);
+    return newContentStream();
   }
 
   /** Returns the unbuffered body of a chunked response, which only {@link #finish} completes. */
@@ -161,6 +190,10 @@ final class HttpExchange {
     }
     responseHeaders.set("Transfer-Encoding", "chunked");
     sendHead(status);
+    return newContentStream();
+  }
+
+  private OutputStream newContentStream() {
     return new OutputStream() {
       @Override
       public void write(int value) throws IOException {
@@ -183,7 +216,7 @@ final class HttpExchange {
     return responseStarted
         && !isMalformed
         && copyBody(OutputStream.nullOutputStream(), MAX_DISCARDED_BYTES)
-        && HttpUtil.isKeepAlive(request);
+        && keepsAlive;
   }
 
   private void checkSyntax(HttpObject message) {
@@ -197,7 +230,7 @@ final class HttpExchange {
   private void startResponse() {
     responseStarted = true;
     responseHeaders.set("Date", DateFormatter.format(Date.from(Instant.now())));
-    boolean keepsAlive = !isMalformed && HttpUtil.isKeepAlive(request);
+    keepsAlive = !isMalformed && !drainer.isDraining() && HttpUtil.isKeepAlive(request);
     responseHeaders.set("Connection", keepsAlive ? "keep-alive" : "close");
   }
 

@@ -2,6 +2,7 @@ package io.lodestar.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -49,6 +50,8 @@ final class HttpListener implements AutoCloseable {
   private final ConnectionLimiter limiter;
   private final Duration clientTimeout;
   private final ExchangeHandler handler;
+  private final RequestDrainer drainer;
+  private final Channel serverChannel;
   private final int port;
 
   /** {@code clientTimeout} bounds the wait for a request's head, its body, and each write. */
@@ -56,11 +59,13 @@ final class HttpListener implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SslContext tls,
       ConnectionLimiter limiter,
+      RequestDrainer drainer,
       Duration clientTimeout,
       ExchangeHandler handler)
       throws IOException {
     this.tls = tls;
     this.limiter = limiter;
+    this.drainer = drainer;
     this.clientTimeout = clientTimeout;
     this.handler = handler;
     ChannelFuture bind =
@@ -86,11 +91,16 @@ final class HttpListener implements AutoCloseable {
       close();
       throw new IOException(bind.cause().getMessage(), bind.cause());
     }
-    port = ((InetSocketAddress) bind.channel().localAddress()).getPort();
+    serverChannel = bind.channel();
+    port = ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }
 
   int getPort() {
     return port;
+  }
+
+  void stopAccepting() {
+    var unused = serverChannel.close().awaitUninterruptibly();
   }
 
   /** Closes the connections first, so that no interrupted handler can complete its response. */
@@ -128,8 +138,10 @@ final class HttpListener implements AutoCloseable {
 
   /** Returns whether the connection can serve another request. */
   private boolean serveRequest(HttpConnection connection) throws IOException {
-    HttpExchange exchange = HttpExchange.readRequest(connection);
-    handler.serveExchange(exchange);
-    return exchange.finish();
+    try (HttpExchange exchange = HttpExchange.readRequest(connection, drainer)) {
+      exchange.sendContinueIfExpected();
+      handler.serveExchange(exchange);
+      return exchange.finish();
+    }
   }
 }

@@ -112,6 +112,10 @@ final class NodeProcess implements NodeListener {
     if (monitor != null) {
       monitor.markStopping();
     }
+    if (http != null) {
+      // Before the handover, because the requests may need this node's replicas.
+      http.drainRequests(config.get(Settings.SHUTDOWN_TIMEOUT));
+    }
     try {
       node.stop()
           .get(

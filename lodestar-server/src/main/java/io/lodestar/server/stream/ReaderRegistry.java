@@ -18,7 +18,9 @@ import io.lodestar.core.stream.ReaderRpcs.EditResult;
 import io.lodestar.core.stream.ReaderRpcs.ReaderList;
 import io.lodestar.server.controller.ControllerContext;
 import io.lodestar.server.controller.ControllerModule;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's module for named readers. It validates their calls and proposes the edits. */
@@ -42,6 +44,11 @@ public final class ReaderRegistry implements ControllerModule {
                 new ReaderRpcs.RegistryVersion(readers.getVersion())));
     newContext.registerLeaderRpc(ReaderRpcs.COMMIT, this::commitOffsets);
     newContext.registerLeaderRpc(ReaderRpcs.LIST, this::listReaders);
+    newContext.registerLeaderRpc(
+        ReaderRpcs.LIST_PAGE,
+        (request, call) ->
+            queryReaders(
+                request.table(), call, id -> readers.listReaders(id, request.afterName())));
     newContext.registerLeaderRpc(ReaderRpcs.RESUME, this::resumeReader);
     newContext.registerLeaderRpc(ReaderRpcs.SET_OWNER, this::setOwner);
     newContext.registerLeaderRpc(ReaderRpcs.DELETE, this::deleteReader);
@@ -104,13 +111,17 @@ public final class ReaderRegistry implements ControllerModule {
   }
 
   private CompletableFuture<ReaderList> listReaders(ReaderRpcs.Selection request, RpcContext call) {
+    checkArgument(request.name() != null, "the reader's name is missing");
+    return queryReaders(
+        request.table(), call, id -> readers.findReader(id, request.name()).stream().toList());
+  }
+
+  private CompletableFuture<ReaderList> queryReaders(
+      TableReference table, RpcContext call, IntFunction<List<ReaderRpcs.ReaderOffsets>> query) {
     return getContext()
         .confirmLeadership()
         .thenApply(
-            _ -> {
-              TableInfo table = resolveTable(request.table(), call, Permission.READ);
-              return new ReaderList(readers.listReaders(table.id(), request.name()));
-            });
+            _ -> new ReaderList(query.apply(resolveTable(table, call, Permission.READ).id())));
   }
 
   private CompletableFuture<ReaderList> resumeReader(

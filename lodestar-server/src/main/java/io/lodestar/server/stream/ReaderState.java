@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class ReaderState {
   static final int MAX_OFFSET_COUNT = 1_000_000;
 
   static final int MAX_READER_COUNT = 10_000;
+
+  /** A listed offset takes about 200 B of heap on each side of the call. */
+  private static final int PAGE_OFFSET_COUNT = 4096;
 
   private static final int FORMAT_VERSION = 3;
 
@@ -66,14 +70,25 @@ final class ReaderState {
     return version;
   }
 
-  /**
-   * Lists a table's readers: all of them, or only the one called {@code name} if that is not null.
-   */
-  List<ReaderOffsets> listReaders(int tableId, @Nullable String name) {
-    return readersByTable.getOrDefault(tableId, new TreeMap<>()).entrySet().stream()
-        .filter(entry -> name == null || name.equals(entry.getKey()))
-        .map(entry -> describeReader(entry.getKey(), entry.getValue()))
-        .toList();
+  Optional<ReaderOffsets> findReader(int tableId, String name) {
+    return Optional.ofNullable(readersByTable.get(tableId))
+        .map(readers -> readers.get(name))
+        .map(reader -> describeReader(name, reader));
+  }
+
+  /** Lists one page of a table's readers: those after {@code afterName}, unless that is null. */
+  List<ReaderOffsets> listReaders(int tableId, @Nullable String afterName) {
+    TreeMap<String, Reader> readers = readersByTable.getOrDefault(tableId, new TreeMap<>());
+    List<ReaderOffsets> page = new ArrayList<>();
+    int offsetCount = 0;
+    for (var entry : (afterName == null ? readers : readers.tailMap(afterName, false)).entrySet()) {
+      page.add(describeReader(entry.getKey(), entry.getValue()));
+      offsetCount += entry.getValue().offsets().length;
+      if (offsetCount >= PAGE_OFFSET_COUNT) {
+        break;
+      }
+    }
+    return page;
   }
 
   List<ReaderRpcs.Lag> computeLags(ReaderRpcs.EndOffsets request, ClusterMetadata metadata) {

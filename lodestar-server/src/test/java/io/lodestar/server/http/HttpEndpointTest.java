@@ -82,6 +82,29 @@ class HttpEndpointTest {
   }
 
   @Test
+  void refusesLongResponsesWhileUnreadOnesFillTheirLimit() throws Exception {
+    endpoint.close();
+    endpoint =
+        new HttpEndpoint(
+            new Address("127.0.0.1", 0), TransportConfig.DEFAULT, Duration.ofMinutes(2), 16);
+    endpoint.markStarted();
+    byte[] body = new byte[64 << 20];
+    endpoint.addHandler("/long", call -> call.sendBytes(200, "text/plain", body));
+    endpoint.addHandler("/short", call -> call.sendText(200, "ok"));
+    HttpRequest request = newRequest("/long").build();
+    var discarding = HttpResponse.BodyHandlers.discarding();
+
+    try (var _ = client.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
+      assertThat(client.send(request, discarding).statusCode()).isEqualTo(503);
+      assertThat(sendRequest(newRequest("/short")).body()).isEqualTo("ok");
+    }
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (client.send(request, discarding).statusCode() != 200) {
+      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+    }
+  }
+
+  @Test
   void cutsStreamWhoseHandlerFails() {
     endpoint.addHandler(
         "/stream",

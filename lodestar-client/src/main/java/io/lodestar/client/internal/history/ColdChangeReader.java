@@ -46,9 +46,9 @@ public final class ColdChangeReader {
     // Neighboring buckets are neighbors in the files, so they go to the same worker.
     List<OffsetRange> sorted =
         ranges.stream().sorted(Comparator.comparingInt(OffsetRange::bucket)).toList();
+    int workerCount = table.getColdReadGate() == null ? MAX_WORKER_COUNT : 1;
     List<List<OffsetRange>> parts =
-        Lists.partition(
-            sorted, Math.max(1, (sorted.size() + MAX_WORKER_COUNT - 1) / MAX_WORKER_COUNT));
+        Lists.partition(sorted, Math.max(1, (sorted.size() + workerCount - 1) / workerCount));
     for (List<OffsetRange> part : parts) {
       workers.add(
           new ColdReadWorker(
@@ -56,7 +56,7 @@ public final class ColdChangeReader {
               columns,
               part,
               pool,
-              MAX_WORKER_COUNT / parts.size(),
+              workerCount / parts.size(),
               planVerifier,
               this::completePendingRead));
     }

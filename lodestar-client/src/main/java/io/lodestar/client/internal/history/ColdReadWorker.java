@@ -44,6 +44,7 @@ final class ColdReadWorker {
   private final Consumer<HistoryPlan> planVerifier;
   private final Runnable onChange;
   private final RetryBackoff backoff;
+  private final ColdReadReservation reservation;
 
   /** The unread part of each unfinished range, as {@code {nextOffset, endOffset}}. */
   private final Map<Integer, long[]> remaining = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ final class ColdReadWorker {
     this.onChange = onChange;
     client = table.getClient();
     backoff = new RetryBackoff(client);
+    reservation = new ColdReadReservation(client.getLoop(), table.getColdReadGate(), this::resume);
     ranges.forEach(
         range ->
             remaining.put(range.bucket(), new long[] {range.startOffset(), range.endOffset()}));
@@ -104,13 +106,16 @@ final class ColdReadWorker {
     if (busy) {
       return;
     }
+    if (reservation.isExpired()) {
+      closeReader();
+    }
     if (closed || failure != null || remaining.isEmpty()) {
       closeReader();
     } else if (readyChunks.size() < MAX_READY_CHUNK_COUNT) {
       busy = true;
       BlockReader current = reader;
       if (current == null) {
-        requestPlan();
+        reservation.acquire(this::requestPlan);
       } else {
         client
             .getBlockingExecutor()
@@ -227,6 +232,7 @@ final class ColdReadWorker {
     if (!chunk.blocks().isEmpty()) {
       readyChunks.add(chunk.blocks());
       backoff.recordProgress();
+      reservation.recordProgress();
     }
     if (chunk.isLast()) {
       closeReader();
@@ -243,6 +249,7 @@ final class ColdReadWorker {
       throw HistoryErrors.convertFailure(table.getInfo(), cause);
     }
     busy = true;
+    reservation.release();
     client.getLoop().schedule(backoff.getDelayNanos(), () -> finishStep(() -> {}));
   }
 
@@ -253,6 +260,7 @@ final class ColdReadWorker {
   private void closeReader() {
     BlockReader finished = reader;
     reader = null;
+    reservation.release();
     if (finished != null) {
       client.getBlockingExecutor().execute(() -> HistoryErrors.closeQuietly(finished));
     }

@@ -9,6 +9,7 @@ import io.lodestar.client.LodestarException;
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.MetadataVersions;
 import io.lodestar.core.admin.TableRouting;
+import io.lodestar.core.memory.MemoryGate;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableContext {
   private final ClientContext client;
+  private volatile @Nullable MemoryGate coldReadGate;
   private final TableDefinition definition;
   private final TableRefresher refresher;
   private final RouteTable routes;
@@ -49,6 +51,18 @@ public final class TableContext {
 
   public ClientContext getClient() {
     return client;
+  }
+
+  public @Nullable MemoryGate getColdReadGate() {
+    return coldReadGate;
+  }
+
+  /**
+   * Makes later streams read history with one worker each, within the memory of {@code gate}, which
+   * the client's event loop then owns.
+   */
+  public void setColdReadGate(MemoryGate gate) {
+    coldReadGate = gate;
   }
 
   public TableDefinition getDefinition() {

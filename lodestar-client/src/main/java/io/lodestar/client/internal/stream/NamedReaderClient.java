@@ -14,10 +14,15 @@ import io.lodestar.core.stream.ReaderRpcs;
 import io.lodestar.core.stream.ReaderRpcs.ReaderOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and edits a table's named readers through calls to the controller. */
 public final class NamedReaderClient implements NamedReaders {
@@ -83,15 +88,32 @@ public final class NamedReaderClient implements NamedReaders {
 
   @Override
   public List<ReaderLag> listLags() {
-    List<ReaderOffsets> readers =
-        client
-            .await(() -> client.call(ReaderRpcs.LIST, new ReaderRpcs.Selection(reference, null)))
-            .readers();
-    List<Integer> buckets =
-        readers.stream().flatMap(reader -> reader.offsets().keySet().stream()).distinct().toList();
-    Map<Integer, BucketStatus> statuses =
-        client.await(() -> new OffsetFinder(table).findStatuses(buckets, LEADER_TIMEOUT));
-    return readers.stream().map(reader -> computeLag(reader, statuses)).toList();
+    return mapLags(lag -> lag);
+  }
+
+  /** Like {@link #listLags}, but holds the offsets of only one page of readers at a time. */
+  public <T> List<T> mapLags(Function<ReaderLag, T> mapper) {
+    List<T> results = new ArrayList<>();
+    Set<Integer> queriedBuckets = new HashSet<>();
+    Map<Integer, BucketStatus> statuses = new HashMap<>();
+    for (List<ReaderOffsets> page = fetchPage(null);
+        !page.isEmpty();
+        page = fetchPage(page.get(page.size() - 1).name())) {
+      List<Integer> newBuckets =
+          page.stream()
+              .flatMap(reader -> reader.offsets().keySet().stream())
+              .filter(queriedBuckets::add)
+              .toList();
+      statuses.putAll(
+          client.await(() -> new OffsetFinder(table).findStatuses(newBuckets, LEADER_TIMEOUT)));
+      page.forEach(reader -> results.add(mapper.apply(computeLag(reader, statuses))));
+    }
+    return results;
+  }
+
+  private List<ReaderOffsets> fetchPage(@Nullable String afterName) {
+    var request = new ReaderRpcs.PageRequest(reference, afterName);
+    return client.await(() -> client.call(ReaderRpcs.LIST_PAGE, request)).readers();
   }
 
   @Override
