@@ -11,6 +11,8 @@ tests:
       - {series: lodestar_nodes_down, values: 0x20 1x20}
       - {series: 'lodestar_problem{table="stock",kind="history_lag"}', values: _x21 1x20}
       - {series: 'lodestar_problem{kind="blob_store_down"}', values: 0x20 1x20}
+      - {series: 'lodestar_problem{table="stock",kind="writes_stalled"}', values: _x21 1x20}
+      - {series: 'lodestar_problem{kind="disk_stalled"}', values: _x21 1x20}
       - {series: 'lodestar_problem{table="stock",kind="restore_failing"}', values: _x21 1x20}
       - {series: lodestar_replicas_recovering, values: 0x20 4x20}
       - {series: lodestar_replicas_leaderless, values: 0x20 4x20}
@@ -45,6 +47,8 @@ tests:
           - {labels: '{alertname="LodestarClockWrong"}', value: 1}
           - {labels: '{alertname="LodestarClockUnverified"}', value: 1}
           - {labels: '{alertname="LodestarWritesRefused"}', value: 1}
+          - {labels: '{alertname="LodestarWritesStalled"}', value: 1}
+          - {labels: '{alertname="LodestarReplicasImpaired"}', value: 1}
           - {labels: '{alertname="LodestarWalFull"}', value: 1}
           - {labels: '{alertname="LodestarDiskSpaceLow"}', value: 1}
           - {labels: '{alertname="LodestarAuditDifference"}', value: 1}

@@ -15,6 +15,20 @@ groups:
         annotations:
           summary: "Some buckets of table {{ $labels.table }} refuse writes for lack of space. Lookups work."
 
+      - alert: LodestarWritesStalled
+        expr: max by (table) (lodestar_problem{kind="writes_stalled"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some buckets of table {{ $labels.table }} cannot commit, so writes time out."
+
+      - alert: LodestarReplicasImpaired
+        expr: max(lodestar_problem{kind=~"controller_under_replicated|disk_stalled"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A live node has a stalled disk or an unready replica of the controller; 'lodestar node list' names it."
+
       - alert: LodestarBucketsUnderReplicated
         expr: max by (table) (lodestar_problem{kind="under_replicated"}) > 0
         for: 15m

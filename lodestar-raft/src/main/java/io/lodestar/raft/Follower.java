@@ -36,6 +36,7 @@ final class Follower {
     RaftLog log = state.log;
     long index = append.previousIndex();
     if (index > verifiedIndex && isDropping(append)) {
+      state.recordLeaderCommit(append.commitIndex(), verifiedIndex);
       // A rejection would only make the leader send the dropped entries again.
       state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
       return;
@@ -50,6 +51,7 @@ final class Follower {
           state.groupId,
           leaderId,
           log.getStartIndex());
+      state.lacksCommittedEntries |= append.commitIndex() > hintIndex;
       state.send(leaderId, new AppendRejected(state.term, index, state.getPosition(hintIndex)));
       return;
     }
@@ -70,6 +72,7 @@ final class Follower {
     }
     recordMatch(index);
     state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+    state.recordLeaderCommit(append.commitIndex(), verifiedIndex);
     // New entries are acknowledged after their sync.
     acknowledgmentRequested |= !appended;
   }

@@ -48,7 +48,13 @@ final class MembershipPlanner {
               && (!follower.voter
                   || timeoutCount >= RESTART_TIMEOUTS
                   || !leader.listServableVoters().isEmpty());
-      if (follower.voter ? surplus && dead && voters.size() > 2 : surplus || dead) {
+      // An answer to a new replica waits for a sync.
+      boolean hasStalledDisk =
+          follower.readiness == Readiness.NONE
+              && follower.stalledTicks >= RESTART_TIMEOUTS * state.options.electionTicks();
+      if (follower.voter
+          ? surplus && (dead || hasStalledDisk) && voters.size() > 2
+          : surplus || dead) {
         return new Change(without(voters, follower.nodeId), without(learners, follower.nodeId));
       }
     }

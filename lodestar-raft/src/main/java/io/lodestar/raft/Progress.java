@@ -37,6 +37,9 @@ final class Progress {
   int silentTicks;
   int unreachableTicks;
 
+  /** For how long a reachable follower has lacked entries, and stored none. */
+  int stalledTicks;
+
   /** Pairs of last index and byte count, one for each unacknowledged append. */
   private final LongArrayFIFOQueue inflightAppends = new LongArrayFIFOQueue();
 
@@ -59,7 +62,10 @@ final class Progress {
   }
 
   void acknowledge(long durableIndex) {
-    matchIndex = Math.max(matchIndex, durableIndex);
+    if (durableIndex > matchIndex) {
+      matchIndex = durableIndex;
+      stalledTicks = 0;
+    }
     while (!inflightAppends.isEmpty() && inflightAppends.firstLong() <= matchIndex) {
       inflightAppends.dequeueLong();
       inflightBytes -= inflightAppends.dequeueLong();

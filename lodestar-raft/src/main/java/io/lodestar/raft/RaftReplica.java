@@ -86,6 +86,14 @@ public final class RaftReplica {
     recovery.markFirstIncarnation();
   }
 
+  /** Like {@link #markFirstIncarnation}, but the proof holds only after {@link #confirmDisk}. */
+  public void markUnprovenFirstIncarnation() {
+    if (state.recovering) {
+      state.unproven = true;
+      clearKnownDataLoss();
+    }
+  }
+
   /**
    * Reports, right after {@link #start}, that this empty replica is no sign of a lost disk. It
    * still recovers, but does not count toward a majority that has lost data.
@@ -121,7 +129,7 @@ public final class RaftReplica {
   public void confirmDisk() {
     if (state.unproven) {
       state.advanceCommitIndex(state.appliedIndex);
-      recovery.clearMark();
+      recovery.confirmDisk();
     }
   }
 
@@ -413,6 +421,16 @@ public final class RaftReplica {
   /** Returns true until a restart would no longer find the recovering mark. */
   public boolean isRecovering() {
     return state.hasRecoveringMark();
+  }
+
+  /** Returns true while this replica is recovering, or is not known to have the committed log. */
+  public boolean isCatchingUp() {
+    return isRecovering() || state.lacksCommittedEntries;
+  }
+
+  public boolean hasLostOnlyCopy() {
+    return state.dataLost
+        && state.placement.voters().size() + state.placement.leaving().size() == 1;
   }
 
   /** Returns the nodes without whose answers this recovering replica cannot take part. */

@@ -4,7 +4,9 @@ package io.lodestar.raft;
 public enum Readiness {
   /** It is recovering or stopping, or its disk is stalled or out of space. */
   NONE,
-  /** It keeps a log, so it can vote. Its state machine cannot serve. */
+  /**
+   * It keeps a log, so it can vote. It lacks committed entries, or its state machine cannot serve.
+   */
   LOG_ONLY,
   /** It could serve, but its disk is slow or nearly full, or it has many entries to apply. */
   DEGRADED,

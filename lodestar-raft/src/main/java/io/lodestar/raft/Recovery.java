@@ -77,6 +77,26 @@ final class Recovery {
   /** Lets the first round end after an election timeout, even if a member has not answered. */
   void markFirstIncarnation() {
     isFirstIncarnation = bound == null;
+    if (state.recovering) {
+      // Without a configuration, only a recovering replica can replace a lost log.
+      state.hasVolatileMark = hasConfiguration();
+      state.dataLost = false;
+      state.unproven = false;
+      state.saveHardState();
+    }
+  }
+
+  /** Takes an operator's word that an unproven disk is the original. */
+  void confirmDisk() {
+    if (hasConfiguration()) {
+      clearMark();
+    } else {
+      markFirstIncarnation();
+    }
+  }
+
+  private boolean hasConfiguration() {
+    return !state.membership.getLatest().voters().isEmpty();
   }
 
   void onLostNodesChanged() {
@@ -101,6 +121,7 @@ final class Recovery {
 
   /** Sets the mark, and takes no part until a new round is complete. */
   void restart() {
+    state.hasVolatileMark = false;
     state.recovering = true;
     state.saveHardState();
     bound = null;
@@ -119,10 +140,15 @@ final class Recovery {
   void tick() {
     elapsedTicks++;
     if (elapsedTicks % state.options.electionTicks() == 0) {
-      if (isFirstIncarnation) {
+      if (isFirstIncarnation && hasConfiguration()) {
         // It has forgotten nothing. The round only gave the preferred leader time to open.
         isFirstIncarnation = false;
         bound = TermAndIndex.EMPTY;
+        clearMarkIfCaughtUp();
+      } else if (isFirstIncarnation && canJoinWithoutAllAnswers()) {
+        isFirstIncarnation = false;
+        roundOpen = false;
+        bound = findBestLogEnd(listMembers());
         clearMarkIfCaughtUp();
       } else if (roundOpen && listMembers().isEmpty() && replacement.isDue(answers)) {
         replacement.startLog();
@@ -228,18 +254,9 @@ final class Recovery {
         || !listMajorityWithLostData().isEmpty()) {
       return;
     }
-    TermAndIndex bestLogEnd = TermAndIndex.EMPTY;
-    long highestTerm = state.term;
-    for (Map.Entry<Integer, RecoveryResponse> answer : answers.entrySet()) {
-      RecoveryResponse response = answer.getValue();
-      highestTerm = Math.max(highestTerm, response.term());
-      // The log of a node that cannot be elected would be a bound that no replica reaches.
-      if (members.contains(answer.getKey())
-          && state.membership.listEffectiveVoters(response.latest()).contains(answer.getKey())
-          && response.logEnd().isAtLeast(bestLogEnd)) {
-        bestLogEnd = response.logEnd();
-      }
-    }
+    TermAndIndex bestLogEnd = findBestLogEnd(members);
+    long highestTerm =
+        answers.values().stream().mapToLong(RecoveryResponse::term).reduce(state.term, Math::max);
     if (bound == null || highestTerm > state.term) {
       state.term = highestTerm;
       state.votedFor = HardState.UNKNOWN_VOTE;
@@ -255,6 +272,28 @@ final class Recovery {
     lostNodesChecked = true;
     roundOpen = false;
     clearMarkIfCaughtUp();
+  }
+
+  private TermAndIndex findBestLogEnd(Set<Integer> members) {
+    TermAndIndex bestLogEnd = TermAndIndex.EMPTY;
+    for (Map.Entry<Integer, RecoveryResponse> answer : answers.entrySet()) {
+      RecoveryResponse response = answer.getValue();
+      // The log of a node that cannot be elected would be a bound that no replica reaches.
+      if (members.contains(answer.getKey())
+          && state.membership.listEffectiveVoters(response.latest()).contains(answer.getKey())
+          && response.logEnd().isAtLeast(bestLogEnd)) {
+        bestLogEnd = response.logEnd();
+      }
+    }
+    return bestLogEnd;
+  }
+
+  /** Applies to a replica that has forgotten nothing. A group with a loss needs the whole round. */
+  private boolean canJoinWithoutAllAnswers() {
+    Set<Integer> members = listMembers();
+    return members.contains(state.selfId)
+        && Collections.disjoint(members, state.context.getLostNodes())
+        && members.stream().noneMatch(this::hasLostData);
   }
 
   /**
@@ -317,7 +356,9 @@ final class Recovery {
   }
 
   private long getRecreatedVersion() {
-    return state.recovering && !state.unproven ? state.placement.version() : 0;
+    return state.recovering && !(state.unproven && hasConfiguration())
+        ? state.placement.version()
+        : 0;
   }
 
   /** A sole member has only its placement to go by, and an old disk has an old placement too. */

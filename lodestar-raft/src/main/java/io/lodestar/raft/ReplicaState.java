@@ -42,6 +42,12 @@ final class ReplicaState {
   /** True while the state machine must be replaced with the log start's snapshot. */
   boolean snapshotPending;
 
+  /** True until the log has reached a leader's commit index, and again once it is far behind. */
+  boolean lacksCommittedEntries = true;
+
+  /** True if this recovering replica has forgotten nothing, so that its mark is not stored. */
+  boolean hasVolatileMark;
+
   /** True if {@link RaftReplica#flush} has something to send. */
   boolean flushNeeded;
 
@@ -92,10 +98,7 @@ final class ReplicaState {
     return index - appliedIndex > MAX_READY_LAG;
   }
 
-  /**
-   * Returns true if {@code follower} lacks many committed entries. It cannot tell that itself,
-   * because it learns the commit index only as far as its log reaches.
-   */
+  /** Returns true if {@code follower} lacks many committed entries. It may not know that yet. */
   boolean isCatchingUp(Progress follower) {
     return commitIndex - follower.matchIndex > MAX_READY_LAG;
   }
@@ -108,11 +111,17 @@ final class ReplicaState {
     return recovering || durableRecovering;
   }
 
+  /** Records that the log equals the leader's up to at most {@code matchIndex}. */
+  void recordLeaderCommit(long leaderCommitIndex, long matchIndex) {
+    lacksCommittedEntries =
+        leaderCommitIndex - matchIndex > (lacksCommittedEntries ? 0 : MAX_READY_LAG);
+  }
+
   Readiness getReadiness() {
     if (hasRecoveringMark() || snapshotPending || !context.canLead() || context.isOutOfSpace()) {
       return Readiness.NONE;
     }
-    if (!context.canServe()) {
+    if (!context.canServe() || lacksCommittedEntries) {
       return Readiness.LOG_ONLY;
     }
     return canServePromptly(commitIndex) ? Readiness.READY : Readiness.DEGRADED;
@@ -150,7 +159,9 @@ final class ReplicaState {
   }
 
   void saveHardState() {
-    var hardState = new HardState(term, votedFor, recovering, dataLost, unproven, commitIndex);
+    var hardState =
+        new HardState(
+            term, votedFor, recovering && !hasVolatileMark, dataLost, unproven, commitIndex);
     checkState(
         hardState.canFollow(savedHardState),
         "group=%s would lower its term or vote twice in one: %s follows %s",

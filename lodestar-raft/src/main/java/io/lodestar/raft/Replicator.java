@@ -138,6 +138,8 @@ final class Replicator {
         continue;
       }
       follower.unreachableTicks = 0;
+      follower.stalledTicks =
+          follower.matchIndex < state.log.getLastIndex() ? follower.stalledTicks + 1 : 0;
       if (follower.probing
           || follower.matchIndex < state.log.getLastIndex()
           || follower.acknowledgedCommitIndex < state.commitIndex

@@ -214,6 +214,7 @@ final class Roles {
     if (election.onVoteResponse(voterId, response)) {
       election.onLeaderFound();
       state.leaderId = state.selfId;
+      state.lacksCommittedEntries = false;
       leader = new Leader(state, election.provesCompleteLog());
     }
   }

@@ -96,6 +96,39 @@ class MonitoringIT {
     }
   }
 
+  @Test
+  void readinessWaitsForTheControllerReplicaButNotForALostSoleReplica() {
+    try (var cluster = new ClusterFixture(directory, ProcessCluster.createTestSpec(3))) {
+      ClusterFixture.writeRows(
+          cluster.client.createTable(ClusterFixture.createSpec("stock", 3).withReplicaCount(1)), 1);
+      LocalNode node = cluster.processes.getNode(3);
+
+      List.of(1, 2, 3).forEach(cluster.processes::killNode);
+      cluster.processes.startNode(3);
+      Polling.waitUntil(
+          "only the controller's replica is unready",
+          TIMEOUT,
+          () -> fetchPath(node, "/ready").body().contains("the controller's replica"));
+      cluster.processes.startAll();
+      Polling.waitUntil(
+          "node 3 is ready", TIMEOUT, () -> fetchPath(node, "/ready").statusCode() == 200);
+
+      cluster.processes.killNode(3);
+      cluster.processes.wipeDisk(3);
+      cluster.processes.startNode(3);
+      Polling.waitUntil(
+          "the status advises a restore",
+          TIMEOUT,
+          () ->
+              cluster
+                  .runCommand("node", "list")
+                  .err()
+                  .contains("Node 3 has lost the only replica"));
+      Polling.waitUntil(
+          "node 3 is ready again", TIMEOUT, () -> fetchPath(node, "/ready").statusCode() == 200);
+    }
+  }
+
   private static List<String> scrapeNodes(ClusterFixture cluster) {
     return cluster.processes.getNodes().stream()
         .filter(LocalNode::isRunning)

@@ -239,6 +239,13 @@ class StatusPageIT {
       waitUntil("the lag still grows", () -> readLagSeconds() > earlierLagSeconds + 2);
       assertThat(readText("#lag .values")).matches("worst bucket [1-9]\\d* s");
       assertThat(readField("Named readers")).isEqualTo("–");
+
+      cluster.processes.killNode(3);
+      cluster.processes.startNode(3);
+      waitUntil(
+          "the restarted node does not know the lag",
+          () -> readField("History lag").equals("unknown"));
+      assertThat(readField("Rows, at most")).isEqualTo("–");
     }
   }
 
@@ -278,6 +285,10 @@ class StatusPageIT {
       table.getReaders().commitOffsets("billing", Map.of(0, 0L, 1, 2L, 2, 0L));
       openPage(cluster, 1);
       waitUntil("the rows are counted", () -> readField("Rows, at most").equals("300"));
+      assertThat(
+              browser.executeScript(
+                  "return import('./dom.js').then(dom => dom.formatUpperBound(1234))"))
+          .isEqualTo("1.24K");
       assertThat(readField("Hot log")).matches("[1-9].* KiB");
       assertThat(readField("Named readers")).isEqualTo("billing (298 changes behind)");
 

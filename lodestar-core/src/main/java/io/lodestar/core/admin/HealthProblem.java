@@ -16,12 +16,15 @@ public record HealthProblem(Kind kind, String message, List<String> tables) {
     NO_LEADER(ClusterHealth.UNAVAILABLE),
     LEADER_NOT_READY(ClusterHealth.UNAVAILABLE),
     WRITES_REFUSED(ClusterHealth.UNAVAILABLE),
+    WRITES_STALLED(ClusterHealth.UNAVAILABLE),
     NO_CONTROLLER(ClusterHealth.DEGRADED),
     BLOB_STORE_DOWN(ClusterHealth.DEGRADED),
     HISTORY_LAG(ClusterHealth.DEGRADED),
     RESTORE_FAILING(ClusterHealth.DEGRADED),
     UNDER_REPLICATED(ClusterHealth.DEGRADED),
+    CONTROLLER_UNDER_REPLICATED(ClusterHealth.DEGRADED),
     NODES_DOWN(ClusterHealth.DEGRADED),
+    DISK_STALLED(ClusterHealth.DEGRADED),
     DISK_FULL(ClusterHealth.DEGRADED);
 
     private final ClusterHealth health;

@@ -58,6 +58,9 @@ public final class FrameType {
   /** Bytes that precede those of the connection's next {@link #PEER_MESSAGES} frame. */
   public static final int PEER_FRAGMENT = 52;
 
+  /** Ignored bytes, which test whether a connection delivers full packets. */
+  public static final int PEER_PADDING = 53;
+
   // 64 to 79: index transfer.
 
   /** Asks a peer for a key range of its index. */

@@ -110,7 +110,7 @@ final class BucketChangelog implements Changelog {
   @Override
   public void advanceTieredOffset(long offset) {
     bucket.getHotLog().advanceTieredOffset(offset);
-    bucket.getLagMeter().discardTieredSamples();
+    bucket.getLagMeter().onTieredOffsetReported();
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class HistoryLagMeter {
   private Sample oldest;
   private long nextSampleNanos;
   private long leadershipStartOffset;
+  private boolean tieredOffsetReported;
   private long cachedOffset = -1;
   private long cachedTimestampMicros;
 
@@ -61,6 +62,17 @@ public final class HistoryLagMeter {
         offset == cachedOffset ? getAgeMillis(cachedTimestampMicros) : 0);
   }
 
+  /** Returns false while the changes that look untiered may have been tiered before a restart. */
+  public boolean isTieredOffsetKnown() {
+    return tieredOffsetReported
+        || (changelog.isLeader() && changelog.getTieredOffset() >= leadershipStartOffset);
+  }
+
+  void onTieredOffsetReported() {
+    tieredOffsetReported = true;
+    discardTieredSamples();
+  }
+
   void markLeadershipStart() {
     leadershipStartOffset = changelog.getEndOffset();
     cachedOffset = -1;
@@ -80,7 +92,7 @@ public final class HistoryLagMeter {
     }
   }
 
-  void discardTieredSamples() {
+  private void discardTieredSamples() {
     while (!samples.isEmpty() && samples.getFirst().startOffset() <= changelog.getTieredOffset()) {
       oldest = samples.removeFirst();
       // The long interval of a past outage must not age later changes.

@@ -187,14 +187,16 @@ final class PlacementDriver {
     long repairDelayNanos = config.get(Settings.REPAIR_DELAY).toNanos();
     Set<Integer> liveNodes = new HashSet<>();
     Map<Integer, Long> freeBytes = new HashMap<>();
-    for (NodeReport report : tracker.listLiveReports()) {
-      liveNodes.add(report.node().id());
-      freeBytes.put(report.node().id(), report.diskFreeBytes());
-    }
+
     Set<Integer> failedNodes =
         silentNodes.stream()
             .filter(nodeId -> tracker.getSilenceNanos(nodeId) >= repairDelayNanos)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    for (NodeReport report : tracker.listLiveReports()) {
+      long stallNanos = TimeUnit.MILLISECONDS.toNanos(report.service().diskStallMillis());
+      (stallNanos > repairDelayNanos ? failedNodes : liveNodes).add(report.node().id());
+      freeBytes.put(report.node().id(), report.diskFreeBytes());
+    }
     var leaderlessGroups = new LongOpenHashSet();
     var sizeBytes = new Long2LongOpenHashMap();
     Map<Long, IncompleteGroup> incompleteGroups = new HashMap<>();

@@ -19,10 +19,21 @@ final class RecoveryAdvisor {
   private final Set<Integer> awaitedNodes = new TreeSet<>();
   private final Set<Integer> nodesWithoutSurvivor = new TreeSet<>();
   private final Set<Integer> blockedNodes = new TreeSet<>();
+  private final Set<Integer> blockedSoleHosts = new TreeSet<>();
 
   RecoveryAdvisor(ClusterMetadata metadata, NodeTracker tracker) {
     this.metadata = metadata;
     this.tracker = tracker;
+  }
+
+  void addLeaderlessBucket(BucketPlacement placement) {
+    addLeaderlessGroup(placement);
+    if (placement.getHosts().size() == 1) {
+      NodeReport report = tracker.findLiveReport(placement.getHosts().getFirst());
+      if (report != null && report.service().recoveryBlocked() && !report.diskUnproven()) {
+        blockedSoleHosts.add(report.node().id());
+      }
+    }
   }
 
   /** Names no node for a group that can elect a leader, since declaring one lost is drastic. */
@@ -78,6 +89,11 @@ final class RecoveryAdvisor {
       advice.add(
           "Start nodes %s: some groups have no other replica. If their disks are permanently lost, only the published history can be restored, with 'lodestar table restore --tiered-only'."
               .formatted(nodesWithoutSurvivor));
+    }
+    for (int nodeId : blockedSoleHosts) {
+      advice.add(
+          "Node %d has lost the only replica of some buckets. Return its original disk, which loses nothing. If that is permanently lost, only the published history remains: run 'lodestar table restore --tiered-only' for each table, and then drop and purge the old one."
+              .formatted(nodeId));
     }
     for (int nodeId : awaitedNodes) {
       advice.add(

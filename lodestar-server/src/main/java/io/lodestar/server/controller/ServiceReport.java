@@ -15,23 +15,37 @@ import java.util.stream.Stream;
  * @param unreadyGroupIds led buckets that have served nothing for several seconds
  * @param overdueLagMillis by table id, the history lags that exceed the limit
  * @param recoveryBlocked whether a recovering replica has waited longer than an election takes
- * @param blobStoreDown whether the node cannot read the blob store
+ * @param stalledGroupIds led buckets whose entries have not committed for several seconds
+ * @param diskStallMillis for how long a write of the WAL has been pending, if that is overdue; else
+ *     0
  */
 public record ServiceReport(
     List<Long> readOnlyGroupIds,
     List<Long> unreadyGroupIds,
     Map<Integer, Long> overdueLagMillis,
     boolean recoveryBlocked,
-    boolean blobStoreDown) {
+    List<Long> stalledGroupIds,
+    long diskStallMillis,
+    List<Condition> conditions) {
+  /** What concerns the whole node. */
+  public enum Condition {
+    /** The node cannot read the blob store. */
+    BLOB_STORE_DOWN,
+    /** The node has restarted, and has not read the blob store since. */
+    BLOB_STORE_UNCONFIRMED,
+    /** Its replica of the controller is recovering, lacks committed entries or knows no leader. */
+    CONTROLLER_REPLICA_UNREADY
+  }
+
   public static final ServiceReport HEALTHY =
-      new ServiceReport(List.of(), List.of(), Map.of(), false, false);
-  public static final ServiceReport BLOB_OUTAGE =
-      new ServiceReport(List.of(), List.of(), Map.of(), false, true);
+      new ServiceReport(List.of(), List.of(), Map.of(), false, List.of(), 0, List.of());
 
   public ServiceReport {
     requireNonNull(readOnlyGroupIds);
     requireNonNull(unreadyGroupIds);
     requireNonNull(overdueLagMillis);
+    requireNonNull(stalledGroupIds);
+    requireNonNull(conditions);
   }
 
   public ServiceReport mergeWith(ServiceReport other) {
@@ -42,6 +56,8 @@ public record ServiceReport(
         Stream.concat(unreadyGroupIds.stream(), other.unreadyGroupIds.stream()).toList(),
         lags,
         recoveryBlocked || other.recoveryBlocked,
-        blobStoreDown || other.blobStoreDown);
+        Stream.concat(stalledGroupIds.stream(), other.stalledGroupIds.stream()).toList(),
+        Math.max(diskStallMillis, other.diskStallMillis),
+        Stream.concat(conditions.stream(), other.conditions.stream()).toList());
   }
 }

@@ -17,6 +17,7 @@ import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.server.controller.ControllerRpcs.LeaderReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
+import io.lodestar.server.controller.ServiceReport.Condition;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -90,6 +92,10 @@ public final class StatusBuilder {
         problems,
         Kind.WRITES_REFUSED,
         "a full WAL or disk. Writes are refused there; lookups and streams work.");
+    addBucketProblem(
+        problems,
+        Kind.WRITES_STALLED,
+        "a leader that cannot commit, because replicas have a full or stalled disk or are catching up. Writes time out there.");
     if (controllerLeaderId == NodeInfo.NO_NODE) {
       problems.add(
           new HealthProblem(
@@ -97,13 +103,22 @@ public final class StatusBuilder {
               "The controller has no reachable leader: tables cannot change, and history is not published.",
               List.of()));
       advisor.addLeaderlessGroup(metadata.controller());
+    } else {
+      addNodeProblem(
+          problems,
+          Kind.CONTROLLER_UNDER_REPLICATED,
+          "The controller has less redundancy, since a replica is recovering, catching up or cut off",
+          filterNodes(
+                  nodes,
+                  service -> service.conditions().contains(Condition.CONTROLLER_REPLICA_UNREADY))
+              .filter(node -> metadata.controller().replicas().contains(node.node().id())));
     }
     addBlobStoreProblem(problems);
     addHistoryProblem(problems);
     addBucketProblem(
         problems,
         Kind.UNDER_REPLICATED,
-        "too few live replicas. The data is available, with less redundancy.");
+        "too few live replicas that have caught up. The data is available, with less redundancy.");
     addNodeProblem(problems, Kind.NODES_DOWN, "Down", nodes.stream().filter(node -> !node.live()));
     addNodeProblem(
         problems,
@@ -111,6 +126,11 @@ public final class StatusBuilder {
         "Less than " + MIN_FREE_MEBIBYTES + " MiB of free disk, which can stall writes",
         nodes.stream()
             .filter(node -> node.live() && node.diskFreeBytes() < (MIN_FREE_MEBIBYTES << 20)));
+    addNodeProblem(
+        problems,
+        Kind.DISK_STALLED,
+        "A disk write hangs or keeps failing, so the replicas there store nothing",
+        filterNodes(nodes, service -> service.diskStallMillis() > 0));
     problems.addAll(moduleProblems);
     problems.sort(Comparator.comparing(HealthProblem::kind));
     ClusterHealth health =
@@ -127,6 +147,16 @@ public final class StatusBuilder {
         health,
         problems,
         advisor.listAdvice());
+  }
+
+  private Stream<NodeStatus> filterNodes(
+      List<NodeStatus> nodes, Predicate<ServiceReport> condition) {
+    return nodes.stream()
+        .filter(
+            node -> {
+              NodeReport report = tracker.findLiveReport(node.node().id());
+              return report != null && condition.test(report.service());
+            });
   }
 
   private void addBucketProblem(List<HealthProblem> problems, Kind kind, String description) {
@@ -150,7 +180,7 @@ public final class StatusBuilder {
     List<NodeReport> reports = tracker.listLiveReports();
     List<String> nodeNames =
         reports.stream()
-            .filter(report -> report.service().blobStoreDown())
+            .filter(report -> report.service().conditions().contains(Condition.BLOB_STORE_DOWN))
             .map(report -> report.node().id())
             .sorted()
             .map(nodeId -> "node " + nodeId)
@@ -164,6 +194,16 @@ public final class StatusBuilder {
                       nodeNames.size() == reports.size()
                           ? "all nodes"
                           : String.join(", ", nodeNames)),
+              List.of()));
+    } else if (!reports.isEmpty()
+        && reports.stream()
+            .allMatch(
+                report ->
+                    report.service().conditions().contains(Condition.BLOB_STORE_UNCONFIRMED))) {
+      problems.add(
+          new HealthProblem(
+              Kind.BLOB_STORE_DOWN,
+              "No node has read the blob store since its start, so it is unknown whether history works.",
               List.of()));
     }
   }
@@ -231,7 +271,7 @@ public final class StatusBuilder {
         && placement.replicas().stream().allMatch(tracker::isLive)) {
       return BucketHealth.STARTING;
     }
-    advisor.addLeaderlessGroup(placement);
+    advisor.addLeaderlessBucket(placement);
     recordAffectedBucket(Kind.NO_LEADER, table);
     return BucketHealth.UNAVAILABLE;
   }
@@ -251,6 +291,10 @@ public final class StatusBuilder {
     }
     if (service.readOnlyGroupIds().contains(groupId)) {
       recordAffectedBucket(Kind.WRITES_REFUSED, table);
+      return BucketHealth.READ_ONLY;
+    }
+    if (service.stalledGroupIds().contains(groupId)) {
+      recordAffectedBucket(Kind.WRITES_STALLED, table);
       return BucketHealth.READ_ONLY;
     }
     return replication;

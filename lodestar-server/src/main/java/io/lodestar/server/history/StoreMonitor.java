@@ -37,6 +37,7 @@ public final class StoreMonitor {
 
   private @Nullable String lastError;
   private boolean isOutageLogged;
+  private boolean isUnconfirmed = true;
 
   StoreMonitor(NodeContext node, BlobStore blobs) {
     this.node = node;
@@ -44,13 +45,20 @@ public final class StoreMonitor {
     executor = node.environment().newBlockingExecutor("history-monitor", 1);
     this.blobs = blobs;
     nextGenerationRequestNanos = loop.getNanoTime();
-    nextRequestNanos = loop.getNanoTime() + INTERVAL_NANOS;
+    nextRequestNanos = loop.getNanoTime();
+  }
+
+  /** Returns true from a start with tables until the first successful read. */
+  public boolean isUnconfirmed() {
+    return isUnconfirmed;
   }
 
   /** Sends a request if one is due, and returns whether the store has been unreadable too long. */
   public boolean pollOutage() {
     // The store gets its identity with the first table.
     if (node.metadata().get().tables().isEmpty()) {
+      isUnconfirmed = false;
+      nextRequestNanos = loop.getNanoTime() + RETRY_DELAY_NANOS;
       unconfirmedSinceNanos = null;
       return false;
     }
@@ -99,6 +107,7 @@ public final class StoreMonitor {
             (_, failure) -> {
               isRequestPending = false;
               if (failure == null) {
+                isUnconfirmed = false;
                 unconfirmedSinceNanos = null;
               }
               lastError = failure == null ? null : Throwables.getRootCause(failure).toString();

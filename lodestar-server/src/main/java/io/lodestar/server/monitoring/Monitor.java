@@ -16,6 +16,7 @@ import io.lodestar.server.history.HistoryService;
 import io.lodestar.server.http.HttpCall;
 import io.lodestar.server.http.HttpEndpoint;
 import io.lodestar.server.http.HttpException;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -144,6 +145,11 @@ public final class Monitor {
     int unreadyCount = counts.stream().mapToInt(Integer::intValue).sum();
     if (unreadyCount > 0) {
       call.sendText(503, unreadyCount + " replicas have no leader or are catching up\n");
+    } else if (awaitResult(
+        CompletableFuture.supplyAsync(
+            () -> current.controller().findReplica().filter(Replica::isCatchingUp).isPresent(),
+            current.node().controlLoop()))) {
+      call.sendText(503, "the controller's replica is recovering or catching up\n");
     } else {
       call.sendText(200, "ready\n");
     }

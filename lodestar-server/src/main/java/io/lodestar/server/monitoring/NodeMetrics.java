@@ -239,7 +239,12 @@ final class NodeMetrics {
             .help(
                 "Age of the oldest unpublished change in this node's replicas that lead or know no leader.");
     lagsByTable.forEach(
-        (table, lagMillis) -> gauge.dataPoint(createPoint(lagMillis / 1e3, "table", table)));
+        (table, lagMillis) ->
+            gauge.dataPoint(
+                createPoint(
+                    lagMillis == BucketSample.UNKNOWN ? Double.NaN : lagMillis / 1e3,
+                    "table",
+                    table)));
     metrics.metricSnapshot(gauge.build());
   }
 

@@ -35,12 +35,11 @@ record ShardSample(
     List<BucketSample> buckets) {
 
   /**
-   * One replica of a bucket.
+   * One replica of a bucket. The lag, the row count and the sizes may be {@link #UNKNOWN}.
    *
    * @param requestCount a counter of its changes and lookups
    * @param historyLagMillis the age of its oldest change that is not tiered
-   * @param maxRowCount its index entries, which include replaced rows until they are merged; -1 if
-   *     the index is not ready
+   * @param maxRowCount its index entries, which include replaced rows until they are merged
    */
   record BucketSample(
       int tableId,
@@ -52,6 +51,7 @@ record ShardSample(
       long maxRowCount,
       long indexBytes,
       long hotLogBytes) {
+    static final long UNKNOWN = -1;
 
     /** Returns the highest end offset of each bucket. */
     static ReaderRpcs.EndOffsets collectEndOffsets(Stream<BucketSample> samples) {

@@ -33,13 +33,15 @@ final class ShardSampler {
   /** May be called on any thread. Unlike {@link #sampleShard}, it never waits for the disk. */
   CompletableFuture<Integer> countUnreadyReplicas() {
     return CompletableFuture.supplyAsync(
-        () ->
-            countBuckets(
-                bucket ->
-                    bucket.getLeaderId() == NodeInfo.NO_NODE
-                        || bucket.getReplica().isRecovering()
-                        || !bucket.isReady()),
-        shard.getLoop());
+        () -> countBuckets(ShardSampler::isUnready), shard.getLoop());
+  }
+
+  /** A lost sole replica never catches up, and the stop of another node does not affect it. */
+  private static boolean isUnready(Bucket bucket) {
+    return !bucket.getReplica().hasLostOnlyCopy()
+        && (bucket.getLeaderId() == NodeInfo.NO_NODE
+            || bucket.getReplica().isCatchingUp()
+            || !bucket.isReady());
   }
 
   private CompletableFuture<List<BucketSample>> sampleBuckets() {
@@ -65,10 +67,19 @@ final class ShardSampler {
         bucket.isLeader(),
         bucket.getEndOffset(),
         bucket.countRequests(),
-        lagMillis,
-        index == null ? -1 : index.estimateRowCount(),
-        index == null ? 0 : index.getDiskBytes(),
-        bucket.getChangelog().estimateBytesFrom(bucket.getChangelog().getHotStartOffset()));
+        isLagKnown(bucket) ? lagMillis : BucketSample.UNKNOWN,
+        index == null || !bucket.isLeader() ? BucketSample.UNKNOWN : index.estimateRowCount(),
+        index == null ? BucketSample.UNKNOWN : index.getDiskBytes(),
+        bucket.isLeader()
+            ? bucket.getChangelog().estimateBytesFrom(bucket.getChangelog().getHotStartOffset())
+            : BucketSample.UNKNOWN);
+  }
+
+  /** Only a leader knows that there is no change after those that it has applied. */
+  private static boolean isLagKnown(Bucket bucket) {
+    return bucket.getChangelog().getTieredOffset() < bucket.getEndOffset()
+        ? bucket.getLagMeter().isTieredOffsetKnown()
+        : bucket.isLeader();
   }
 
   private ShardSample createSample(List<BucketSample> buckets) {

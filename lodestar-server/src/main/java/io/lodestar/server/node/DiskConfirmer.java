@@ -21,6 +21,7 @@ import io.lodestar.server.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
@@ -30,14 +31,14 @@ import org.slf4j.LoggerFactory;
 final class DiskConfirmer {
   private static final Logger LOG = LoggerFactory.getLogger(DiskConfirmer.class);
 
-  private record LoopHost(EventLoop loop, ReplicaHost host) {
+  private record LoopHost(EventLoop loop, ReplicaHost host, Consumer<Runnable> confirmer) {
     CompletableFuture<DiskState> fetchDiskState(LongPredicate isGroupMoving) {
       return CompletableFuture.supplyAsync(() -> host.getDiskState(isGroupMoving), loop);
     }
 
     CompletableFuture<Boolean> confirmDisk() {
       var durable = new CompletableFuture<Boolean>();
-      loop.execute(() -> host.confirmDisk(() -> durable.complete(true)));
+      loop.execute(() -> confirmer.accept(() -> durable.complete(true)));
       return durable;
     }
   }
@@ -50,8 +51,11 @@ final class DiskConfirmer {
   DiskConfirmer(NodeContext node, StorageOpener.ReplicatedLog controllerLog, List<Shard> shards) {
     this.node = node;
     start = new NodeStart(node.self().id(), controllerLog.startId());
-    hosts.add(new LoopHost(node.controlLoop(), controllerLog.host()));
-    shards.forEach(shard -> hosts.add(new LoopHost(shard.getLoop(), shard.getReplicaHost())));
+    hosts.add(
+        new LoopHost(node.controlLoop(), controllerLog.host(), controllerLog.host()::confirmDisk));
+    shards.forEach(
+        shard ->
+            hosts.add(new LoopHost(shard.getLoop(), shard.getReplicaHost(), shard::confirmDisk)));
   }
 
   void registerRpcs() {

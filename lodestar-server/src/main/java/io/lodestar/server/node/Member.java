@@ -55,7 +55,13 @@ final class Member {
     diskConfirmer.registerRpcs();
     var reporter =
         new NodeReporter(
-            node, cache, diskConfirmer, services.getHistory().getStoreMonitor(), agents);
+            node,
+            cache,
+            diskConfirmer,
+            services.getHistory().getStoreMonitor(),
+            controller,
+            controllerLog.wal(),
+            agents);
     var localSync = new LocalMetadataSync(node.self().id(), controller, cache);
     var completeNodes = new CompleteNodeClient(node);
     completeNodes.registerRpcs();

@@ -1,14 +1,21 @@
 package io.lodestar.server.node;
 
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.controller.Controller;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.ControllerRpcs.FullReport;
 import io.lodestar.server.controller.ControllerRpcs.NodeReport;
 import io.lodestar.server.controller.ServiceReport;
+import io.lodestar.server.controller.ServiceReport.Condition;
 import io.lodestar.server.history.StoreMonitor;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.storage.wal.Wal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects the state of the shards into one report. Runs on the control loop. */
@@ -18,22 +25,30 @@ final class NodeReporter {
   private final MetadataCache cache;
   private final DiskConfirmer disk;
   private final StoreMonitor store;
+  private final Controller controller;
+  private final Wal controllerWal;
   private final List<ShardAgent> agents;
 
   private final CompletableFuture<?> firstMeasurement;
   private CompletableFuture<?> measurement;
   private long freeBytes;
+  private long lastUnblockedNanos;
 
   NodeReporter(
       NodeContext node,
       MetadataCache cache,
       DiskConfirmer disk,
       StoreMonitor store,
+      Controller controller,
+      Wal controllerWal,
       List<ShardAgent> agents) {
     this.node = node;
     this.cache = cache;
     this.disk = disk;
     this.store = store;
+    this.controller = controller;
+    this.controllerWal = controllerWal;
+    lastUnblockedNanos = node.controlLoop().getNanoTime();
     this.agents = agents;
     firstMeasurement = measureFreeBytes();
     measurement = firstMeasurement;
@@ -66,7 +81,8 @@ final class NodeReporter {
         new NodeReport(
             node.self(),
             metadataVersion,
-            reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum(),
+            reports.stream().mapToInt(ShardAgent.Report::recoveringCount).sum()
+                + (controller.findReplica().filter(Replica::isRecovering).isPresent() ? 1 : 0),
             reports.stream().mapToInt(ShardAgent.Report::leaderlessCount).sum(),
             freeBytes,
             node.config().getMachine().heapBytes() / ControllerRpcs.HEAP_BYTES_PER_REPLICA,
@@ -79,10 +95,35 @@ final class NodeReporter {
             reports.stream().flatMap(report -> report.spareIndexGroupIds().stream()).toList(),
             reports.stream()
                 .map(ShardAgent.Report::service)
-                .reduce(
-                    store.pollOutage() ? ServiceReport.BLOB_OUTAGE : ServiceReport.HEALTHY,
-                    ServiceReport::mergeWith)),
+                .reduce(checkNodeServices(), ServiceReport::mergeWith)),
         reports.stream().flatMap(report -> report.leaders().stream()).toList());
+  }
+
+  /** Checks the blob store and this node's replica of the controller. */
+  private ServiceReport checkNodeServices() {
+    List<Condition> conditions = new ArrayList<>();
+    if (store.pollOutage()) {
+      conditions.add(Condition.BLOB_STORE_DOWN);
+    } else if (store.isUnconfirmed()) {
+      conditions.add(Condition.BLOB_STORE_UNCONFIRMED);
+    }
+    Replica replica = controller.findReplica().orElse(null);
+    boolean isLeaderless = replica != null && replica.getLeaderId() == NodeInfo.NO_NODE;
+    if (isLeaderless || (replica != null && replica.isCatchingUp())) {
+      conditions.add(Condition.CONTROLLER_REPLICA_UNREADY);
+    }
+    long nowNanos = node.controlLoop().getNanoTime();
+    if (replica == null || !isLeaderless || !replica.isRecovering()) {
+      lastUnblockedNanos = nowNanos;
+    }
+    return new ServiceReport(
+        List.of(),
+        List.of(),
+        Map.of(),
+        nowNanos - lastUnblockedNanos > ServiceChecker.MAX_RECOVERY_WAIT_NANOS,
+        List.of(),
+        ServiceChecker.getOverdueStallMillis(controllerWal),
+        conditions);
   }
 
   /** Reports use the previous measurement, so that only the first waits for the disk. */

@@ -2,13 +2,17 @@ package io.lodestar.server.node;
 
 import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.bucket.HistoryLagMeter;
 import io.lodestar.server.controller.ServiceReport;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.server.shard.Shard;
+import io.lodestar.storage.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -19,11 +23,18 @@ final class ServiceChecker {
   /** Every new leader is unready until it has applied its first entry. */
   private static final long MAX_UNREADY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long MAX_RECOVERY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long MAX_RECOVERY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Entries after {@code commitIndex} have been waiting since {@code startNanos}. */
+  private record CommitWait(long commitIndex, long startNanos) {}
 
   private final Shard shard;
   private final long maxLagMillis;
   private Map<Long, Long> unreadySinceNanos = Map.of();
+  private Map<Long, CommitWait> commitWaits = Map.of();
+  private final Set<HistoryLagMeter> pendingMeters = new HashSet<>();
   private long lastUnblockedNanos;
 
   ServiceChecker(Shard shard, Duration tieringInterval) {
@@ -39,13 +50,13 @@ final class ServiceChecker {
     List<Long> readOnlyIds = new ArrayList<>();
     Map<Long, Long> unready = new TreeMap<>();
     Map<Integer, Long> lags = new TreeMap<>();
+    Map<Long, CommitWait> waits = new TreeMap<>();
     boolean isBlocked = false;
     for (Bucket bucket : shard.getBuckets()) {
       Replica replica = bucket.getReplica();
       boolean isLeaderless = replica.getLeaderId() == NodeInfo.NO_NODE;
       isBlocked |= isLeaderless && replica.isRecovering();
-      long lagMillis =
-          replica.isLeader() || isLeaderless ? bucket.getLagMeter().getMinLagMillis() : 0;
+      long lagMillis = replica.isLeader() || isLeaderless ? pollLagMillis(bucket.getLagMeter()) : 0;
       if (lagMillis > maxLagMillis) {
         lags.merge(bucket.getTable().id(), lagMillis, Math::max);
       }
@@ -55,10 +66,18 @@ final class ServiceChecker {
           unready.put(groupId, unreadySinceNanos.getOrDefault(groupId, nowNanos));
         } else if (refusesWrites || bucket.isOutOfSpace()) {
           readOnlyIds.add(groupId);
+        } else if (replica.getLastIndex() > replica.getCommitIndex()) {
+          CommitWait wait = commitWaits.get(groupId);
+          waits.put(
+              groupId,
+              wait != null && wait.commitIndex() == replica.getCommitIndex()
+                  ? wait
+                  : new CommitWait(replica.getCommitIndex(), nowNanos));
         }
       }
     }
     unreadySinceNanos = unready;
+    commitWaits = waits;
     if (!isBlocked) {
       lastUnblockedNanos = nowNanos;
     }
@@ -70,6 +89,25 @@ final class ServiceChecker {
             .toList(),
         lags,
         nowNanos - lastUnblockedNanos > MAX_RECOVERY_WAIT_NANOS,
-        /* blobStoreDown= */ false);
+        waits.entrySet().stream()
+            .filter(entry -> nowNanos - entry.getValue().startNanos() > MAX_STALL_NANOS)
+            .map(Map.Entry::getKey)
+            .toList(),
+        getOverdueStallMillis(shard.getWal()),
+        List.of());
+  }
+
+  /** A measurement reads the age of a change from before the restart, for the next report. */
+  private long pollLagMillis(HistoryLagMeter meter) {
+    if (meter.isTieredOffsetKnown() && pendingMeters.add(meter)) {
+      meter.measureLagMillis().whenComplete((_, _) -> pendingMeters.remove(meter));
+    }
+    return meter.getMinLagMillis();
+  }
+
+  /** Returns {@link ServiceReport#diskStallMillis}. Runs on the loop of {@code wal}. */
+  static long getOverdueStallMillis(Wal wal) {
+    long stallNanos = wal.getStallNanos();
+    return stallNanos > MAX_STALL_NANOS ? TimeUnit.NANOSECONDS.toMillis(stallNanos) : 0;
   }
 }

@@ -119,15 +119,30 @@ public final class MovePlanner {
     if (throttled && !plan.hasMoveCapacity(replicas)) {
       return;
     }
+    boolean dropsFailedNodes = mustDropFailedNodes(placement, replicas, replicaCount);
     // Without a spare node, a replica that may return is better than none.
     placement.replicas().stream()
         .filter(
             nodeId -> needsReplacement(nodeId) && !metadata.isNodeInState(nodeId, NodeState.LOST))
+        .filter(nodeId -> !dropsFailedNodes || !input.failedNodes().contains(nodeId))
         .limit(replicaCount - replicas.size())
         .forEach(replicas::add);
     if (!replicas.isEmpty() && !Set.copyOf(replicas).equals(Set.copyOf(placement.replicas()))) {
       plan.moveGroup(groupId, replicas);
     }
+  }
+
+  /**
+   * A new replica needs an answer from every member, so it cannot join beside a failed one. The
+   * group then shrinks to {@code replicas}, if those tolerate a failure and no live replica is
+   * given up.
+   */
+  private boolean mustDropFailedNodes(
+      BucketPlacement placement, List<Integer> replicas, int replicaCount) {
+    return (placement.phase() == BucketPlacement.Phase.MOVING
+            || !placement.replicas().containsAll(replicas))
+        && replicas.size() > Math.max(2, replicaCount / 2)
+        && placement.leaving().stream().noneMatch(input.liveNodes()::contains);
   }
 
   /** A node that returns with its index needs only a replay, while its successor needs a copy. */

@@ -375,6 +375,11 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void markUnprovenFirstIncarnation() {
+    raft.markUnprovenFirstIncarnation();
+  }
+
+  @Override
   public void setSurvivors(List<Integer> nodeIds) {
     if (raft.setSurvivors(nodeIds)) {
       wake();
@@ -394,6 +399,16 @@ final class HostedReplica implements Replica {
   @Override
   public boolean isRecovering() {
     return raft.isRecovering();
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return raft.isCatchingUp();
+  }
+
+  @Override
+  public boolean hasLostOnlyCopy() {
+    return raft.hasLostOnlyCopy();
   }
 
   @Override

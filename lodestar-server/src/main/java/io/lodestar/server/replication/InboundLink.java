@@ -22,18 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboundLink {
   private final int nodeId;
+  private final Peers peers;
   private final PeerListener listener;
   private final List<Connection> connections = new ArrayList<>(2);
   private final Long2LongMap ledGroups = new Long2LongLinkedOpenHashMap();
   private final ByteWriter reply = new ByteWriter();
   private final List<byte[]> fragments = new ArrayList<>(0);
   private @Nullable MessageSender replies;
+  private long messageFrameCount;
   private int silentTicks;
   private boolean closed;
 
-  InboundLink(int nodeId, PeerListener listener) {
+  InboundLink(int nodeId, Peers peers) {
     this.nodeId = nodeId;
-    this.listener = listener;
+    this.peers = peers;
+    listener = peers.getListener();
   }
 
   int getNodeId() {
@@ -59,6 +62,7 @@ final class InboundLink {
     }
     switch (type) {
       case FrameType.PEER_MESSAGES -> {
+        messageFrameCount++;
         if (replies == null) {
           replies = new MessageSender(connection);
         }
@@ -68,6 +72,7 @@ final class InboundLink {
               nodeId, messages.readVarLong(), MessageCodec.readMessage(messages), this);
         }
       }
+      case FrameType.PEER_PADDING -> messageFrameCount++;
       case FrameType.PEER_FRAGMENT -> addFragment(in);
       case FrameType.PEER_HEARTBEAT -> answerHeartbeat(connection, in);
       default -> throw new MalformedDataException("frame type=" + type + " is not a peer frame");
@@ -120,11 +125,32 @@ final class InboundLink {
     return joined;
   }
 
+  /** Includes incomplete frames, so that a slow connection differs from a stalled one. */
+  private long countMessageBytes(Connection heartbeats) {
+    long byteCount = 0;
+    for (Connection connection : connections) {
+      byteCount += connection.equals(heartbeats) ? 0 : connection.getReceivedByteCount();
+    }
+    return byteCount;
+  }
+
+  /** Acknowledgments travel on this shard's own link to a leader, which this call keeps open. */
+  private boolean canAcknowledge() {
+    OutboundLink link =
+        ledGroups.isEmpty()
+            ? null
+            : peers.getLink(nodeId, ledGroups.keySet().iterator().nextLong());
+    return link == null || link.isConnected() || !link.isSilent();
+  }
+
   private void answerHeartbeat(Connection connection, ByteReader in) {
     silentTicks = 0;
     reply.clear();
     reply.writeByte(FrameType.PEER_HEARTBEAT_REPLY);
     reply.writeVarLong(in.readVarLong());
+    reply.writeVarLong(messageFrameCount);
+    reply.writeVarLong(countMessageBytes(connection));
+    reply.writeByte(canAcknowledge() ? 1 : 0);
     listener.onSyncTimeReported(nodeId, in.readVarLong());
     for (int remaining = in.readCount(); remaining > 0; remaining--) {
       long groupId = in.readVarLong();

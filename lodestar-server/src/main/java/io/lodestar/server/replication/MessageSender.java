@@ -14,8 +14,13 @@ final class MessageSender {
   /** Only a snapshot makes a frame longer than this. */
   private static final int FRAGMENT_BYTES = 8 << 20;
 
+  /** Longer than a jumbo frame. */
+  private static final int PADDING_BYTES = 16 << 10;
+
   private final Connection connection;
   private final ByteWriter frame = new ByteWriter();
+
+  private long sentFrameCount;
 
   MessageSender(Connection connection) {
     this.connection = connection;
@@ -23,6 +28,18 @@ final class MessageSender {
 
   Connection getConnection() {
     return connection;
+  }
+
+  /** Does not count fragments. */
+  long getSentFrameCount() {
+    return sentFrameCount;
+  }
+
+  void sendPadding() {
+    byte[] padding = new byte[PADDING_BYTES];
+    padding[0] = FrameType.PEER_PADDING;
+    connection.send(padding, 0, padding.length);
+    sentFrameCount++;
   }
 
   void addMessage(long groupId, Message message) {
@@ -47,6 +64,7 @@ final class MessageSender {
       }
       array[typeOffset] = FrameType.PEER_MESSAGES;
       connection.send(array, typeOffset, frame.getLength() - typeOffset);
+      sentFrameCount++;
       frame.clearAndTrim(4 * FRAME_BYTES);
     }
   }

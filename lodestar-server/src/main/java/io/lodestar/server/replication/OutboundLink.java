@@ -1,5 +1,7 @@
 package io.lodestar.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lodestar.core.bytes.ByteReader;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.bytes.MalformedDataException;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * This shard's two connections to one peer shard, which fail together. One carries the Raft
  * messages of all groups, and the replies to appends. The other carries heartbeats, which announce
  * the groups that this shard leads and confirm its leadership for reads, and so never wait behind
- * entries.
+ * entries. Their replies tell whether the messages arrive, and whether the peer can answer them.
  */
 final class OutboundLink implements ConnectionListener {
   private static final Logger logger = LoggerFactory.getLogger(OutboundLink.class);
@@ -38,7 +40,7 @@ final class OutboundLink implements ConnectionListener {
 
   private record Connections(Connection heartbeats, MessageSender messages) {}
 
-  private record Round(long startNanos, int confirmationCount) {}
+  private record Round(long startNanos, int confirmationCount, long sentFrameCount) {}
 
   private final Peers peers;
   private final RaftOptions options;
@@ -59,6 +61,15 @@ final class OutboundLink implements ConnectionListener {
   /** A new link counts as reachable until it fails. */
   private boolean reachable = true;
 
+  /** False while the peer reports that its own link to this shard is down. */
+  private boolean peerCanAcknowledge = true;
+
+  /** True from a stall of the message connection until a new one has delivered a long frame. */
+  private boolean awaitingPadding;
+
+  private long deliveredByteCount;
+  private int ticksSinceDelivery;
+
   private boolean confirmationNeeded;
   private int ticksSinceAnswer;
 
@@ -76,6 +87,11 @@ final class OutboundLink implements ConnectionListener {
   }
 
   boolean isReachable() {
+    return isConnected() && peerCanAcknowledge;
+  }
+
+  /** Returns whether messages reach the peer, whether or not it can answer them. */
+  boolean isConnected() {
     ticksSinceUse = 0;
     return reachable;
   }
@@ -108,10 +124,17 @@ final class OutboundLink implements ConnectionListener {
             new MessageSender(peers.connect(node, endpoint, this)));
     connections.heartbeats.send(hello);
     connections.messages.getConnection().send(hello);
+    if (awaitingPadding) {
+      connections.messages.sendPadding();
+    }
+    deliveredByteCount = 0;
+    ticksSinceDelivery = 0;
 
     ticksSinceAnswer = 0;
     unsentChanges.clear();
-    unsentChanges.putAll(ledGroups);
+    if (!awaitingPadding) {
+      unsentChanges.putAll(ledGroups);
+    }
     sendHeartbeat();
   }
 
@@ -131,7 +154,7 @@ final class OutboundLink implements ConnectionListener {
   /** Announces that this shard leads a group in {@code term}, or no longer does if it is 0. */
   void announce(long groupId, long term) {
     long previousTerm = term == 0 ? ledGroups.remove(groupId) : ledGroups.put(groupId, term);
-    if (previousTerm != term) {
+    if (previousTerm != term && !awaitingPadding) {
       unsentChanges.put(groupId, term);
     }
   }
@@ -173,6 +196,7 @@ final class OutboundLink implements ConnectionListener {
     ticksSinceUse++;
     ticksSinceAnswer++;
     silentTicks++;
+    ticksSinceDelivery++;
     if (!reachable && connections != null && connections.heartbeats.isTlsHandshakePending()) {
       // The peer cannot answer yet. A timeout soon after the handshake would waste it, and each new
       // one takes CPU time from a peer that is already slow.
@@ -228,11 +252,8 @@ final class OutboundLink implements ConnectionListener {
       roundTrip.addSample(peers.getNanoTime() - answered.startNanos());
     }
     ticksSinceAnswer = 0;
-    silentTicks = 0;
-    if (!reachable) {
-      reachable = true;
-      logger.info("Node {} endpoint {} is reachable", node.id(), endpoint);
-      peers.getListener().onPeerReset(node.id());
+    if (!readDeliveryReport(answered)) {
+      return;
     }
     int confirmedCount = 0;
     for (; reader.hasRemaining(); confirmedCount++) {
@@ -261,6 +282,43 @@ final class OutboundLink implements ConnectionListener {
     }
   }
 
+  /** Reads what the peer has received, and returns whether the message connection works. */
+  private boolean readDeliveryReport(Round answered) {
+    long frameCount = reader.readVarLong();
+    long byteCount = reader.readVarLong();
+    boolean canAcknowledge = reader.readByte() != 0;
+    if (frameCount >= answered.sentFrameCount()
+        || byteCount != deliveredByteCount
+        || requireNonNull(connections).messages.getConnection().isTlsHandshakePending()) {
+      deliveredByteCount = byteCount;
+      ticksSinceDelivery = 0;
+    } else if (ticksSinceDelivery > options.electionTicks() + options.retryTicks()) {
+      awaitingPadding = true;
+      fail("it answers heartbeats, but receives no messages");
+      return false;
+    }
+    if (awaitingPadding) {
+      if (frameCount == 0) {
+        return false;
+      }
+      awaitingPadding = false;
+      unsentChanges.putAll(ledGroups);
+      peers.getHeartbeats().requestHeartbeats();
+    }
+    silentTicks = 0;
+    if (!reachable || canAcknowledge != peerCanAcknowledge) {
+      reachable = true;
+      peerCanAcknowledge = canAcknowledge;
+      logger.info(
+          "Node {} endpoint {} is {}",
+          node.id(),
+          endpoint,
+          canAcknowledge ? "reachable" : "unreachable: it cannot connect to this node");
+      peers.getListener().onPeerReset(node.id());
+    }
+    return true;
+  }
+
   private boolean isCurrent(Connection connection) {
     return connections != null
         && (connection.equals(connections.heartbeats)
@@ -286,7 +344,11 @@ final class OutboundLink implements ConnectionListener {
     heartbeatFrame.writeByte(FrameType.PEER_HEARTBEAT);
     heartbeatFrame.writeVarLong(peers.startRound());
     heartbeatFrame.writeVarLong(peers.getListener().getSyncNanos());
-    unansweredRounds.add(new Round(peers.getNanoTime(), unsentConfirmations.size()));
+    unansweredRounds.add(
+        new Round(
+            peers.getNanoTime(),
+            unsentConfirmations.size(),
+            connections.messages.getSentFrameCount()));
     confirmationNeeded = false;
     drainTerms(unsentChanges);
     drainTerms(unsentConfirmations);

@@ -267,7 +267,7 @@ final class Peers {
     handshakeNodes.put(nodeId, hello.sender());
     InboundLink link = inboundLinks.get(hello.linkId());
     if (link == null || link.isClosed()) {
-      link = new InboundLink(nodeId, listener);
+      link = new InboundLink(nodeId, this);
       inboundLinks.put(hello.linkId(), link);
       reconnect(nodeId);
       listener.onPeerReset(nodeId);

@@ -137,6 +137,9 @@ public interface Replica {
    */
   void markFirstIncarnation();
 
+  /** Like {@link #markFirstIncarnation}, once an operator has confirmed the disk. */
+  void markUnprovenFirstIncarnation();
+
   /** Reports, in the task that created this replica, that its empty log is no sign of data loss. */
   void clearKnownDataLoss();
 
@@ -151,6 +154,12 @@ public interface Replica {
 
   /** Returns true while this replica's disk is not proven current. */
   boolean isRecovering();
+
+  /** Returns true while this replica is recovering, or is not known to have the committed log. */
+  boolean isCatchingUp();
+
+  /** Returns true if this is the group's only replica, and it is known to have lost data. */
+  boolean hasLostOnlyCopy();
 
   /**
    * Returns the nodes whose answers this recovering replica lacks before it may take part. If one

@@ -32,6 +32,7 @@ import io.lodestar.server.bucket.RequestMetrics;
 import io.lodestar.server.clock.ClusterClock;
 import io.lodestar.server.controller.RaftPlacements;
 import io.lodestar.server.replication.ReplicaHost;
+import io.lodestar.server.replication.TableWatermark;
 import io.lodestar.storage.index.ShardIndex;
 import io.lodestar.storage.wal.Wal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -63,6 +64,7 @@ public final class Shard {
   private final Wal wal;
   private final ShardIndex index;
   private final ReplicaHost host;
+  private final TableWatermark watermark;
   private final RpcServer rpcServer;
   private final ChangelogListeners listeners = new ChangelogListeners();
   private final Map<Integer, FrameHandler> frameHandlers = new TreeMap<>();
@@ -98,6 +100,7 @@ public final class Shard {
     this.wal = wal;
     this.index = index;
     this.host = host;
+    watermark = new TableWatermark(wal);
     rpcServer = new RpcServer(loop);
     rpcServer.register(AdminRpcs.PROBE_BUCKET, (request, _) -> probeBucket(request));
     MemoryBudget memory = options.memory();
@@ -236,6 +239,7 @@ public final class Shard {
         updateTable(metadata, table);
       }
     }
+    watermark.recordOpenedTables(metadata.lastTableId());
     metadataVersion = metadata.version();
     if (isMetadataCurrent()) {
       reportSurvivors(metadata);
@@ -248,8 +252,19 @@ public final class Shard {
    */
   public void onMetadataCurrent(ClusterMetadata metadata) {
     lastEarlierTableId = metadata.lastTableId();
+    if (!closed) {
+      watermark.recordEarlierTables(lastEarlierTableId);
+    }
     reportSurvivors(metadata);
     host.markPlacementsCurrent();
+  }
+
+  /** See {@link ReplicaHost#confirmDisk}. */
+  public void confirmDisk(Runnable onDurable) {
+    if (!closed) {
+      watermark.confirmDisk();
+      host.confirmDisk(onDurable);
+    }
   }
 
   public boolean isClosed() {
@@ -350,6 +365,8 @@ public final class Shard {
     int tableId = bucket.getTable().id();
     if (placement.bootstrap() && tableId > lastEarlierTableId) {
       bucket.getReplica().markFirstIncarnation();
+    } else if (!isMetadataCurrent() && !mayBeRolledBack && watermark.isTableNew(tableId)) {
+      watermark.markFirstIncarnation(bucket.getReplica());
     } else if (isMetadataCurrent() || (tableId > lastTableIdAtStart && !mayBeRolledBack)) {
       // The group is moving here, or started while this node was down or cut off.
       bucket.getReplica().clearKnownDataLoss();

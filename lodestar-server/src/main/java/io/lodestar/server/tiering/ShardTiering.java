@@ -185,7 +185,7 @@ public final class ShardTiering implements ChangelogListener, HistoryFence {
         () -> {
           for (int index = 0; index < buckets.length; index++) {
             Changelog changelog = changelogs.get(table.getGroupId(buckets[index]));
-            if (changelog != null && tieredOffsets[index] > changelog.getTieredOffset()) {
+            if (changelog != null) {
               changelog.advanceTieredOffset(tieredOffsets[index]);
             }
           }

@@ -2,9 +2,13 @@
 
 const numberFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
+const upperBoundFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3, roundingMode: "ceil" });
+
 export const UNKNOWN = "–";
 export const getElement = (id) => document.getElementById(id);
 export const formatNumber = (value) => (Number.isFinite(value) ? numberFormat.format(value) : UNKNOWN);
+
+export const formatUpperBound = (value) => upperBoundFormat.format(value);
 
 export function formatBytes(bytes) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));

@@ -1,7 +1,7 @@
 import { computeHistoryLag, max, sum } from "./activity.js";
-import { createElement, formatBytes, formatNumber, getElement, UNKNOWN, updateChildren } from "./dom.js";
+import { createElement, formatBytes, formatNumber, formatUpperBound, getElement, UNKNOWN, updateChildren } from "./dom.js";
 
-const HEALTH_NAMES = { h: "healthy", s: "starting", m: "moving", r: "under-replicated", w: "refuses writes", u: "unavailable" };
+const HEALTH_NAMES = { h: "healthy", s: "starting", m: "moving", r: "under-replicated", w: "takes no writes", u: "unavailable" };
 const HOTTEST_BUCKET_COUNT = 3;
 const MAX_LOAD_LEVEL = 4;
 
@@ -14,7 +14,7 @@ const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`
 function describeBucket({ name, health, leader, sample, rates }) {
   const parts = [HEALTH_NAMES[health], leader ? `leader node ${leader}` : "no leader"];
   parts.push(`${formatNumber(rates?.changes)} changes/s`, `${formatNumber(rates?.lookups)} lookups/s`);
-  if (sample) parts.push(`end offset ${sample.endOffset}`, `history lag ${computeHistoryLag([{ sample }]).text}`);
+  if (sample) parts.push(`end offset ${sample.leader ? "" : "at least "}${sample.endOffset}`, `history lag ${computeHistoryLag([{ sample }]).text}`);
   return `${name}: ${parts.join(", ")}`;
 }
 
@@ -52,7 +52,7 @@ function createTotals(buckets) {
   return createFields("totals", {
     "Changes/s": formatTotal((bucket) => bucket.rates?.changes, formatNumber),
     "Lookups/s": formatTotal((bucket) => bucket.rates?.lookups, formatNumber),
-    "Rows, at most": formatTotal((bucket) => bucket.sample?.maxRowCount, formatNumber),
+    "Rows, at most": formatTotal((bucket) => bucket.sample?.maxRowCount, formatUpperBound),
     "Index files": formatTotal((bucket) => bucket.sample?.indexBytes, formatBytes),
     "Hot log": formatTotal((bucket) => bucket.sample?.hotLogBytes, formatBytes),
     "History lag": computeHistoryLag(buckets).text,

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.SyncFailedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -18,6 +19,13 @@ import org.slf4j.LoggerFactory;
 final class GroupCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommitter.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A write that fails this long although the disk has space stops the node. */
+  private static final long MAX_WRITE_ERROR_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Some file systems run out of space while they still report this much. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
   private static final int PAGE_SIZE = 4096;
 
   /** A follower that catches up flushes tens of megabytes, which would block the other WALs. */
@@ -43,6 +51,7 @@ final class GroupCommitter {
   private boolean flushing;
   private boolean writeFailing;
   private long flushStartNanos;
+  private long writeErrorStartNanos;
   private volatile long lastSyncNanos;
 
   GroupCommitter(
@@ -129,7 +138,8 @@ final class GroupCommitter {
             failureHandler.accept("the WAL could not be synced", e);
           } catch (IOException e) {
             int failedChunkIndex = chunkIndex;
-            loop.execute(() -> scheduleRetry(flush, failedChunkIndex, e));
+            boolean lacksSpace = isLackOfSpace(e);
+            loop.execute(() -> scheduleRetry(flush, failedChunkIndex, e, lacksSpace));
           }
         });
   }
@@ -158,7 +168,29 @@ final class GroupCommitter {
     SegmentFiles.syncFile(file);
   }
 
-  private void scheduleRetry(Flush flush, int chunkIndex, IOException cause) {
+  /** Java exposes no error number, and the text may be translated, so the free space counts too. */
+  private boolean isLackOfSpace(IOException error) {
+    String text = error.toString().toLowerCase(Locale.ROOT);
+    if (text.contains("read-only file system")) {
+      return false;
+    }
+    try {
+      return text.contains("no space left")
+          || text.contains("quota exceeded")
+          || files.getFreeBytes() < MIN_FREE_BYTES;
+    } catch (IOException e) {
+      error.addSuppressed(e);
+      return false;
+    }
+  }
+
+  private void scheduleRetry(Flush flush, int chunkIndex, IOException cause, boolean lacksSpace) {
+    if (lacksSpace || !writeFailing) {
+      writeErrorStartNanos = loop.getNanoTime();
+    } else if (loop.getNanoTime() - writeErrorStartNanos > MAX_WRITE_ERROR_NANOS) {
+      failureHandler.accept("the WAL cannot be written, although its disk is not full", cause);
+      return;
+    }
     if (!writeFailing) {
       LOG.error("Cannot write the WAL; refusing writes and retrying: {}", cause.toString());
       writeFailing = true;

@@ -52,6 +52,7 @@ final class SimulatedConnection implements Connection {
   /** True from a packet's arrival at the peer's host until the peer's process reads it. */
   private boolean awaitingPeerProcess;
 
+  private boolean inbound;
   private boolean closed;
 
   private SimulatedConnection(Simulation simulation, SimulatedProcess process) {
@@ -182,7 +183,10 @@ final class SimulatedConnection implements Connection {
     SimulatedHost source = process.getHost();
     SimulatedHost target = network.getHost(address.host());
     SimulatedNetwork.Listener socket = network.findListener(address);
-    if (!target.powered || !source.canReach(target) || !target.canReach(source)) {
+    if (!target.powered
+        || target.dropsInboundConnections
+        || !source.canReach(target)
+        || !target.canReach(source)) {
       simulation.schedule(Duration.ofSeconds(1), () -> reachHost(address, endpoint));
     } else if (socket == null) {
       finish(new ConnectException("connection refused: " + address));
@@ -202,6 +206,7 @@ final class SimulatedConnection implements Connection {
     }
     var accepted = new SimulatedConnection(simulation, socket.process());
     accepted.peer = this;
+    accepted.inbound = true;
     peer = accepted;
     accepted.listener = socket.acceptor().accept(endpoint, accepted);
     startDelivery();
@@ -244,7 +249,8 @@ final class SimulatedConnection implements Connection {
 
   private void reachPeerHost() {
     SimulatedConnection target = requireNonNull(peer);
-    if (!process.getHost().canReach(target.process.getHost())) {
+    if (!process.getHost().canReach(target.process.getHost())
+        || (target.inbound && target.process.getHost().dropsInboundConnections)) {
       network.onBlocked(this);
     } else if (!target.closed) {
       awaitingPeerProcess = true;

@@ -18,6 +18,10 @@ public final class SimulatedHost {
   final Set<String> blockedTargets = new HashSet<>();
 
   boolean powered;
+
+  /** Whether a firewall drops what others send on connections that they open to this host. */
+  boolean dropsInboundConnections;
+
   ToLongFunction<byte[]> frameDelayNanos = _ -> 0;
   long clockOffsetMicros;
   long linkRate = Long.MAX_VALUE;

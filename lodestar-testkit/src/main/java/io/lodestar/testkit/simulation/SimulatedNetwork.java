@@ -99,7 +99,16 @@ public final class SimulatedNetwork {
     partition(host, List.copyOf(hosts.keySet()));
   }
 
+  /**
+   * Holds back what reaches the port of {@code host}, until {@link #heal}. Its own connections
+   * work.
+   */
+  public void blockPort(String host) {
+    getHost(host).dropsInboundConnections = true;
+  }
+
   public void heal() {
+    hosts.values().forEach(host -> host.dropsInboundConnections = false);
     hosts.values().forEach(host -> host.blockedTargets.clear());
     resumeDeliveries();
   }

@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -89,16 +90,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public Executor newBlockingExecutor(String name, int threadCount) {
-    long[] busyUntilNanos = new long[threadCount];
-    return task -> {
-      int thread = 0;
-      for (int i = 1; i < threadCount; i++) {
-        thread = busyUntilNanos[i] < busyUntilNanos[thread] ? i : thread;
-      }
-      busyUntilNanos[thread] =
-          Math.max(busyUntilNanos[thread], simulation.getNanoTime()) + host.drawIoNanos(random);
-      simulation.addEvent(busyUntilNanos[thread], this, task);
-    };
+    return new BlockingExecutor(threadCount);
   }
 
   @Override
@@ -136,6 +128,38 @@ public final class SimulatedProcess implements Environment {
     } catch (RuntimeException | Error e) {
       // A process that was killed in the middle of a task unwinds with an exception.
       halt("uncaught " + e, e);
+    }
+  }
+
+  /** A task gets its duration when it starts, so that a queue speeds up once the disk does. */
+  private final class BlockingExecutor implements Executor {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private int idleThreadCount;
+
+    BlockingExecutor(int threadCount) {
+      idleThreadCount = threadCount;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      startNextTask();
+    }
+
+    private void startNextTask() {
+      if (idleThreadCount == 0 || tasks.isEmpty()) {
+        return;
+      }
+      idleThreadCount--;
+      Runnable task = tasks.remove();
+      simulation.addEvent(
+          simulation.getNanoTime() + host.drawIoNanos(random),
+          SimulatedProcess.this,
+          () -> {
+            idleThreadCount++;
+            startNextTask();
+            task.run();
+          });
     }
   }
 

@@ -319,7 +319,7 @@ final class RebuildTest {
       assertThat(restartCount).as("restarts before the index is ready").isLessThan(8);
       follower.cutPower(false);
       follower.start();
-      simulation.runFor(Duration.ofSeconds(8));
+      simulation.runFor(Duration.ofSeconds(7));
     }
     assertThat(restartCount).isGreaterThan(1);
   }

@@ -297,7 +297,8 @@ public final class SimulatedCluster {
     settings.put("seeds", seeds.stream().map(Address::toString).collect(Collectors.joining(",")));
   }
 
-  private void runWhen(BooleanSupplier condition, Runnable action) {
+  /** Runs {@code action} within 50 microseconds after {@code condition} first holds. */
+  public void runWhen(BooleanSupplier condition, Runnable action) {
     if (condition.getAsBoolean()) {
       action.run();
     } else {

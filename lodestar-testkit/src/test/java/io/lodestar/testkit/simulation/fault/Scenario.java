@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.admin.ClusterStatus;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.SimulatedNetwork;
 import io.lodestar.testkit.simulation.Simulation;
@@ -129,6 +131,21 @@ final class Scenario {
   void declareLost(SimulatedNode node) {
     var request = new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true);
     await(getContext(workload.getAdminClient()).call(AdminRpcs.REMOVE_NODE, request));
+  }
+
+  ClusterStatus fetchStatus() {
+    return await(
+        getContext(workload.getAdminClient()).call(AdminRpcs.GET_CLUSTER_STATUS, Empty.INSTANCE));
+  }
+
+  /** Waits until a problem or an advice of the status contains {@code text}. */
+  void waitForStatusText(String text) {
+    cluster.pollUntil(
+        "the status says '" + text + "'",
+        () -> {
+          ClusterStatus status = fetchStatus();
+          return (status.problems() + " " + status.advice()).contains(text);
+        });
   }
 
   void stopLoad() {

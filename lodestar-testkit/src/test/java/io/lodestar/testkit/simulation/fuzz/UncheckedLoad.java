@@ -46,7 +46,7 @@ final class UncheckedLoad {
           .withBucketCount(2);
 
   private final SimulatedClient client;
-  private final Table table;
+  private Table table;
   private final RandomGenerator random;
   private ChangeStream stream;
 
@@ -61,10 +61,25 @@ final class UncheckedLoad {
                 SimulatedCluster.TIMEOUT,
                 client.client().openTableAsync(SPEC.name()));
     client.getLoop().execute(this::submitRequest);
+    client.getLoop().execute(this::reopenTable);
   }
 
   SimulatedClient getClient() {
     return client;
+  }
+
+  /** The answer to a damaged call can invalidate a handle, which then sends no more requests. */
+  private void reopenTable() {
+    client.getLoop().schedule(Duration.ofMillis(500).toNanos(), this::reopenTable);
+    client
+        .client()
+        .openTableAsync(SPEC.name())
+        .thenAccept(
+            opened -> {
+              if (opened.getInfo().uuid().equals(table.getInfo().uuid())) {
+                table = opened;
+              }
+            });
   }
 
   private void submitRequest() {

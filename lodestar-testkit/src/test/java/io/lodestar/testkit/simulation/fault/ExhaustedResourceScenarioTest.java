@@ -1,0 +1,89 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.bucket.Bucket;
+import io.lodestar.server.replication.Replica;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Progress without spare disk space or CPU time. */
+class ExhaustedResourceScenarioTest {
+  @Test
+  @ExpectedFailure(bug = "full-disks-block-new-leader", symptom = "serving leader after the outage")
+  void newLeaderFreesFullDisksAlthoughItsUncommittedEntriesExceedTheReserve() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of("index.memory", "64MiB"));
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 3));
+    scenario.stopLoad();
+    SimulatedNode leader = scenario.awaitLeader();
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario
+        .listFollowers()
+        .forEach(
+            node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (2 << 20)));
+    for (int stock = 0; stock < 350; stock++) {
+      scenario.client.write(
+          new Operation(
+              Operation.Kind.UPSERT, KEY, stock, (stock % 2 == 0 ? "m" : "n").repeat(4000)));
+      scenario.runMillis(20);
+    }
+    Replica replica = scenario.getReplica(leader);
+    assertThat(replica.getLastIndex() - replica.getCommitIndex())
+        .as("uncommitted entries")
+        .isGreaterThan(40);
+    leader.kill();
+    leader.start();
+    scenario.runMillis(3000);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    scenario.runMillis(60_000);
+
+    assertThat(cluster.findLeader(scenario.groupId))
+        .as("serving leader after the outage")
+        .isPresent();
+  }
+
+  /** Blocking tasks wait for a core, and the controller's leader misses a timeout every 4 s. */
+  @Test
+  @ExpectedFailure(
+      bug = "controller-elections-stall-history",
+      symptom = "replicas with the write tiered after five minutes")
+  void historyAdvancesWithoutSpareCpu() {
+    var scenario = new Scenario(1, 3, Map.of("tiering.interval", "30s"));
+    scenario.stopLoad();
+    scenario.runMillis(40_000);
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
+    scenario.measureWrite();
+    long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
+    for (int round = 0; round < 75; round++) {
+      var leader = scenario.cluster.findLeader(GroupIds.CONTROLLER);
+      leader.ifPresent(node -> node.getProcess().pause());
+      scenario.runMillis(1500);
+      leader.ifPresent(node -> node.getProcess().resume());
+      scenario.runMillis(2500);
+    }
+
+    assertThat(streamReplicas(scenario))
+        .as("replicas with the write tiered after five minutes")
+        .anyMatch(bucket -> bucket.getChangelog().getTieredOffset() >= endOffset);
+  }
+
+  private static Stream<Bucket> streamReplicas(Scenario scenario) {
+    return scenario.cluster.getNodes().stream()
+        .flatMap(node -> node.listBuckets().stream())
+        .filter(bucket -> bucket.getGroupId() == scenario.groupId);
+  }
+}

@@ -1,0 +1,112 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.testkit.simulation.fault.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lodestar.core.admin.ClusterHealth;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.storage.disk.MemoryDisk;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.Operation;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.Workload;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The status while all nodes send heartbeats, and something else has failed. */
+class HealthScenarioTest {
+  @Test
+  void recoveringControllerReplicaIsCounted() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
+    SimulatedNode leader = cluster.findLeader(GroupIds.CONTROLLER).orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    SimulatedNode wiped =
+        followers.stream().filter(node -> node.listBuckets().isEmpty()).findFirst().orElseThrow();
+    scenario.network.partition(
+        wiped.getHostName(), followers.stream().map(SimulatedNode::getHostName).toList());
+    wiped.replaceDisk(new MemoryDisk());
+    wiped.start();
+    scenario.runMillis(20_000);
+
+    assertThat(scenario.fetchStatus().nodes().get(wiped.getId() - 1).recoveringCount())
+        .isEqualTo(1);
+    scenario.waitForStatusText("The controller has less redundancy");
+    scenario.verify();
+  }
+
+  @Test
+  void bucketIsUnderReplicatedUntilRestartedReplicaHasTheLog() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    SimulatedNode leader = scenario.awaitLeader();
+    SimulatedNode follower = scenario.listFollowers().getLast();
+    follower.kill();
+    for (int stock = 0; stock < 100; stock++) {
+      scenario.await(
+          scenario.client.write(
+              new Operation(Operation.Kind.UPSERT, KEY, stock, "n".repeat(50_000))));
+    }
+    long commitIndex = scenario.getReplica(leader).getCommitIndex();
+    leader.getHost().setLinkRate(500_000);
+    follower.start();
+
+    scenario.cluster.pollUntil(
+        "the follower is live", () -> follower.findReplica(scenario.groupId).isPresent());
+    scenario.runMillis(2000);
+    scenario.cluster.pollUntil(
+        "the status is healthy", () -> scenario.fetchStatus().health() == ClusterHealth.HEALTHY);
+    assertThat(scenario.getReplica(follower).getLastIndex()).isGreaterThanOrEqualTo(commitIndex);
+  }
+
+  @Test
+  void leaderThatCannotCommitIsReported() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    scenario
+        .listFollowers()
+        .forEach(
+            node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() - (128 << 10)));
+    scenario.runMillis(1000);
+    var write = scenario.client.write(Scenario.addStock(1));
+    scenario.runMillis(6000);
+
+    assertThat(write).isNotDone();
+    assertThat(scenario.fetchStatus().problems())
+        .anyMatch(problem -> problem.message().contains("cannot commit"));
+  }
+
+  @Test
+  void soleReplicaOnReplacedDiskGetsAdvice() {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
+    scenario.stopLoad();
+    SimulatedNode node = scenario.awaitLeader();
+    node.replaceDisk(new MemoryDisk());
+    node.start();
+
+    scenario.waitForStatusText("restore --tiered-only");
+  }
+
+  @Test
+  void restartDuringBlobOutageIsNeverHealthy() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    scenario.runMillis(5000);
+    scenario.cluster.getBlobs().setFaultInjector((_, _) -> true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+
+    for (int step = 0; step < 150; step++) {
+      scenario.runMillis(100);
+      assertThat(scenario.fetchStatus().health()).isNotEqualTo(ClusterHealth.HEALTHY);
+    }
+    scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    scenario.cluster.pollUntil(
+        "the status is healthy", () -> scenario.fetchStatus().health() == ClusterHealth.HEALTHY);
+  }
+}
