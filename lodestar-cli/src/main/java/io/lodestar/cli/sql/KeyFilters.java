@@ -58,7 +58,7 @@ final class KeyFilters {
   }
 
   /** The result has no plan if DuckDB cannot serialize it, or if it is too deeply nested. */
-  private static JsonNode fetchPlan(EmbeddedDatabase database, String select) throws SQLException {
+  static JsonNode fetchPlan(EmbeddedDatabase database, String select) throws SQLException {
     String json;
     database.execute("SET disabled_optimizers = '" + DISABLED_OPTIMIZERS + "'");
     try (PreparedStatement statement =

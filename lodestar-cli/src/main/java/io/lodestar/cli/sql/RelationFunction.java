@@ -70,10 +70,13 @@ final class RelationFunction
 
   private final Factory relations;
   private final Consumer<RuntimeException> failureListener;
+  private final InfiniteTimes infiniteTimes;
 
   /** DuckDB reduces an exception to text, so {@code failureListener} receives the original. */
-  RelationFunction(Factory relations, Consumer<RuntimeException> failureListener) {
+  RelationFunction(
+      Factory relations, InfiniteTimes infiniteTimes, Consumer<RuntimeException> failureListener) {
     this.relations = relations;
+    this.infiniteTimes = infiniteTimes;
     this.failureListener = failureListener;
   }
 
@@ -134,7 +137,7 @@ final class RelationFunction
     return micros.isNull() ? null : Timestamps.toInstant(micros.getLong());
   }
 
-  private static long fillChunk(Execution execution, Worker worker, DuckDBDataChunkWriter output) {
+  private long fillChunk(Execution execution, Worker worker, DuckDBDataChunkWriter output) {
     int[] fields = execution.fields();
     DuckDBWritableVector[] vectors = new DuckDBWritableVector[fields.length];
     Arrays.setAll(vectors, output::vector);
@@ -145,7 +148,9 @@ final class RelationFunction
         return row;
       }
       for (int index = 0; index < fields.length; index++) {
-        setValue(vectors[index], row, cursor.getValue(fields[index]));
+        Object value = cursor.getValue(fields[index]);
+        infiniteTimes.observeValue(value);
+        setValue(vectors[index], row, value);
       }
     }
     return capacity;

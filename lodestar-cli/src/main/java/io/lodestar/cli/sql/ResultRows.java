@@ -3,6 +3,7 @@ package io.lodestar.cli.sql;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.Struct;
@@ -15,13 +16,32 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts DuckDB's result rows to column values, lists, maps or other objects with a text form.
  */
 public final class ResultRows {
+  private static final Pattern PARTLY_SUPPORTED_TYPE =
+      Pattern.compile("TIME(?!STAMP)|TIMESTAMP_S|VARIANT");
+
   private ResultRows() {}
+
+  /** Returns whether {@link #readNextRow} can refuse a value of such a result. */
+  static boolean mayRefuseValue(ResultSetMetaData metadata) throws SQLException {
+    return hasType(metadata, PARTLY_SUPPORTED_TYPE);
+  }
+
+  /** Returns whether {@code type} occurs in that of a column, which may be nested. */
+  static boolean hasType(ResultSetMetaData metadata, Pattern type) throws SQLException {
+    for (int column = 1; column <= metadata.getColumnCount(); column++) {
+      if (type.matcher(metadata.getColumnTypeName(column)).find()) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** Returns the first {@code columnCount} values of the next row, or null after the last row. */
   public static @Nullable Object @Nullable [] readNextRow(ResultSet results, int columnCount)

@@ -47,14 +47,17 @@ final class SqlCatalog {
 
   private final Lodestar client;
   private final EmbeddedDatabase database;
+  private final InfiniteTimes infiniteTimes;
   private final Map<String, OpenTable> tables = new ConcurrentHashMap<>();
   private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
   private volatile KeyFilters keyFilters = KeyFilters.NONE;
   private boolean isTableListUnconfirmed;
 
-  SqlCatalog(Lodestar client, EmbeddedDatabase database) throws SQLException {
+  SqlCatalog(Lodestar client, EmbeddedDatabase database, InfiniteTimes infiniteTimes)
+      throws SQLException {
     this.client = client;
     this.database = database;
+    this.infiniteTimes = infiniteTimes;
     registerFunction(ROWS_FUNCTION, (name, time, _) -> getRows(name, time));
     registerFunction(CHANGES_FUNCTION, this::getChanges);
   }
@@ -162,7 +165,8 @@ final class SqlCatalog {
           .withParameters(String.class, Long.class, Long.class)
           .withProjectionPushdown()
           .withFunction(
-              new RelationFunction(relations, failure -> firstFailure.compareAndSet(null, failure)))
+              new RelationFunction(
+                  relations, infiniteTimes, failure -> firstFailure.compareAndSet(null, failure)))
           .register(database.getConnection());
     }
   }

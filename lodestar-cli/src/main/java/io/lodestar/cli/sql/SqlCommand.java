@@ -14,10 +14,12 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +43,17 @@ public final class SqlCommand implements Callable<Integer> {
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  private final InfiniteTimes infiniteTimes = new InfiniteTimes();
+
   @Override
   public Integer call() throws IOException {
     checkArgument(!query.isBlank(), "the query is empty");
     try (Lodestar client = clientOptions.connect();
         EmbeddedDatabase database = new EmbeddedDatabase()) {
-      SqlCatalog catalog = new SqlCatalog(client, database);
+      SqlCatalog catalog = new SqlCatalog(client, database, infiniteTimes);
       catalog.defineTables(query);
       try {
-        runQuery(database, catalog);
+        runScript(database, catalog);
       } catch (SQLException e) {
         throw catalog.convertFailure(e);
       }
@@ -59,16 +63,53 @@ public final class SqlCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
+  /** Runs the statements one at a time, because the analysis of each needs the earlier ones. */
+  private void runScript(EmbeddedDatabase database, SqlCatalog catalog) throws SQLException {
+    List<SqlText> statements = SqlText.splitScript(query);
+    if (statements.isEmpty() || hasSyntaxError(database)) {
+      // Fails with DuckDB's message, before any statement has run.
+      database.execute(query);
+      return;
+    }
+    // Otherwise DuckDB reads a table function on one thread. ORDER BY is still honored.
+    database.execute("SET preserve_insertion_order = false");
+    var inputCheck = new ParquetInputCheck(database);
+    for (int index = 0; index < statements.size(); index++) {
+      SqlText statement = statements.get(index);
+      inputCheck.checkStatement(statement);
+      if (!statement.mayReadPipe()) {
+        statement = QuotedLiterals.rewriteStatement(database.getConnection(), statement);
+      }
+      String sql = ParquetExports.rewriteStatement(database.getConnection(), statement);
+      if (index < statements.size() - 1) {
+        database.execute(sql);
+      } else {
+        runQuery(database, catalog, sql, index == 0 && !statement.mayReadPipe());
+      }
+    }
+  }
+
+  private boolean hasSyntaxError(EmbeddedDatabase database) throws SQLException {
+    try (PreparedStatement parser =
+        database
+            .getConnection()
+            .prepareStatement(
+                "SELECT 1 WHERE (json_serialize_sql(?::VARCHAR) ->> 'error_type') = 'parser'")) {
+      parser.setString(1, query);
+      return parser.executeQuery().next();
+    }
+  }
+
   /**
-   * A SELECT goes through a temporary table, which spills to disk and exists only if the whole
-   * query succeeds.
+   * If {@code isAnalyzable}, a SELECT goes through a temporary table, which spills to disk and
+   * exists only if the whole query succeeds.
    */
-  private void runQuery(EmbeddedDatabase database, SqlCatalog catalog) throws SQLException {
-    String select = "FROM query('" + query.replace("'", "''") + "')";
-    List<String> names = findColumnNames(database, select);
+  private void runQuery(
+      EmbeddedDatabase database, SqlCatalog catalog, String sql, boolean isAnalyzable)
+      throws SQLException {
+    String select = "FROM query('" + sql.replace("'", "''") + "')";
+    List<String> names = isAnalyzable ? findColumnNames(database, select) : null;
     try (Statement statement = database.getConnection().createStatement()) {
-      // Otherwise DuckDB reads a table function on one thread. ORDER BY is still honored.
-      statement.execute("SET preserve_insertion_order = false");
       if (names != null) {
         // Numbered columns cannot hide the rowid.
         String columns =
@@ -87,30 +128,51 @@ public final class SqlCommand implements Callable<Integer> {
                 + select);
         statement.execute("COMMIT; SET preserve_insertion_order = true");
         printTemporaryTable(statement, names);
-      } else if (statement.execute(query)) {
-        ResultSet results = statement.getResultSet();
-        try (ResultPrinter printer = output.openPrinter(getColumnNames(results.getMetaData()))) {
-          printRows(results, printer);
-        }
+      } else if (statement.execute(sql)) {
+        printResults(statement.getResultSet());
+      }
+    }
+  }
+
+  private void printResults(ResultSet results) throws SQLException {
+    List<String> names = getColumnNames(results.getMetaData());
+    if (ResultRows.mayRefuseValue(results.getMetaData())) {
+      List<@Nullable Object[]> rows = new ArrayList<>();
+      readRows(results, rows::add);
+      try (ResultPrinter printer = output.openPrinter(names)) {
+        rows.forEach(printer::print);
+      }
+    } else {
+      try (ResultPrinter printer = output.openPrinter(names)) {
+        readRows(results, printer::print);
       }
     }
   }
 
   private void printTemporaryTable(Statement statement, List<String> names) throws SQLException {
+    if (ResultRows.mayRefuseValue(
+        statement.executeQuery("FROM _lodestar.result LIMIT 0").getMetaData())) {
+      readTemporaryTable(statement, _ -> {});
+    }
+    try (ResultPrinter printer = output.openPrinter(names)) {
+      readTemporaryTable(statement, printer::print);
+    }
+  }
+
+  private void readTemporaryTable(Statement statement, Consumer<@Nullable Object[]> consumer)
+      throws SQLException {
     ResultSet end =
         statement.executeQuery("SELECT coalesce(max(rowid) + 1, 0) FROM _lodestar.result");
     end.next();
     long endRow = end.getLong(1);
-    try (ResultPrinter printer = output.openPrinter(names)) {
-      for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
-        printRows(
-            statement.executeQuery(
-                "FROM _lodestar.result WHERE rowid >= "
-                    + row
-                    + " AND rowid < "
-                    + (row + PAGE_ROW_COUNT)),
-            printer);
-      }
+    for (long row = 0; row < endRow; row += PAGE_ROW_COUNT) {
+      readRows(
+          statement.executeQuery(
+              "FROM _lodestar.result WHERE rowid >= "
+                  + row
+                  + " AND rowid < "
+                  + (row + PAGE_ROW_COUNT)),
+          consumer);
     }
   }
 
@@ -139,11 +201,15 @@ public final class SqlCommand implements Callable<Integer> {
     return List.copyOf(names);
   }
 
-  private static void printRows(ResultSet results, ResultPrinter printer) throws SQLException {
+  private void readRows(ResultSet results, Consumer<@Nullable Object[]> consumer)
+      throws SQLException {
     int columnCount = results.getMetaData().getColumnCount();
     @Nullable Object[] row;
     while ((row = ResultRows.readNextRow(results, columnCount)) != null) {
-      printer.print(row);
+      for (int column = 0; column < columnCount; column++) {
+        row[column] = infiniteTimes.formatInfinities(row[column]);
+      }
+      consumer.accept(row);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.lodestar.cli.sql;
 
 import static io.lodestar.client.internal.ClientInternals.getContext;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -13,6 +14,7 @@ import io.lodestar.client.TableSpec;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.history.HistoryRpcs;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TimeZone;
@@ -34,6 +37,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportIT {
+  private static final String WIDE_FILE = "'src/test/resources/import/wide-decimals.parquet'";
+  private static final String ONE_ROW =
+      " FROM (SELECT 2 stock, 1.25::DECIMAL(9,2) price, '1.50' note, DATE '2027-01-01' due, TIMESTAMPTZ '2027-01-01' seen) ";
+
   @TempDir static Path directory;
   private static ProcessCluster cluster;
   private static Lodestar client;
@@ -228,6 +235,166 @@ class SqlAndImportIT {
     assertThat(runCommand("sql", "SELECT " + expression).expectExitCode(2).err())
         .contains("TIME value 24:00:00", "cast it to VARCHAR")
         .hasLineCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SET threads = 1; "})
+  void printsNoRowBeforeATimeOutsideTheSupportedRange(String prefix) {
+    String query =
+        "SELECT if(i < 20000, TIME '01:00', TIME '24:00:00') FROM range(20001) t(i) ORDER BY i";
+    assertThat(runCommand("sql", prefix + query).expectExitCode(2).out().lines().count()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stock != '1.5'",
+        "stock>'15e-1' AND '2.4' > stock AND stock > ('1.6')",
+        "stock NOT IN ('1.5', '2.4') AND stock IN ('1.5', '2.0')",
+        "stock NOT BETWEEN '1.1' AND '1.9'",
+        "stock::BIGINT IS DISTINCT FROM $$1.5$$",
+        "CASE stock WHEN '1.5' THEN false ELSE true END",
+        "price < '1.251' AND price = '1.25' AND '1.5' = '1.5'",
+        "note = '1.50' AND note != '1.5'",
+        "stock = '1.5'::INT AND stock = CAST('1.5' AS INT)",
+        "due < '2027-01-01 12:00' AND due = '2027-01-01 00:00:00'",
+        "seen < '2027-01-01 00:00:00.000001000'"
+      })
+  void comparesQuotedLiteralsExactly(String condition) {
+    String query = "SELECT " + condition + " AS holds" + ONE_ROW;
+    assertThat(runQuery(query).getField("holds")).containsExactly("true");
+    assertThat(runQuery("BEGIN; CREATE VIEW v AS " + query + "; FROM v").getField("holds"))
+        .containsExactly("true");
+  }
+
+  @Test
+  void refusesToCompareATimestampWithNanoseconds() {
+    String query = ONE_ROW + "WHERE seen = '2027-01-01 00:00:00.0000001'";
+    assertThat(runCommand("sql", query).expectExitCode(2).err())
+        .contains("at most 6 fractional digits");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-casts-values", symptom = "expected: \"false\"\\s+but was: \"true\"")
+  void comparesAQuotedMacroArgumentExactly() {
+    String query =
+        "CREATE MACRO is_equal(a, b) AS a = b; SELECT is_equal(stock, '1.5') AS holds" + ONE_ROW;
+    assertThat(runQuery(query).getField("holds").getFirst()).isEqualTo("false");
+  }
+
+  @Test
+  void splitsAScriptOnlyBetweenStatements() {
+    String script =
+        """
+        CREATE TABLE "a;b" AS /* ; /* ; */ ' */ SELECT ';''' || E'\\';' || $t$;$$;$t$ AS text; -- it's;
+        FROM "a;b";;
+        """;
+    assertThat(runQuery(script).getField("text")).containsExactly(";'';;$$;");
+    Path file = directory.resolve("unwritten.csv");
+    runCommand("sql", "COPY (SELECT 1) TO '" + file + "'; SELEC 1").expectExitCode(2);
+    assertThat(file).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ".parquet'",
+        ".bin' (FORMAT 'parquet') -- comment",
+        ".parquet' (COMPRESSION zstd)"
+      })
+  void exportsNegativeZero(String ending) {
+    String target = "'" + directory.resolve("zeros") + ending;
+    runQuery(
+        "COPY (SELECT if(i % 2 = 0, '0.0', '-0.0')::DOUBLE AS zero FROM range(10) t(i)) TO "
+            + target);
+    String file = target.substring(0, target.indexOf('\'', 1) + 1);
+    assertThat(
+            runQuery("SELECT count(*) AS total FROM read_parquet(" + file + ") WHERE signbit(zero)")
+                .getField("total"))
+        .containsExactly("5");
+  }
+
+  @Test
+  void printsInfiniteTimes() {
+    assertThat(
+            runQuery(
+                    "SELECT 'infinity'::DATE a, ['-infinity'::TIMESTAMPTZ] b, {'t': 'infinity'::TIMESTAMP_NS} c, '-infinity'::TIMESTAMP d")
+                .out())
+        .isEqualTo(
+            "{\"a\":\"infinity\",\"b\":[\"-infinity\"],\"c\":{\"t\":\"infinity\"},\"d\":\"-infinity\"}\n");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "sql-casts-values",
+      symptom = "expected: \"infinity\"\\s+but was: \".5881580-07-11\"")
+  void distinguishesTheGreatestDateFromInfinity() {
+    LocalDate date = LocalDate.ofEpochDay(Integer.MAX_VALUE);
+    createTable("extremes", "due DATE", "due").upsertRow(Row.of("due", date));
+    CliRun run = runQuery("SELECT due, 'infinity'::DATE AS never FROM extremes");
+    assertThat(run.getField("due")).containsExactly(date.toString());
+    assertThat(run.getField("never").getFirst()).isEqualTo("infinity");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT price FROM %s",
+        "SELECT id FROM read_parquet([%s]) WHERE price > 20",
+        "CREATE VIEW v AS FROM %s; SELECT max(price) FROM v",
+        "COPY (SELECT price FROM %s) TO '%s'",
+        "CREATE TABLE copied AS SELECT 1 a, {'values': [1]} b, 1e0 c, 1e0 d, 1e0 e; COPY copied FROM %s",
+        "BEGIN; SELECT price FROM %s JOIN '%s' USING (id)"
+      })
+  void refusesParquetDecimalsOfMoreThan38Digits(String query) throws IOException {
+    Path csv = Files.writeString(directory.resolve("ids.csv"), "id\n1\n");
+    assertThat(runCommand("sql", query.formatted(WIDE_FILE, csv)).expectExitCode(2).err())
+        .contains("column 'price'", "more than 38 digits", "lodestar import");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (FROM %s) WHERE nested IS NOT NULL",
+        "CREATE VIEW v AS FROM %s; SELECT min(id) AS id FROM v",
+        "CREATE TABLE ids AS SELECT id FROM %s; FROM ids JOIN '%s' USING (id)",
+        "BEGIN; SELECT id FROM 'src/test/resources/import/checksums.parquet' JOIN '%2$s' USING (id)"
+      })
+  void readsOtherParquetColumns(String query) throws IOException {
+    Path csv = Files.writeString(directory.resolve("ids.csv"), "id\n1\n");
+    assertThat(runQuery(query.formatted(WIDE_FILE, csv)).getField("id")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int96", "micros"})
+  void refusesOldDatesInTheLegacyCalendar(String encoding) {
+    String source = " FROM 'src/test/resources/import/legacy-" + encoding + ".parquet'";
+    for (String column : List.of("day", "seen")) {
+      assertThat(runCommand("sql", "SELECT " + column + source).expectExitCode(2).err())
+          .contains("column '" + column + "'", "legacy calendar");
+    }
+    assertThat(runQuery("SELECT id, local" + source).getLines()).hasSize(4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-misreads-parquet", symptom = "wrong price: .*1\\.44043")
+  void returnsNoWrongDecimalFromAComputedPathBesideCsv() throws IOException {
+    Path csv = Files.writeString(directory.resolve("ids.csv"), "id\n1\n");
+    String path = WIDE_FILE.replace(".parquet", "' || '.parquet");
+    CliRun run =
+        runCommand(
+            "sql", "SELECT price FROM read_parquet(%s) JOIN '%s' USING (id)".formatted(path, csv));
+    assertThat(run.out()).withFailMessage("wrong price: %s", run.out()).matches("(?s)|.*19\\.99.*");
+  }
+
+  @Test
+  void refusesADamagedParquetPage() throws IOException {
+    String content =
+        Files.readString(Path.of("src/test/resources/import/checksums.parquet"), ISO_8859_1);
+    Path file = directory.resolve("damaged.parquet");
+    Files.writeString(file, content.replace("milk", "silk"), ISO_8859_1);
+    assertThat(runCommand("sql", "FROM '" + file + "'").expectExitCode(2).err())
+        .contains(file.toString(), "fails its checksum");
   }
 
   @Test

@@ -31,17 +31,11 @@ public final class CopyChecks {
           List<String> importArguments =
               new ArrayList<>(List.of("import", copyName, file.toString()));
           switch (random.nextInt(4)) {
-            // DuckDB's dictionaries merge -0.0 with 0.0.
             case 0 ->
                 table.runCommand(
                     random,
                     List.of(
-                        "sql",
-                        "COPY \""
-                            + table.name()
-                            + "\" TO '"
-                            + file
-                            + "' (FORMAT parquet, DICTIONARY_SIZE_LIMIT 0)"));
+                        "sql", "COPY \"" + table.name() + "\" TO '" + file + "' (FORMAT parquet)"));
             case 1 ->
                 Files.writeString(file, table.runCommand(random, List.of("scan", table.name())));
             case 2 -> {
