@@ -82,6 +82,7 @@ public final class Bucket implements StateMachine {
   private HotLog hotLog;
   private @Nullable BucketLeader leader;
   private long lookupCount;
+  private long earlierIneffectiveWriteCount;
   private @Nullable EpochStarter epochStarter;
 
   /** The last entry that a restart need not replay. */
@@ -234,9 +235,18 @@ public final class Bucket implements StateMachine {
     lookups.submit(responder, tag, key, page, cost);
   }
 
-  /** Returns a counter of the bucket's changes and of this replica's lookups. */
+  /**
+   * Returns a counter of the bucket's changes and of this replica's lookups and ineffective writes.
+   */
   public long countRequests() {
-    return getEndOffset() + lookupCount;
+    return getEndOffset()
+        + lookupCount
+        + earlierIneffectiveWriteCount
+        + (leader == null ? 0 : leader.getIneffectiveWriteCount());
+  }
+
+  public long getLookupCount() {
+    return lookupCount;
   }
 
   /**
@@ -396,6 +406,7 @@ public final class Bucket implements StateMachine {
     if (stopped != null) {
       leader = null;
       leaderlessSinceNanos = context.loop().getNanoTime();
+      earlierIneffectiveWriteCount += stopped.getIneffectiveWriteCount();
       stopped.stop();
       rows.getIndex().setFollower(true);
       context.listener().onLeadershipChange(changelog);

@@ -55,6 +55,7 @@ final class BucketLeader implements Proposer.RunListener {
   private final int initialColumnCount;
   private int loggedColumnCount;
   private int entryWriteCount;
+  private long ineffectiveWriteCount;
   private long unappliedBytes;
   private boolean closed;
 
@@ -121,6 +122,11 @@ final class BucketLeader implements Proposer.RunListener {
     if (run.hasIdempotencyKey() && !closed && sessions.getKeys().renewKey(run)) {
       proposer.requestSeal();
     }
+  }
+
+  /** Returns how many writes have made no change, such as those whose condition failed. */
+  long getIneffectiveWriteCount() {
+    return ineffectiveWriteCount;
   }
 
   Timestamper getTimestamper() {
@@ -286,6 +292,7 @@ final class BucketLeader implements Proposer.RunListener {
       int length = input.readVarInt();
       int offset = input.skip(length);
       if (pending.sequence == session.nextSequence) {
+        long startOffset = entry.getEndOffset();
         if (!writerFence.evaluate(evaluator, target, run.frame(), offset, length)) {
           entry.discardEmptySession();
           if (loader.getStartedReadCount() > readCount && queue.hasPrefetchedHead()) {
@@ -295,6 +302,7 @@ final class BucketLeader implements Proposer.RunListener {
         }
         session.nextSequence++;
         entryWriteCount++;
+        ineffectiveWriteCount += entry.getEndOffset() == startOffset ? 1 : 0;
         loader.discardExcessRows();
       }
       pending.sequence++;

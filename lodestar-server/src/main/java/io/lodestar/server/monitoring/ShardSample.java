@@ -37,7 +37,7 @@ record ShardSample(
   /**
    * One replica of a bucket. The lag, the row count and the sizes may be {@link #UNKNOWN}.
    *
-   * @param requestCount a counter of its changes and lookups
+   * @param requestCount a counter of its changes, lookups and writes that changed nothing
    * @param historyLagMillis the age of its oldest change that is not tiered
    * @param maxRowCount its index entries, which include replaced rows until they are merged
    */
@@ -47,6 +47,7 @@ record ShardSample(
       boolean leader,
       long endOffset,
       long requestCount,
+      long lookupCount,
       long historyLagMillis,
       long maxRowCount,
       long indexBytes,

@@ -67,6 +67,7 @@ final class ShardSampler {
         bucket.isLeader(),
         bucket.getEndOffset(),
         bucket.countRequests(),
+        bucket.getLookupCount(),
         isLagKnown(bucket) ? lagMillis : BucketSample.UNKNOWN,
         index == null || !bucket.isLeader() ? BucketSample.UNKNOWN : index.estimateRowCount(),
         index == null ? BucketSample.UNKNOWN : index.getDiskBytes(),

@@ -40,7 +40,8 @@ export function computeActivity(previous, current) {
       if (sample.leader && earlier?.leader) {
         const changes = (sample.endOffset - earlier.endOffset) / seconds;
         const requests = (sample.requestCount - earlier.requestCount) / seconds;
-        activity.buckets.set(key, { changes, lookups: requests - changes, requests });
+        const lookups = (sample.lookupCount - earlier.lookupCount) / seconds;
+        activity.buckets.set(key, { changes, lookups, requests });
       }
     }
   }

@@ -62,10 +62,7 @@ class ExhaustedResourceScenarioTest {
     var scenario = new Scenario(1, 3, Map.of("tiering.interval", "30s"));
     scenario.stopLoad();
     scenario.runMillis(40_000);
-    scenario
-        .cluster
-        .getNodes()
-        .forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
+    scenario.cluster.getNodes().forEach(node -> node.getHost().setIoLatency(Duration.ofSeconds(1)));
     scenario.measureWrite();
     long endOffset = streamReplicas(scenario).mapToLong(Bucket::getEndOffset).max().orElseThrow();
     for (int round = 0; round < 75; round++) {

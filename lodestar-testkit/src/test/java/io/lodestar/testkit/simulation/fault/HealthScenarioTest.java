@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.check.Operation;
@@ -67,10 +68,7 @@ class HealthScenarioTest {
   void leaderThatCannotCommitIsReported() {
     var scenario = new Scenario(1);
     scenario.stopLoad();
-    scenario
-        .listFollowers()
-        .forEach(
-            node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() - (128 << 10)));
+    scenario.listFollowers().forEach(node -> node.getDisk().setCapacityBytes(0));
     scenario.runMillis(1000);
     var write = scenario.client.write(Scenario.addStock(1));
     scenario.runMillis(6000);
@@ -108,5 +106,21 @@ class HealthScenarioTest {
     scenario.cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
     scenario.cluster.pollUntil(
         "the status is healthy", () -> scenario.fetchStatus().health() == ClusterHealth.HEALTHY);
+  }
+
+  @Test
+  void writesThatChangeNothingCountAsRequests() {
+    var scenario = new Scenario(1);
+    scenario.stopLoad();
+    scenario.await(scenario.client.write(new Operation(Operation.Kind.DELETE, KEY, 0, "")));
+    scenario.runMillis(2000);
+    List<Bucket> buckets = scenario.awaitLeader().listBuckets();
+    long initialCount = buckets.stream().mapToLong(Bucket::countRequests).sum();
+    for (int count = 0; count < 10; count++) {
+      scenario.await(scenario.client.write(new Operation(Operation.Kind.DELETE, KEY, 0, "")));
+    }
+
+    assertThat(buckets.stream().mapToLong(Bucket::countRequests).sum())
+        .isEqualTo(initialCount + 10);
   }
 }
