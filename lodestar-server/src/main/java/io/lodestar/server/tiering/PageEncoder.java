@@ -25,14 +25,14 @@ final class PageEncoder {
   private final Executor executor;
   private final BiConsumer<Page, EncodedChanges> resultHandler;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
-  private final EncoderPool encoders;
+  private final TieringEncoderPool encoders;
   private boolean busy;
 
   /** {@code resultHandler} runs on the loop, unless the page was released meanwhile. */
   PageEncoder(
       EventLoop loop,
       Executor executor,
-      EncoderPool encoders,
+      TieringEncoderPool encoders,
       BiConsumer<Page, EncodedChanges> resultHandler) {
     this.loop = loop;
     this.executor = executor;

@@ -31,7 +31,7 @@ final class TieringBuffer {
   TieringBuffer(
       EventLoop loop,
       Executor executor,
-      EncoderPool encoders,
+      TieringEncoderPool encoders,
       MemoryAccount memory,
       int maxPageBytes) {
     this.loop = loop;

@@ -49,7 +49,7 @@ public final class TieringService {
   /** Apart from the context's executor, whose threads wait for uploads. */
   private final Executor encoderExecutor;
 
-  private final EncoderPool encoders;
+  private final TieringEncoderPool encoders;
   private final long tickNanos;
   private final List<ShardTiering> shards = new CopyOnWriteArrayList<>();
   private final SortedMap<Integer, TableTiering> tables = new TreeMap<>();
@@ -79,7 +79,7 @@ public final class TieringService {
                 config.get(Settings.WAL_MAX_SIZE) / FILES_PER_WAL));
     encoderExecutor =
         node.environment().newBackgroundExecutor("tiering-encode", threadCount, () -> maxBacklog);
-    encoders = new EncoderPool(config.getMachine().heapBytes());
+    encoders = new TieringEncoderPool(config.getMachine().heapBytes());
     delegator = new TieringDelegator(node, history.getStoreProbe(), shards);
     tickNanos = Math.min(history.getTickNanos(), MAX_TICK_NANOS);
     node.rpcServer()

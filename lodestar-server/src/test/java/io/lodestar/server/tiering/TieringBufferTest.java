@@ -42,7 +42,7 @@ class TieringBufferTest {
         new TieringBuffer(
             loop,
             tasks::add,
-            new EncoderPool(1L << 30),
+            new TieringEncoderPool(1L << 30),
             MemoryAccount.withFixedLimit(capacityBytes),
             PAGE_BYTES);
     var entryEnds = new TreeSet<Long>();
@@ -112,7 +112,7 @@ class TieringBufferTest {
         new TieringBuffer(
             loop,
             tasks::add,
-            new EncoderPool(1L << 30),
+            new TieringEncoderPool(1L << 30),
             MemoryAccount.withFixedLimit(1 << 20),
             PAGE_BYTES);
     for (int count = 0; count < 100; count++) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The idle encoders of a node, which all its shards share. Thread-safe. */
-final class EncoderPool {
+final class TieringEncoderPool {
   /** An encoder takes a few MiB, and up to about 20 MiB for a wide table with large rows. */
   private static final long HEAP_BYTES_PER_ENCODER = 256L << 20;
 
@@ -19,7 +19,7 @@ final class EncoderPool {
   /** The most recently used first. */
   private final ArrayDeque<ChangeEncoder> idleEncoders = new ArrayDeque<>();
 
-  EncoderPool(long heapBytes) {
+  TieringEncoderPool(long heapBytes) {
     maxIdleCount = Math.clamp(heapBytes / HEAP_BYTES_PER_ENCODER, 1, 64);
   }
 
