@@ -9,6 +9,7 @@ import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.check.ItemKey;
 import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -50,6 +51,33 @@ class ExhaustedResourceScenarioTest {
 
     assertThat(cluster.findLeader(scenario.groupId))
         .as("serving leader after the outage")
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "full-disks-block-new-leader",
+      symptom = "serving leader after the restart")
+  void newLeaderServesAlthoughItsIndexCannotFlushItsBacklog() {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(1), 3, Map.of("index.memory", "512KiB", "tiering.interval", "60s"));
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 1, 1));
+    scenario.stopLoad();
+    SimulatedNode node = scenario.awaitLeader();
+    node.setDiskFault(FullDiskScenarioTest.NO_SPACE_FOR_INDEX);
+    for (int item = 1; item <= 100; item++) {
+      scenario.client.write(
+          new Operation(
+              Operation.Kind.UPSERT, new ItemKey(KEY.shop(), item), 1, "n".repeat(50_000)));
+    }
+    scenario.runMillis(2000);
+    node.kill();
+    node.start();
+    scenario.runMillis(90_000);
+
+    assertThat(cluster.findLeader(scenario.groupId))
+        .as("serving leader after the restart")
         .isPresent();
   }
 

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FullDiskScenarioTest {
   private static final String LONG_NOTE = "n".repeat(4000);
 
-  private static final MemoryDisk.FaultInjector NO_SPACE_FOR_INDEX =
+  static final MemoryDisk.FaultInjector NO_SPACE_FOR_INDEX =
       (operation, path) -> {
         if (operation == MemoryDisk.Operation.WRITE && path.toString().contains("/index/")) {
           throw new IOException("No space left on device: " + path);
