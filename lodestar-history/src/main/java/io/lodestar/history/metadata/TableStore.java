@@ -44,7 +44,7 @@ public final class TableStore {
   record CachedObject(Object value, int memoryBytes) {}
 
   private static final int FORMAT_VERSION = 4;
-  private static final String TABLE_DIRECTORY = "tables";
+  public static final String TABLE_DIRECTORY = "tables";
   private static final String FENCE_NAME = "fence";
 
   private final BlobStore blobs;

@@ -2,10 +2,15 @@ package io.lodestar.server.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
+import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.runtime.Address;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.history.blob.BlobStore;
+import io.lodestar.history.blob.StoreIdentity;
+import io.lodestar.history.metadata.TableStore;
 import io.lodestar.server.concurrent.Futures;
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -97,6 +102,31 @@ public final class MemberRegistry {
                       clusters.computeIfAbsent(clusterId, _ -> new ArrayList<>()).add(peer));
               return clusters;
             });
+  }
+
+  /** Fails for an empty mount point. A store of release 0.2.0 has tables, but no identity yet. */
+  public CompletableFuture<Empty> checkMounted(UUID clusterId) {
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          if (new StoreIdentity(blobs, clusterId).findStoreId() == null
+              && Iterables.isEmpty(blobs.list(TableStore.TABLE_DIRECTORY))) {
+            throw new IOException(blobs + " lacks the identity of cluster " + clusterId);
+          }
+          return Empty.INSTANCE;
+        });
+  }
+
+  public CompletableFuture<Empty> deleteMembers(UUID clusterId, List<Address> addresses) {
+    return Futures.callBlocking(
+        executor,
+        loop,
+        () -> {
+          blobs.delete(
+              addresses.stream().map(address -> getObjectName(clusterId, address)).toList());
+          return Empty.INSTANCE;
+        });
   }
 
   /** Returns the absolute location of a cluster's records, for messages. */

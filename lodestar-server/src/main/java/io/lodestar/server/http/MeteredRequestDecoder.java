@@ -2,6 +2,7 @@ package io.lodestar.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -26,6 +27,11 @@ final class MeteredRequestDecoder extends HttpRequestDecoder {
   private static final int BYTES_PER_FIELD = 160;
   private static final int BYTES_PER_REQUEST = 512;
 
+  /**
+   * Netty copies a header's value for each of its continuation lines, which HTTP has deprecated.
+   */
+  private static final int MAX_FOLDED_LINE_COUNT = 100;
+
   private final LongConsumer memoryListener;
 
   /** The charge of each request that is decoded, but not served yet. */
@@ -33,6 +39,7 @@ final class MeteredRequestDecoder extends HttpRequestDecoder {
 
   private long currentRequestBytes;
   private int longestLineBytes;
+  private int foldedLineCount;
 
   /** The size of the objects that the current call of {@link #decode} has created for a head. */
   private long newObjectBytes;
@@ -64,10 +71,14 @@ final class MeteredRequestDecoder extends HttpRequestDecoder {
       addedBytes += (long) BUFFER_BYTES_PER_BYTE * (availableBytes - longestLineBytes);
       longestLineBytes = availableBytes;
     }
+    if (isInHead) {
+      countFoldedLines(input, input.readerIndex() - consumedBytes);
+    }
     isInHead &= messages.isEmpty();
     if (!messages.isEmpty() && messages.getLast() instanceof LastHttpContent) {
       completeRequestBytes.add(currentRequestBytes);
       currentRequestBytes = 0;
+      foldedLineCount = 0;
     }
     if (addedBytes > 0) {
       memoryListener.accept(addedBytes);
@@ -86,5 +97,19 @@ final class MeteredRequestDecoder extends HttpRequestDecoder {
     isInHead = true;
     newObjectBytes += BYTES_PER_FIELD;
     return super.splitHeaderName(line, start, length);
+  }
+
+  /** Inspects the whole lines that were just consumed. An exception closes the connection. */
+  private void countFoldedLines(ByteBuf input, int startIndex) {
+    int endIndex = input.readerIndex();
+    for (int index = startIndex; index < endIndex; ) {
+      byte first = input.getByte(index);
+      if ((first == ' ' || first == '\t') && ++foldedLineCount > MAX_FOLDED_LINE_COUNT) {
+        throw new DecoderException(
+            "a request has more than " + MAX_FOLDED_LINE_COUNT + " folded lines");
+      }
+      int lineEnd = input.indexOf(index, endIndex, (byte) '\n');
+      index = lineEnd < 0 ? endIndex : lineEnd + 1;
+    }
   }
 }

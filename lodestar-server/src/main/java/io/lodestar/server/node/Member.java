@@ -147,6 +147,7 @@ final class Member {
     Set<Integer> currentLostNodes = cache.getLostNodes();
     if (!currentLostNodes.equals(lostNodes)) {
       lostNodes = currentLostNodes;
+      soleControllerVerifier.deleteForgottenPeers();
       controllerLog.host().setLostNodes(currentLostNodes);
       shards.forEach(
           shard ->

@@ -10,9 +10,11 @@ import io.lodestar.core.runtime.Address;
 import io.lodestar.raft.DiskState;
 import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
+import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.history.MemberRegistry;
 import io.lodestar.server.replication.ReplicaHost;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,22 +52,25 @@ final class SoleControllerVerifier {
     if (stopped || host.getDiskState(_ -> false) != DiskState.UNPROVEN) {
       return;
     }
-    if (!cache.getMetadata().controller().getHosts().equals(List.of(node.self().id()))) {
+    if (!isSoleHost()) {
       node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
       return;
     }
-    registry
-        .findFormerPeers(node.self().address())
-        .thenCompose(
-            clusters ->
-                fetchFromPeers(clusters.getOrDefault(cache.getMetadata().clusterId(), List.of())))
+    // A cluster without tables may have stopped before it wrote the store's identity.
+    CompletableFuture<Empty> mounted =
+        cache.getMetadata().tables().isEmpty()
+            ? completedFuture(Empty.INSTANCE)
+            : registry.checkMounted(cache.getMetadata().clusterId());
+    mounted
+        .thenCompose(_ -> listRegisteredPeers())
+        .thenCompose(this::fetchFromPeers)
         .whenComplete(
             (_, failure) -> {
-              if (failure == null) {
+              if (failure == null && isSoleHost()) {
                 host.markPlacementsCurrent();
                 return;
               }
-              if (attemptCount++ % ATTEMPTS_PER_LOG_LINE == 0) {
+              if (failure != null && attemptCount++ % ATTEMPTS_PER_LOG_LINE == 0) {
                 LOG.warn(
                     "Node {} cannot prove that its disk is current, and waits for the blob store and all other nodes: {}. If the disk is the original and no restored copy, run 'lodestar node confirm-disk {}'",
                     node.self().id(),
@@ -76,8 +81,53 @@ final class SoleControllerVerifier {
             });
   }
 
+  /** Unregisters the nodes that a forced recovery has forgotten, since they would never answer. */
+  void deleteForgottenPeers() {
+    if (stopped || !cache.getMetadata().controller().isHostedBy(node.self().id())) {
+      return;
+    }
+    listRegisteredPeers()
+        .thenCompose(this::deleteUnknownPeers)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                node.controlLoop().schedule(RETRY_DELAY_NANOS, this::deleteForgottenPeers);
+              }
+            });
+  }
+
   void stop() {
     stopped = true;
+  }
+
+  private boolean isSoleHost() {
+    return cache.getMetadata().controller().getHosts().equals(List.of(node.self().id()));
+  }
+
+  private CompletableFuture<List<Address>> listRegisteredPeers() {
+    return registry
+        .findFormerPeers(node.self().address())
+        .thenApply(clusters -> clusters.getOrDefault(cache.getMetadata().clusterId(), List.of()));
+  }
+
+  /** A node registers after its join, so metadata from after the listing has every member in it. */
+  private CompletableFuture<Empty> deleteUnknownPeers(List<Address> registered) {
+    return node.controller()
+        .callLeader(
+            ControllerRpcs.FETCH_METADATA,
+            cache.createRequest(node.self().id()),
+            NodeRpcs.TIMEOUT_NANOS)
+        .thenCompose(update -> cache.applyDelta(update.delta()))
+        .thenCompose(
+            _ -> {
+              List<Address> unknown = new ArrayList<>(registered);
+              cache
+                  .getMetadata()
+                  .nodes()
+                  .values()
+                  .forEach(known -> unknown.removeIf(known.info().address()::equals));
+              return registry.deleteMembers(cache.getMetadata().clusterId(), unknown);
+            });
   }
 
   private CompletableFuture<List<Empty>> fetchFromPeers(List<Address> registered) {

@@ -186,6 +186,17 @@ class ConnectionLimitTest {
         .contains("more than 100 parameters");
   }
 
+  @Test
+  void closesConnectionWithVeryManyFoldedLines() throws IOException {
+    String head = "GET /echo HTTP/1.1\r\nConnection: close\r\nNote: a\r\n";
+    assertThat(readResponse(openSocket(head + " b\r\n".repeat(50) + "\r\n")))
+        .startsWith("HTTP/1.1 200");
+
+    Socket socket = openSocket(head + " b\r\n".repeat(200));
+    assertThat(CompletableFuture.runAsync(() -> discardInput(socket)))
+        .succeedsWithin(Duration.ofSeconds(30));
+  }
+
   private void addWaitingHandler(Semaphore startedRequests, CompletableFuture<String> result) {
     endpoint.addHandler(
         "/wait",

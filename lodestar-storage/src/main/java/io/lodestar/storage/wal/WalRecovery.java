@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,8 +67,9 @@ final class WalRecovery {
     witness.claimOwner();
     witness.recordStart(
         segments.isEmpty()
-            ? OptionalLong.empty()
-            : OptionalLong.of(segments.getLast().header.startId()),
+            ? null
+            : new Witness.State(
+                segments.getLast().header.startId(), segments.getLast().getEndPosition()),
         startId);
     Witness.State state = witness.read();
     long provenStartId = isIntact && state != null && isConfirmedBy(state) ? state.startId() : 0;

@@ -19,8 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -184,12 +184,39 @@ public final class Witness {
     }
   }
 
-  /** Deletes a witness that {@link StartList} shows to be another WAL's. */
-  synchronized void recordStart(OptionalLong lastStartId, long startId) throws IOException {
-    if (!disabled && starts.addStart(lastStartId, startId)) {
-      delete();
-      starts.delete();
+  /**
+   * Records a start. If {@link StartList} shows that this witness is another WAL's, the one that it
+   * displaced decides whether the WAL has lost data or is only unproven.
+   *
+   * @param end the last segment's start id and end position, or null for an empty WAL
+   */
+  synchronized void recordStart(@Nullable State end, long startId) throws IOException {
+    if (disabled) {
+      return;
     }
+    if (end == null) {
+      State displaced = read();
+      starts.reset(startId, DATA_LOSS.equals(displaced) ? null : displaced);
+      return;
+    }
+    List<State> displaced = starts.addStart(end.startId(), startId).orElse(null);
+    if (displaced == null) {
+      return;
+    }
+    // Its own last witness decides. A copy from an earlier start has none.
+    long requiredPosition =
+        displaced.stream()
+            .max(
+                Comparator.comparing((State state) -> state.startId() == end.startId())
+                    .thenComparingLong(State::position))
+            .map(State::position)
+            .orElse(0L);
+    if (end.position() < requiredPosition) {
+      recordDataLoss();
+    } else {
+      delete();
+    }
+    starts.delete();
   }
 
   /** Returns null if the witness is absent or damaged. */

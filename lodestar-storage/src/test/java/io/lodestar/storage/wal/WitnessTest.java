@@ -124,6 +124,37 @@ class WitnessTest {
     assertThat(fixture.wal.isCurrent()).isTrue();
   }
 
+  @Test
+  void backupHasLostDataAfterStartOnEmptyDisk() throws IOException {
+    MemoryDisk backup = fixture.disk.copy();
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+    for (int start = 0; start < 2; start++) {
+      fixture.disk = new MemoryDisk();
+      fixture.open();
+      markCurrent(fixture);
+    }
+    fixture.disk = backup;
+    for (int start = 0; start < 2; start++) {
+      fixture.open();
+      assertThat(fixture.wal.hasLostData()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "backup-at-another-path-hides-loss", symptom = "the loss is not detected")
+  void backupAtAnotherPathHasLostData() throws IOException {
+    openAtOriginalPath();
+    markCurrent(fixture);
+    MemoryDisk backup = fixture.disk.copy();
+    fixture.appendEntries(fixture.wal.createGroup(1), 1, 10);
+    fixture.sync();
+    fixture.disk = backup;
+    fixture.open(
+        new Witness(fixture.witnessDisk, Path.of("/shm/copy")).withOwner(CLUSTER_ID, 1, 0));
+    assertThat(fixture.wal.hasLostData()).as("the loss is not detected").isTrue();
+  }
+
   /** Appends to a copy of the WAL, and then opens the original again. */
   private void runOnCopy(Witness witness) throws IOException {
     openAtOriginalPath();

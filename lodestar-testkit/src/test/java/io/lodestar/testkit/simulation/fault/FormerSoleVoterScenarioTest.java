@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormerSoleVoterScenarioTest {
   private final Simulation simulation = new Simulation(1);
@@ -21,8 +27,9 @@ class FormerSoleVoterScenarioTest {
   private final Workload workload = Workload.createOnHealthyCluster(cluster, 1, 1);
   private final SimulatedNode first = cluster.getNode(1);
 
-  @Test
-  void backupFromBeforeTheClusterGrewLeadsNothing() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "unmounted blob store", "earlier release"})
+  void backupFromBeforeTheClusterGrewLeadsNothing(String otherFault) throws IOException {
     workload.writeToEveryBucket();
     MemoryDisk backup = first.getDisk().copy();
     for (int count = 0; count < 3; count++) {
@@ -41,12 +48,30 @@ class FormerSoleVoterScenarioTest {
 
     first.cutPower(/* keepsWitness= */ false);
     first.replaceDisk(backup);
+    if (otherFault.equals("earlier release")) {
+      backup.deleteFile(Path.of("/data/metadata-version"));
+      first.start();
+      simulation.runUntil(
+          "the replica opens",
+          SimulatedCluster.TIMEOUT,
+          () -> first.findReplica(GroupIds.CONTROLLER).isPresent());
+      simulation.runUntil(
+          "the replica leads or is removed",
+          SimulatedCluster.TIMEOUT,
+          () -> first.findReplica(GroupIds.CONTROLLER).map(Replica::isLeader).orElse(true));
+      assertThat(first.findReplica(GroupIds.CONTROLLER)).isEmpty();
+      return;
+    }
+    if (otherFault.equals("unmounted blob store")) {
+      first.mountBlobs(new MemoryFileIO());
+    }
     cluster.partitionFromNodes(first);
     first.start();
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(first.findReplica(GroupIds.CONTROLLER).orElseThrow().isLeader()).isFalse();
     assertThat(first.findReplica(workload.getGroupId(0)).orElseThrow().isLeader()).isFalse();
 
+    first.mountBlobs(cluster.getBlobs());
     simulation.getNetwork().heal();
     workload.verify();
   }

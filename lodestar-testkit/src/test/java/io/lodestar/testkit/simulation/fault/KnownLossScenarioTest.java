@@ -1,7 +1,13 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lodestar.client.TableSpec;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -10,6 +16,7 @@ import io.lodestar.testkit.simulation.cluster.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Two of three nodes acknowledge writes and then lose them, which their witnesses expose. */
@@ -44,6 +51,60 @@ class KnownLossScenarioTest {
 
     majority.forEach(node -> node.replaceDisk(new MemoryDisk()));
     assertBucketRefusesToServe(workload.getGroupId(0));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unreported-bucket-restarts-empty", symptom = "the emptied bucket serves")
+  void emptyDisksDoNotStartBucketWhoseLeaderTheControllerMissed() {
+    List<SimulatedNode> controllers = List.copyOf(cluster.getNodes());
+    SimulatedNode fourth = cluster.addNode();
+    cluster.awaitHealthy();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster
+        .startClient(SimulatedCluster.TIMEOUT)
+        .client()
+        .createTableAsync(
+            TableSpec.of("items", Schema.parse("id INT", "id"))
+                .withBucketCount(4)
+                .withReplicaCount(1));
+    simulation.runUntil(
+        "the replica opens", SimulatedCluster.TIMEOUT, () -> !fourth.listBuckets().isEmpty());
+    controllers.forEach(SimulatedNode::kill);
+    long groupId = fourth.listBuckets().getFirst().getGroupId();
+    cluster.pollUntil(
+        "the bucket has committed an entry",
+        () -> fourth.findReplica(groupId).orElseThrow().getCommitIndex() > 0);
+
+    fourth.replaceDisk(new MemoryDisk());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findLeader(groupId)).as("the emptied bucket serves").isEmpty();
+  }
+
+  @Test
+  void soleSurvivorDoesNotWaitForForgottenNodeAfterReboot() {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
+    UUID clusterId = third.findMetadata().orElseThrow().clusterId();
+    cluster.getBlobs().openStore().write("members/" + clusterId + "/forgotten%3A7400", new byte[0]);
+    majority.forEach(SimulatedNode::destroy);
+    simulation.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : majority) {
+      simulation.await(
+          "the node is lost",
+          SimulatedCluster.TIMEOUT,
+          getContext(workload.getAdminClient())
+              .call(
+                  AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true)));
+    }
+    cluster.pollUntil(
+        "the survivor is the controller",
+        () -> third.findMetadata().orElseThrow().controller().getHosts().size() == 1);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    third.cutPower(/* keepsWitness= */ false);
+    third.start();
+    cluster.pollUntil(
+        "the controller has a leader", () -> cluster.findLeader(GroupIds.CONTROLLER).isPresent());
   }
 
   private void stopThirdOnceItHasTheBucket() {
