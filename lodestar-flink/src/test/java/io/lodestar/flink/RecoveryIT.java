@@ -9,11 +9,13 @@ import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.core.bytes.ByteWriter;
 import io.lodestar.core.schema.Column;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -187,6 +189,20 @@ class RecoveryIT {
     checkFixtureWrites("watermark", "", "", added);
   }
 
+  @Test
+  @ExpectedFailure(bug = "undetected-older-savepoint", symptom = "the rows after the rollback")
+  void savepointOfEarlierReleaseRevertsLaterResults() throws Exception {
+    createRows(21).forEach(stock::upsertRow);
+    cluster.createTable("aggregate_result", COLUMNS, "id");
+    JobID job = resumeFixture("aggregate", "", "", CHECKPOINTS);
+    cluster.waitForRows("aggregate_result", Set.of(createRow(0, 110)));
+    flink.stopWithSavepoint(job, false);
+
+    flink.waitUntilRunning(resumeFixture("aggregate", "", "", FlinkCluster.MANUAL_CHECKPOINTS));
+
+    assertThat(cluster.scanRows("aggregate_result")).as("the rows after the rollback").isEmpty();
+  }
+
   private void checkFixtureWrites(String fixture, String sinkHint, String lookupHint, Row expected)
       throws IOException {
     cluster.createTable(fixture + "_result", COLUMNS, "id");
@@ -196,8 +212,14 @@ class RecoveryIT {
     cluster.client.getAdmin().dropTable(fixture + "_result");
   }
 
-  /** No new table can have the UUID in a fixture, so a copy of the fixture gets the table's. */
   private JobID resumeFixture(String fixture, String sinkHint, String lookupHint)
+      throws IOException {
+    return resumeFixture(fixture, sinkHint, lookupHint, Map.of());
+  }
+
+  /** No new table can have the UUID in a fixture, so a copy of the fixture gets the table's. */
+  private JobID resumeFixture(
+      String fixture, String sinkHint, String lookupHint, Map<String, String> overrides)
       throws IOException {
     byte[] metadata = Files.readAllBytes(FIXTURES.resolve(fixture).resolve("_metadata"));
     Path ownUuidFile = FIXTURES.resolve(fixture).resolve("table-uuid.txt");
@@ -209,14 +231,16 @@ class RecoveryIT {
     }
     Path savepoint = Files.createTempDirectory(directory, fixture);
     Files.write(savepoint.resolve("_metadata"), metadata);
-    return resumeJob(
+    var settings = new HashMap<>(overrides);
+    settings.put("execution.state-recovery.path", savepoint.toUri().toString());
+    return startJob(
         "INSERT INTO %s_result %s %s"
             .formatted(
                 fixture,
                 sinkHint,
                 Files.readString(FIXTURES.resolve(fixture).resolve("query.sql"))
                     .replace(" FOR SYSTEM_TIME", lookupHint + " FOR SYSTEM_TIME")),
-        savepoint.toUri().toString());
+        settings);
   }
 
   private static byte[] encodeUuid(UUID uuid) {

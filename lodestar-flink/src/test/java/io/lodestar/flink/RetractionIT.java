@@ -179,6 +179,27 @@ class RetractionIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "async-lookup-reorders-on-rescaling", symptom = "the rows after rescaling")
+  void rescalingDuringAsynchronousLookupKeepsOrderOfChanges() throws Exception {
+    Set<Row> expected = updateFirstOrderRepeatedly();
+    String query = formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */");
+    String savepoint = takeSavepointDuringLookup(query);
+
+    JobID job =
+        startJob(
+            query, Map.of("parallelism.default", "2", "execution.state-recovery.path", savepoint));
+    // This returns early only if the last update overtakes the delayed one.
+    boolean unused =
+        Polling.pollUntil(
+            Duration.ofMinutes(2),
+            () -> cluster.scanRows(sink).contains(Row.of("id", 0).withValue("sku", 19)));
+    delayEnd.complete(true);
+    flink.stopWithSavepoint(job, true);
+
+    assertThat(cluster.scanRows(sink)).as("the rows after rescaling").isEqualTo(expected);
+  }
+
+  @Test
   void savepointWithLookupsInFlightResumesOnlyAsynchronously() throws Exception {
     Set<Row> expected = updateFirstOrderRepeatedly();
     String asyncQuery = formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */");

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.internal.BucketCommands;
+import io.lodestar.core.protocol.WriterCommands;
+import io.lodestar.core.protocol.WriterToken;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
@@ -260,6 +264,27 @@ class SinkRecoveryIT {
     settings.put("execution.state-recovery.path", savepoint);
     startJoin("", settings);
     cluster.waitForRows(sink, createRows(1, 10, 2));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "undetected-older-savepoint", symptom = "the rows after the rollback")
+  void olderSavepointOfEvictedWriterRevertsLaterJoinResults() throws Exception {
+    String savepoint = takeSavepointAndWriteMore();
+    Table table = cluster.client.openTable(sink);
+    for (int writerId = 0; writerId < 256; writerId++) {
+      var token = new WriterToken(writerId, 1, 0, 0);
+      var unused =
+          BucketCommands.sendToAll(
+              table,
+              (output, bucket) ->
+                  WriterCommands.writeAcquire(output, bucket, token, WriterToken.NO_GENERATION));
+    }
+
+    flink.waitUntilRunning(startJoin("", createResumeSettings(savepoint, 2)));
+
+    assertThat(cluster.scanRows(sink))
+        .as("the rows after the rollback")
+        .isEqualTo(createRows(0, 10, 1));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.LocalNode;
 import io.lodestar.launcher.Polling;
 import io.lodestar.launcher.ProcessCluster;
@@ -164,6 +165,18 @@ class HttpResourcesIT {
           "the node exits before shutdown.timeout",
           Duration.ofSeconds(50),
           () -> !node.isRunning());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "graceful-stop-resets-connections", symptom = "chunked transfer encoding")
+  void gracefulStopEndsAFollowedStreamWithItsPosition() throws Exception {
+    createTable(Schema.parse("id INT", "id"), 1).upsertRow(Row.of("id", 1));
+    HttpRequest request = newRequest("/v1/tables/items/changes?follow=true").build();
+    try (var lines = http.send(request, BodyHandlers.ofLines()).body()) {
+      node.findProcess().orElseThrow().destroy();
+
+      assertThat(lines.toList().getLast()).startsWith("{\"position\"");
     }
   }
 

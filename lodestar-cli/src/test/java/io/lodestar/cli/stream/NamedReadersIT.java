@@ -15,6 +15,7 @@ import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
 import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.launcher.ProcessCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NamedReadersIT {
   private String servers;
+
+  @Test
+  @ExpectedFailure(bug = "pipeline-discards-committed-changes", symptom = "the remaining changes")
+  void readerKeepsChangesThatALongerPipelineDiscards(@TempDir Path directory) throws Exception {
+    try (var cluster = ProcessCluster.start(directory, ProcessCluster.createTestSpec(1));
+        var client = Lodestar.connectToCluster(cluster.getServers())) {
+      servers = cluster.getServers();
+      createSmallTable(client);
+
+      assertThat(runPipeline("sort | head -1")).hasSize(1);
+
+      assertThat(runPipeline("cat")).as("the remaining changes").hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
 
   @Test
   void readerResumesFromItsCommittedOffsetsAcrossARestart(@TempDir Path directory)
@@ -102,6 +117,13 @@ class NamedReadersIT {
 
   /** The output fits into the pipe and into one read of head, so no write fails. */
   private void assertOnlyConsumedOutputIsCommitted(Lodestar client) throws Exception {
+    createSmallTable(client);
+    assertThat(runPipeline("{ head -1; sleep 0.5; }")).hasSize(1);
+    assertThat(runPipeline("head -3")).hasSize(3);
+    assertThat(runPipeline("cat")).isEmpty();
+  }
+
+  private static void createSmallTable(Lodestar client) {
     Table table =
         client.createTable(
             TableSpec.of("small", Schema.parse("id BIGINT", "id"))
@@ -110,9 +132,6 @@ class NamedReadersIT {
     for (long id = 0; id < 3; id++) {
       table.upsertRow(Row.of(Field.ofLong("id"), id));
     }
-    assertThat(runPipeline("{ head -1; sleep 0.5; }")).hasSize(1);
-    assertThat(runPipeline("head -3")).hasSize(3);
-    assertThat(runPipeline("cat")).isEmpty();
   }
 
   /** Pipes the changes of a named reader into {@code consumer}, and returns the lines it prints. */

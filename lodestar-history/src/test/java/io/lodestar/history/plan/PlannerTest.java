@@ -3,10 +3,13 @@ package io.lodestar.history.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.lodestar.core.history.HistoryPlan;
 import io.lodestar.core.history.HistoryPlan.BucketPlan;
 import io.lodestar.core.history.HistoryPlan.Slice;
 import io.lodestar.core.history.OffsetRange;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.TestTable;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.parquet.FileSlice;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -91,11 +95,45 @@ class PlannerTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "small-cache-stalls-planning", symptom = "the requests for one index")
+  void planReadsNoIndexAgainIfTheIndexesExceedTheCache() throws IOException {
+    assertThat(countMaxRequestsPerObject(/* cacheBytes= */ 4096))
+        .as("the requests for one index")
+        .isLessThanOrEqualTo(countMaxRequestsPerObject(/* cacheBytes= */ 64 << 20));
+  }
+
+  @Test
   void unknownBucketIsNamed() {
     assertThatThrownBy(() -> newPlanner().planScan(List.of(new OffsetRange(4, 0, 1)), 1))
         .hasMessage("bucket 4 is outside 0..3 of table 'stock'");
     assertThatThrownBy(() -> newPlanner().planTime(List.of(-1), 0))
         .hasMessageContaining("bucket -1");
+  }
+
+  /** Plans the changes of all buckets, starting with an empty cache. */
+  private static int countMaxRequestsPerObject(long cacheBytes) throws IOException {
+    var blobs = new MemoryFileIO();
+    var tiered = new TestTable(blobs.openStore(), BUCKET_COUNT, 3, Map.of());
+    for (int round = 0; round < 30; round++) {
+      tiered.tierChanges();
+    }
+    var uncached = new RangeIndex(tiered.store.withPrivateCache(cacheBytes), tiered.getHead());
+    Multiset<String> locations = HashMultiset.create();
+    blobs.setFaultInjector(
+        (operation, location) -> {
+          locations.add(location);
+          return false;
+        });
+    List<OffsetRange> ranges =
+        IntStream.range(0, BUCKET_COUNT)
+            .mapToObj(bucket -> new OffsetRange(bucket, 0, Long.MAX_VALUE))
+            .toList();
+
+    HistoryPlan plan =
+        new Planner(uncached, name -> name, Duration.ofHours(1)).planChanges(ranges, 1000);
+
+    assertThat(plan.buckets()).hasSize(BUCKET_COUNT);
+    return locations.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
   }
 
   private static long resolveOffset(HistoryPlan plan, long time) throws IOException {

@@ -11,6 +11,7 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
 import java.util.Collections;
@@ -86,6 +87,19 @@ class MetadataSizeTest {
 
   @Test
   void reportOfOneOfTwoNodesThatLeadAllBucketsFitsIntoFrame() {
+    assertThat(measureReportBytes(TableAdmin.MAX_TOTAL_BUCKET_COUNT / 2))
+        .isLessThan(Network.MAX_FRAME_BYTES - (8 << 20));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "node-report-exceeds-frame", symptom = "the bytes of the report")
+  void reportOfNodeThatLeadsAllBucketsFitsIntoFrame() {
+    assertThat(measureReportBytes(TableAdmin.MAX_TOTAL_BUCKET_COUNT))
+        .as("the bytes of the report")
+        .isLessThan(Network.MAX_FRAME_BYTES);
+  }
+
+  private static int measureReportBytes(int leaderCount) {
     var leader =
         new ControllerRpcs.LeaderReport(
             GroupIds.of(1_000_000, 65_535),
@@ -96,10 +110,7 @@ class MetadataSizeTest {
             ControllerRpcs.DropPhase.NONE,
             new BucketLoad(50L << 30, 100_000),
             /* serving= */ true);
-
-    assertThat(
-            Json.encode(Collections.nCopies(TableAdmin.MAX_TOTAL_BUCKET_COUNT / 2, leader)).length)
-        .isLessThan(Network.MAX_FRAME_BYTES - (8 << 20));
+    return Json.encode(Collections.nCopies(leaderCount, leader)).length;
   }
 
   private Schema createWidestSchema() {

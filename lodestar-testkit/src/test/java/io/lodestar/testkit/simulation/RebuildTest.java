@@ -3,6 +3,7 @@ package io.lodestar.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.DiskFile;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -202,6 +203,17 @@ final class RebuildTest {
     verifyRebuild();
   }
 
+  @Test
+  void keepsStagedRangeAfterLogCut() {
+    checkStagedRangeSurvivesLogCut(/* isBlobStoreDown= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "index-copy-restarts-in-blob-outage", symptom = "the first staged range")
+  void keepsStagedRangeAfterLogCutWhileBlobStoreIsDown() {
+    checkStagedRangeSurvivesLogCut(/* isBlobStoreDown= */ true);
+  }
+
   /** Tiering may pass the first range's offset before the outage, so the copy may start over. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -278,6 +290,24 @@ final class RebuildTest {
     assertThat(listLargeRunFiles(leader)).contains(damagedFile);
     leader.cutPower(false);
     leader.start();
+    verifyRebuild();
+  }
+
+  private void checkStagedRangeSurvivesLogCut(boolean isBlobStoreDown) {
+    startPeerCopy(1);
+    simulation.runFor(Duration.ofSeconds(7));
+    follower.kill();
+    Path stagedFile = listLargeRunFiles(follower).getFirst();
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    waitUntilHotLogStartsAfter(
+        getBucket(cluster.findLeader(workload.getGroupId(0)).orElseThrow()).getEndOffset());
+    load.stop();
+    cluster.getBlobs().setFaultInjector((_, _) -> isBlobStoreDown);
+
+    follower.start();
+    cluster.pollUntil("the copy ends", this::hasCopiedIndex);
+
+    assertThat(listLargeRunFiles(follower)).as("the first staged range").contains(stagedFile);
     verifyRebuild();
   }
 

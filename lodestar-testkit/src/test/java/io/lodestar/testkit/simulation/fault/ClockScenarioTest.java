@@ -11,6 +11,7 @@ import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.client.internal.stream.OffsetFinder;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.row.Timestamps;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
@@ -216,6 +217,22 @@ class ClockScenarioTest {
     Bucket bucket =
         getLeader(table).listBuckets().stream().filter(Bucket::isLeader).findFirst().orElseThrow();
     assertThat(await(bucket.getLagMeter().measureLagMillis())).isBetween(10_000L, 11_500L);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "wrong-clocks-shift-reads-by-time",
+      symptom = "the offsets at the true time")
+  void timeResolvesWhileAllClocksAreAhead() {
+    TimedTable table = createTable(3, Map.of());
+    shiftClocks(cluster.getNodes(), 30);
+    runSeconds(3);
+    Checkpoint during = writeCheckpoint(table);
+
+    var finder = new OffsetFinder(getContext(table.getTable()));
+    assertThat(await(finder.findOffsetsAsOf(BUCKETS, during.timeMicros())))
+        .as("the offsets at the true time")
+        .containsAllEntriesOf(during.offsets());
   }
 
   /** A true time without writes near it, and the end offsets at that time. */

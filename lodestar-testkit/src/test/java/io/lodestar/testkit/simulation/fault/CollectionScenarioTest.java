@@ -9,6 +9,7 @@ import io.lodestar.client.UnconfirmedExpiryException;
 import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.metadata.ObjectNames;
 import io.lodestar.testkit.simulation.cluster.BlobChecker;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Collection and expiry while the controller's leader or the table's retention changes. */
@@ -40,6 +42,47 @@ class CollectionScenarioTest {
 
     assertThat(locations).noneMatch(location -> location.endsWith(firstMarker));
     scenario.verify();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "elections-discard-bases",
+      symptom = "a base is committed despite the elections")
+  void electionAfterEachBaseUploadDoesNotStopBases() {
+    var scenario =
+        new Scenario(
+            1, 3, Map.of("history.base-interval", "5s", "history.compaction-interval", "1s"));
+    scenario.stopLoad();
+    SimulatedCluster cluster = scenario.cluster;
+    Runnable restartLeader =
+        () ->
+            cluster
+                .findLeader(GroupIds.CONTROLLER)
+                .ifPresent(
+                    leader -> {
+                      leader.kill();
+                      leader.start();
+                    });
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) -> {
+              if (operation == MemoryFileIO.Operation.WRITE && location.contains("/bases/")) {
+                scenario.simulation.schedule(Duration.ZERO, restartLeader);
+              }
+              return false;
+            });
+    BooleanSupplier hasBase =
+        () ->
+            !new BlobChecker(cluster, scenario.workload.getTable()).getHead().basePages().isEmpty();
+
+    scenario.runMillis(60_000);
+    boolean hadBaseDuringElections = hasBase.getAsBoolean();
+    cluster.getBlobs().setFaultInjector((_, _) -> false);
+    scenario.runMillis(20_000);
+
+    assertThat(hasBase.getAsBoolean()).as("a base is committed without elections").isTrue();
+    assertThat(hadBaseDuringElections).as("a base is committed despite the elections").isTrue();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
 import io.lodestar.client.WriteResult;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
@@ -145,14 +146,29 @@ class ExpiryScenarioTest {
     // Sessions then have their least pool, of 4 MiB.
     settings = Map.of("memory.budget", "1MiB");
     startCluster(1);
+    writeBurstsAndKillClients();
+
+    assertThat(getMaxSessionBytes()).isBetween(2048L << 10, 2500L << 10);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "session-results-fill-small-wal", symptom = "wal\\.max-size")
+  void resultsOfKilledClientsDoNotFillSmallWal() {
+    settings = Map.of("wal.max-size", "256KiB", "wal.retained-size", "0");
+    startCluster(1);
+    writeBurstsAndKillClients();
+    runSeconds(5);
+
+    assertThat(increment("last").isApplied()).isTrue();
+  }
+
+  private void writeBurstsAndKillClients() {
     for (int job = 0; job < 160; job++) {
       SimulatedClient killed = cluster.startClient(Duration.ofSeconds(30));
       writeBurst(await(killed.client().openTableAsync("totals")), 2000);
       killed.process().kill();
       simulation.runFor(Duration.ofMillis(100));
     }
-
-    assertThat(getMaxSessionBytes()).isBetween(2048L << 10, 2500L << 10);
   }
 
   private void startCluster(int nodeCount) {

@@ -4,6 +4,9 @@ import static io.lodestar.client.internal.ClientInternals.getContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.storage.disk.MemoryDisk;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
@@ -70,14 +73,38 @@ class NewTableScenarioTest {
     second.start();
     simulation.runFor(Duration.ofSeconds(10));
     for (int nodeId : List.of(1, 3)) {
-      workload.await(
-          "the node is declared lost",
-          getContext(workload.getAdminClient())
-              .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, /* lost= */ true)));
+      declareLost(workload, nodeId);
     }
     simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.findLeader(workload.getGroupId(0))).contains(second);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "wiped-survivor-blocks-new-log", symptom = "the bucket's leader")
+  void survivorsWithoutLogStartNewLogAlthoughOneIsWiped() {
+    Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
+    SimulatedNode wiped = cluster.getNode(1);
+    third.destroy();
+    wiped.replaceDisk(new MemoryDisk());
+    wiped.start();
+    second.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    declareLost(workload, third.getId());
+    simulation.runFor(Duration.ofSeconds(60));
+
+    long groupId = workload.getGroupId(0);
+    assertThat(cluster.findLeader(GroupIds.CONTROLLER)).isPresent();
+    assertThat(List.of(wiped, second)).allMatch(node -> node.findReplica(groupId).isPresent());
+    assertThat(cluster.findLeader(groupId)).as("the bucket's leader").isPresent();
+  }
+
+  private static void declareLost(Workload workload, int nodeId) {
+    workload.await(
+        "the node is declared lost",
+        getContext(workload.getAdminClient())
+            .call(AdminRpcs.REMOVE_NODE, new AdminRpcs.RemoveNode(nodeId, /* lost= */ true)));
   }
 
   private Workload createTableThatSecondStoresOnlyAsMetadata(Runnable stopSecond) {

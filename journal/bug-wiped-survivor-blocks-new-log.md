@@ -1,0 +1,9 @@
+# A bucket stays down if no survivor has a log and one has lost its disk
+
+Status: open.
+
+- **Found by** a developer (a model) who worked on [empty disks](empty-disks.md).
+- **Symptom:** One replica never had a log, one is wiped, and the third is declared lost. The controller recovers, but the bucket has no leader a minute later.
+- **Cause:** `LogReplacement` needs proof that no survivor ever had a log, since one that had may have moved the group elsewhere. A wiped replica cannot give it.
+- **Possible fix:** Answers from all remaining nodes of the cluster could replace that proof. That is untried.
+- **Test:** `NewTableScenarioTest.survivorsWithoutLogStartNewLogAlthoughOneIsWiped` is expected to fail.

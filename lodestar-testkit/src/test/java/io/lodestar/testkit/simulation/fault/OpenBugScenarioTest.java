@@ -1,0 +1,138 @@
+package io.lodestar.testkit.simulation.fault;
+
+import static io.lodestar.client.internal.ClientInternals.getContext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lodestar.client.Row;
+import io.lodestar.client.Table;
+import io.lodestar.client.TableSpec;
+import io.lodestar.client.Write;
+import io.lodestar.client.internal.stream.OffsetFinder;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamEnd;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
+import io.lodestar.core.admin.AdminRpcs;
+import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
+import io.lodestar.history.blob.MemoryFileIO;
+import io.lodestar.testkit.simulation.Simulation;
+import io.lodestar.testkit.simulation.cluster.BlobChecker;
+import io.lodestar.testkit.simulation.cluster.SimulatedClient;
+import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
+import io.lodestar.testkit.simulation.cluster.SimulatedNode;
+import io.lodestar.testkit.simulation.cluster.TimedTable;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that need only an idle cluster. */
+class OpenBugScenarioTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, Map.of());
+  private final SimulatedClient client = cluster.startClient(Duration.ofSeconds(60));
+
+  @Test
+  @ExpectedFailure(
+      bug = "sole-replica-is-not-tiered",
+      symptom = "the tiered offset after 5 minutes")
+  void soleReplicaIsTieredWhileOnlyOtherNodesReachTheBlobStore() {
+    TimedTable table = createTable(1);
+    var info = table.getTable().getInfo();
+    var unreachable = new MemoryFileIO();
+    unreachable.setFaultInjector((_, _) -> true);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.findLeader(info.getGroupId(0)).orElseThrow().mountBlobs(unreachable);
+
+    table.writeToEveryBucket();
+    simulation.runFor(Duration.ofMinutes(5));
+
+    long[] tieredOffsets = new BlobChecker(cluster, info).getHead().tiered().offsets();
+    TablePosition end = findEndPosition(table);
+    assertThat(tieredOffsets[1]).as("the bucket of another node").isEqualTo(end.get(1));
+    assertThat(tieredOffsets[0]).as("the tiered offset after 5 minutes").isEqualTo(end.get(0));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "declared-loss-refuses-valid-position",
+      symptom = "may differ from those already read")
+  void untieredPositionResumesAfterLossOfMinority() {
+    cluster.getBlobs().setFaultInjector((_, location) -> location.endsWith(".parquet"));
+    TimedTable table = createTable(3);
+    TablePosition position = findEndPosition(table);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    loseNode(cluster.getNode(3));
+
+    assertThat(Map.copyOf(findEndPosition(table))).isEqualTo(Map.copyOf(position));
+    table.writeToEveryBucket();
+    readToEnd(table, position);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "bare-offsets-are-not-checked", symptom = "the refusal of the offsets")
+  void copiedPositionIsRefusedOnRecreatedTable() {
+    Map<Integer, Long> offsets = Map.copyOf(findEndPosition(createTable(3)));
+    await(client.client().getAdmin().dropTableAsync("timed"));
+    TimedTable recreated = createTable(3);
+    recreated.writeToEveryBucket();
+
+    assertThat(catchThrowable(() -> readToEnd(recreated, offsets)))
+        .as("the refusal of the offsets")
+        .isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "nanoseconds-are-truncated",
+      symptom = "the stored timestamp.*but was: 2026-01-01T00:00:00.123456Z")
+  void acknowledgedTimestampKeepsItsNanoseconds() {
+    var spec = TableSpec.of("events", Schema.parse("id INT, seen TIMESTAMP", "id"));
+    Table table = await(client.client().createTableAsync(spec.withBucketCount(1)));
+    Instant expected = Instant.parse("2026-01-01T00:00:00.123456789Z");
+    Row key = Row.of("id", 1);
+
+    await(table.writeAsync(Write.upsert(key.withValue("seen", expected))));
+
+    assertThat(await(table.lookupRowAsync(key)).orElseThrow().row().getValue("seen"))
+        .as("the stored timestamp")
+        .isEqualTo(expected);
+  }
+
+  private TimedTable createTable(int replicaCount) {
+    return new TimedTable(cluster, client, "timed", replicaCount, Map.of());
+  }
+
+  private TablePosition findEndPosition(TimedTable table) {
+    return await(new OffsetFinder(getContext(table.getTable())).findEndOffsets(TimedTable.BUCKETS));
+  }
+
+  private void readToEnd(TimedTable table, Map<Integer, Long> startOffsets) {
+    StreamOptions options =
+        StreamOptions.DEFAULT
+            .withStart(new StreamStart.AtOffsets(startOffsets))
+            .withEnd(StreamEnd.CURRENT);
+    try (ChangeStream stream = await(table.getTable().openStreamAsync(options))) {
+      cluster.pollUntil(
+          "the stream ends", () -> !stream.poll(Duration.ZERO).next() && stream.isFinished());
+    }
+  }
+
+  private void loseNode(SimulatedNode node) {
+    node.destroy();
+    var request = new AdminRpcs.RemoveNode(node.getId(), /* lost= */ true);
+    await(getContext(client.client()).call(AdminRpcs.REMOVE_NODE, request));
+    simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.await("a request completes", SimulatedCluster.TIMEOUT, future);
+  }
+}
