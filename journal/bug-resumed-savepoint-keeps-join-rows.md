@@ -9,7 +9,7 @@ Status: fixed.
 **Fix.** The sink reverts those changes from the changelog before it starts (`TableRollback`). Its state has its end offsets, and each bucket records the writer's last consecutive changes and the checkpoint that contains them.
 If another writer's changes are among or after them, they cannot be attributed, and the job fails at its start with the alternatives.
 
-It cannot detect an older state if an earlier release took the savepoint, which has no offsets, or if 256 other sinks have evicted the writer from the bucket.
+It [cannot detect](bug-undetected-older-savepoint.md) an older state if an earlier release took the savepoint, which has no offsets, or if 256 other sinks have evicted the writer from the bucket.
 
 **Other attempts.** The first version stored only the offsets of acknowledged changes. By reading, a replayed delete gets none, so the next restore would have reverted the original delete. The offsets now start at the ends of the buckets.
 

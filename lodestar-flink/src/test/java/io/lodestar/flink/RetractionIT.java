@@ -52,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetractionIT {
   private static final int DELAYED_SKU = 2;
   private static final int UNKNOWN_SKU = 3;
+  private static final int LAST_SKU = 19;
   private static final int ORDER_COUNT = 8;
 
   /** Exceeds every fixed delay in the sink, and several checkpoint intervals. */
@@ -61,6 +62,7 @@ class RetractionIT {
   private static int testIndex;
   private static volatile CompletableFuture<Boolean> delayEnd;
   private static volatile CompletableFuture<Boolean> joinedDelayedSku;
+  private static volatile CompletableFuture<Boolean> readLastSku;
 
   private FlinkCluster flink;
   private Table orders;
@@ -99,6 +101,16 @@ class RetractionIT {
     }
   }
 
+  /** A filter that is always true, and reports {@link #LAST_SKU}. */
+  public static final class RecordLastUpdate extends ScalarFunction {
+    public Boolean eval(Integer sku) {
+      if (sku == LAST_SKU) {
+        readLastSku.complete(true);
+      }
+      return true;
+    }
+  }
+
   @BeforeAll
   static void startCluster(@TempDir Path directory) {
     cluster = new TestCluster(directory);
@@ -117,6 +129,7 @@ class RetractionIT {
     flink = new FlinkCluster(directory);
     delayEnd = new CompletableFuture<>();
     joinedDelayedSku = new CompletableFuture<>();
+    readLastSku = new CompletableFuture<>();
     sink = "sink" + ++testIndex;
     cluster.createTable(sink, "id INT, sku INT", "id");
     orders = cluster.createTable("orders" + testIndex, "id INT, sku INT", "id");
@@ -182,8 +195,12 @@ class RetractionIT {
   @ExpectedFailure(bug = "async-lookup-reorders-on-rescaling", symptom = "the rows after rescaling")
   void rescalingDuringAsynchronousLookupKeepsOrderOfChanges() throws Exception {
     Set<Row> expected = updateFirstOrderRepeatedly();
-    String query = formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */");
-    String savepoint = takeSavepointDuringLookup(query);
+    String query =
+        formatDelayedLookupJoin("/*+ OPTIONS('lookup.async' = 'true') */")
+            .replace("*/) o", "*/ WHERE record_last_update(sku)) o");
+    JobID firstJob = startJob(query, Map.of("parallelism.default", "1"));
+    readLastSku.get();
+    String savepoint = flink.cancelWithSavepoint(firstJob);
 
     JobID job =
         startJob(
@@ -192,7 +209,7 @@ class RetractionIT {
     boolean unused =
         Polling.pollUntil(
             Duration.ofMinutes(2),
-            () -> cluster.scanRows(sink).contains(Row.of("id", 0).withValue("sku", 19)));
+            () -> cluster.scanRows(sink).contains(Row.of("id", 0).withValue("sku", LAST_SKU)));
     delayEnd.complete(true);
     flink.stopWithSavepoint(job, true);
 
@@ -477,7 +494,7 @@ class RetractionIT {
 
   /** Returns the final orders. Only the first update is to {@link #DELAYED_SKU}. */
   private Set<Row> updateFirstOrderRepeatedly() {
-    for (int sku = DELAYED_SKU; sku < 20; sku++) {
+    for (int sku = DELAYED_SKU; sku <= LAST_SKU; sku++) {
       orders.upsertRow(Row.of("id", 0).withValue("sku", sku));
     }
     return cluster.scanRows(orders.getInfo().name());
@@ -510,6 +527,7 @@ class RetractionIT {
     environment.createTemporarySystemFunction("delay_value", DelayValue.class);
     environment.createTemporarySystemFunction("record_result", RecordResult.class);
     environment.createTemporarySystemFunction("delay_lookup", DelayLookup.class);
+    environment.createTemporarySystemFunction("record_last_update", RecordLastUpdate.class);
     environment.getConfig().set("table.exec.async-scalar.max-concurrent-operations", "100000");
     environment.executeSql(
         "CREATE TEMPORARY VIEW orders AS SELECT *, PROCTIME() now FROM " + orders.getInfo().name());

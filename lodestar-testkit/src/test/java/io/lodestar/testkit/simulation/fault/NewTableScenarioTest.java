@@ -66,6 +66,17 @@ class NewTableScenarioTest {
   }
 
   @Test
+  void bucketServesAfterAnotherDiskIsWiped() {
+    Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
+    third.replaceDisk(new MemoryDisk());
+    third.start();
+    second.start();
+
+    workload.writeToEveryBucket();
+    workload.verify();
+  }
+
+  @Test
   void survivorWithoutTheReplicaStartsNewLogAfterMajorityIsLost() {
     Workload workload = createTableThatSecondStoresOnlyAsMetadata(second::kill);
     cluster.getNode(1).destroy();

@@ -60,6 +60,26 @@ class OpenBugScenarioTest {
 
   @Test
   @ExpectedFailure(
+      bug = "controller-outage-stalls-history",
+      symptom = "the tiered offset after 5 minutes.*but was: 1L")
+  void historyIsPublishedWithoutControllerMajority() {
+    var spec = TableSpec.of("ids", Schema.parse("id INT", "id")).withBucketCount(1);
+    Table table = await(client.client().createTableAsync(spec.withReplicaCount(1)));
+    await(table.writeAsync(Write.upsert(Row.of("id", 1))));
+    simulation.runFor(Duration.ofSeconds(10));
+    SimulatedNode leader = cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
+    cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::kill);
+
+    await(table.writeAsync(Write.upsert(Row.of("id", 2))));
+    simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(new BlobChecker(cluster, table.getInfo()).getHead().tiered().offsets()[0])
+        .as("the tiered offset after 5 minutes")
+        .isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(
       bug = "declared-loss-refuses-valid-position",
       symptom = "may differ from those already read")
   void untieredPositionResumesAfterLossOfMinority() {

@@ -1,0 +1,92 @@
+# Outcomes of the known limits and leads
+
+Build 4e0750cc had these documented limits, eased tests and unconfirmed leads. Each open bug that is linked here has an expected-failure test.
+
+| Item | Outcome |
+|---|---|
+| **Loss** | |
+| A lost changelog file is not repaired from the WAL | [Fixed](bug-lost-tiered-file-is-not-repaired.md); [open](bug-lost-metadata-is-not-repaired.md) for metadata |
+| Restored disks that no witness exposes | [Open](bug-restored-disks-lose-writes.md) |
+| A declared loss drops writes and table changes | [Open](bug-declared-loss-drops-writes.md) |
+| A named reader in a longer pipeline | [Open](bug-pipeline-discards-committed-changes.md) |
+| **Wrong answers** | |
+| `sql` casts or prints values wrongly | Partly fixed; [open](bug-sql-casts-values.md) |
+| A node that is cut off shows a dropped table | Fixed for `table list`; otherwise [open](bug-cut-off-node-shows-dropped-table.md) |
+| Rescaling with asynchronous lookups | [Open](bug-async-lookup-reorders-on-rescaling.md) |
+| The sink's buffering levels `none` and `retractions` | [Open](bug-reduced-buffering-keeps-rows.md) |
+| Aggregates that start without a snapshot | [Open](bug-aggregate-retracts-unseen-rows.md) |
+| Filters on metadata columns | [Open](bug-metadata-filter-loses-retractions.md) |
+| A new Flink job keeps the output of an earlier one | Breaks no promise: `INSERT INTO` keeps a table's rows |
+| A repetition's result after a lost majority | [Open](bug-repetition-gets-other-result-after-loss.md) |
+| A majority of wrong clocks | [Open](bug-wrong-clocks-shift-reads-by-time.md) |
+| Leases with a stopped clock | [Fixed](bug-lease-with-stopped-clock.md) |
+| Bare offsets and copied positions | [Open](bug-bare-offsets-are-not-checked.md) |
+| Nanoseconds outside the key | [Open](bug-nanoseconds-are-truncated.md) |
+| Spark's cache keeps an old changelog | Breaks no promise: Spark does not load the table again. The documented settings disable that cache. |
+| A refused repetition does not renew its key | [Fixed](bug-refused-repetition-applies-twice.md); [open](bug-unreached-repetition-applies-twice.md) if it reaches no leader |
+| A key that is repeated after `session.timeout`, or on a restored table | Breaks no promise: the guarantee excludes both |
+| Wrong results that release 0.2.0 stored | They need the repairs in the [changelog](../CHANGELOG.md) |
+| Keyed writes are unordered; a retry can get an unknown outcome, and such a write can apply later; a call can reach a table that took the name within 20 ms; expiry assumes an accurate monotonic clock | Break no promise of that build, whose guarantees state each condition. Those of 0.2.0 did not. No fix was tried. |
+| **Availability and lag** | |
+| Planning with too small a metadata cache | [Open](bug-small-cache-stalls-planning.md) |
+| A node crashes before its WAL has a new replica, and a second disk is lost | [Fixed](bug-new-table-blocks-recovery.md); `NewTableScenarioTest.bucketServesAfterAnotherDiskIsWiped` passes |
+| A host of a cancelled move delays a survivor without a log | Not examined yet |
+| No survivor has a log, and one is wiped | [Open](bug-wiped-survivor-blocks-new-log.md) |
+| A controller's survivor restarts just after a loss, and waits for a learner | Not examined yet |
+| A graceful stop on a full disk does not end | Not reproduced in eight stops of that build, which each took 40 s |
+| Promise checks that never finished; a segmentation fault of the JVM | Not examined yet |
+| Elections discard bases in progress | [Open](bug-elections-discard-bases.md) |
+| An index copy starts again during a blob outage | [Open](bug-index-copy-restarts-in-blob-outage.md) |
+| An index copy does not return to a failed peer, and history repairs no single range | Breaks no promise: the rebuild only takes longer |
+| A sole replica whose node cannot reach the blob store | [Open](bug-sole-replica-is-not-tiered.md) |
+| History is not published without a controller majority | [Open](bug-controller-outage-stalls-history.md) |
+| Valid positions fail after a declared loss | [Open](bug-declared-loss-refuses-valid-position.md) |
+| A call that overlaps a restart of the controller is refused | [Fixed](bug-restart-refuses-administration-call.md) |
+| Outside engines fail on a moved blob store | [Fixed](bug-moved-store-breaks-engines.md) |
+| History lag on MinIO and lookup latency at the full load; the copy rates behind the one-hour repair | Not examined yet; they need many machines |
+| **Security** | |
+| A failed restore leaves its copy | [Fixed](bug-restart-aborts-restore.md) |
+| Revocation needs restarts; presigned URLs and node connections outlive credentials, which expire by wall clocks; outside engines bypass grants; conditions reveal rows; `--set` shows a secret; no encryption at rest, rate limit or audit log | Break no promise; see [security](../docs/security.md) |
+| **Eased tests** | |
+| Larger files in the cut-link seeds | [Fixed](bug-small-files-exceed-lag.md), and the test is restored |
+| The model-based test avoids known wrong answers | Restored for [Python's filters](bug-python-row-filter-wrong-rows.md) and [exports](bug-sql-casts-values.md). It still restricts Iceberg's Java reader, and injects no faults. |
+| Restrictions of the full-disk schedule | [Open](bug-full-disks-block-new-leader.md) |
+| Three failing seeds were not in CI | Fixed: [no leader](bug-survivor-without-replica-starts-no-log.md), [unknown key](bug-reused-key-block-numbers.md), [slow disk](bug-simulated-disk-stays-slow.md) |
+| The promise check accepts a refused `confirm-disk`, and a reader's failure after a declared loss | The first is [fixed](bug-new-table-blocks-recovery.md) for new tables, and the second [open](bug-declared-loss-refuses-valid-position.md). The check still accepts both. |
+| The audit's longer timeout; refusals that the checkers tolerate; the wait before the final scan by time; the memory budget's margin of 1%; tests that pass only with their own seed or size | Not examined yet |
+| **Contradictions between documents** | |
+| The lag bound has conditions | Open for [lack of CPU](bug-controller-elections-stall-history.md), [a sole replica](bug-sole-replica-is-not-tiered.md) and [the controller's majority](bug-controller-outage-stalls-history.md) |
+| `tiering.interval` can exceed the lag bound | Not examined yet |
+| "Never stale", and leases | [Fixed](bug-lease-with-stopped-clock.md) |
+| "Never lost", and its exceptions | Open for [restored disks](bug-restored-disks-lose-writes.md), [declared losses](bug-declared-loss-drops-writes.md) and [lost metadata](bug-lost-metadata-is-not-repaired.md); [fixed](bug-foreign-restore-loses-history.md) for borrowed history |
+| "Once however often it is retried", and repetitions that do not renew a key | [Fixed](bug-refused-repetition-applies-twice.md) for refused ones; [open](bug-unreached-repetition-applies-twice.md) for undelivered ones |
+| "Cannot drift apart", and an index that differs from history | Not examined yet |
+| A Flink sink does not notice a declared loss | [Fixed](bug-sink-misses-lost-writes.md) |
+| "Never reaches a dropped table" | [Open](bug-cut-off-node-shows-dropped-table.md) |
+| `sql` prints rows before an error | [Fixed](bug-sql-casts-values.md) for `TIME '24:00:00'` |
+| Readers without an owner; more replicas than racks; import's default for `1.234`; a long frame closes its connection | Not examined yet |
+| Flink's filters select buckets although they are "not pushed down" | The [manual](../docs/flink.md#limits) is corrected |
+| **Leads** | |
+| An I/O error counts as an absent file | [Fixed](bug-damaged-metadata-deletes-replicas.md) |
+| A read error in a run file counts as damage | By [reading](deletions-on-a-node.md), it loses nothing: the range is copied again |
+| Stale metadata deletes the controller's log | [Fixed](bug-damaged-metadata-deletes-replicas.md) |
+| Two empty replicas and a stale one recover on an old configuration | [Fixed](bug-readded-replicas-elect-stale-leader.md) |
+| Tiering exceeds the footer's limit | [Fixed](bug-wide-table-footer-unreadable.md) |
+| A forced recovery aborts a restore, or applies an uncommitted abort | Fixed: [the first](bug-restart-aborts-restore.md), [the second](bug-uncommitted-purge-after-recovery.md) |
+| `node drain` trusts a stale status | [Fixed](bug-drain-succeeds-on-stale-status.md) |
+| The Java client's idempotency keys are not per caller | [Fixed](bug-java-idempotency-keys-not-per-caller.md) |
+| `close()` on an interrupted thread | [Fixed](bug-interrupted-close-drops-writes.md) |
+| A refused `CREATE OR REPLACE TABLE` in Flink drops the table | [Fixed](bug-flink-replace-table-drops-rows.md) |
+| A failed drain leaves join rows | [Fixed](bug-flink-failed-drain-keeps-join-rows.md) |
+| A sink with another parallelism than its source | [Fixed](bug-flink-sink-parallelism-reorders-changes.md) |
+| Import accepts a JSON exponent as an integer key | [Fixed](bug-import-silent-misreads.md) |
+| Import of pandas' extreme timestamps, Parquet's JSON type and `BYTE_STREAM_SPLIT` | Not examined yet |
+| `?` or `#` in `blob.location` | [Fixed](bug-question-mark-in-blob-location.md) |
+| A hedged upload completes after a purge | [Fixed](bug-hedged-put-revives-purged-table.md) |
+| Unbounded unpublished ranges, snapshots for followers and reports of nodes | [Fixed](size-limits.md); [open](bug-node-report-exceeds-frame.md) for the report in the status |
+| Readers' column buffers | [Fixed](bug-column-buffers.md) |
+| Long responses to stalled HTTP clients | [Fixed](bug-http-multi-get-wide-rows-exhausts-heap.md) |
+| An index snapshot's copy of unflushed rows is outside the memory budget | Not examined yet |
+| No failure handler in a stream of history | [Fixed](bug-cold-stream-hangs-after-error.md) |
+| No failure handler in the continuous audit | Not examined yet |
+| No advice for a sole replica after its disk was replaced | [Fixed](bug-lost-sole-replica-has-no-advice.md) |
