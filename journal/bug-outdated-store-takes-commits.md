@@ -15,7 +15,7 @@ the original, so the controller's other nodes also look for the new generation, 
 |---|---|
 | Only require the previous marker | A copy has it for an idle or a new table. It remains as a second check. |
 | Each replica sees the marker before it deletes WAL | A node without access to the store would fill its disk, although its followers tier for it. |
-| A majority must see the generation | History must continue while one node reaches the store, so a node that cannot tell abstains. |
+| A majority must see the generation | History must continue while one node reaches the store, so a node that cannot tell abstains, [unless it has another location](bug-late-mount-elects-old-store.md). |
 | One object with a counter | A deposed leader's late write would lower it, and the real store would count as outdated. |
 
 **Not detectable.** If all the controller's nodes that answer within 2 s switch to a copy before the next commit, that copy becomes the store. It lacks nothing, and the original then counts as outdated.

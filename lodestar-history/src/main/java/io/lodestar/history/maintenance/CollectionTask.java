@@ -62,16 +62,28 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
                   && stamp < fence
                   && !reachable.contains(hashName(name));
             });
-    store.writeCollectionFence(fence);
+    List<String> markers = new ArrayList<>();
     List<String> changelogFiles = new ArrayList<>();
     for (List<String> batch : Iterables.partition(garbage, DELETE_BATCH_SIZE)) {
       batch.stream().filter(ObjectNames::isChangelogFile).forEach(changelogFiles::add);
-      store.delete(batch.stream().filter(name -> !ObjectNames.isChangelogFile(name)).toList());
+      batch.stream().filter(CollectionTask::isMarker).forEach(markers::add);
+      store.delete(
+          batch.stream()
+              .filter(name -> !ObjectNames.isChangelogFile(name) && !isMarker(name))
+              .toList());
     }
     long minStamp = findMinDeletableStamp(store, changelogFiles);
     changelogFiles.removeIf(name -> ObjectNames.parseStamp(name) < minStamp);
     Lists.partition(changelogFiles, DELETE_BATCH_SIZE).forEach(store::delete);
+    // Last, since a full store refuses the write. A later cycle then deletes the markers.
+    if (store.tryWriteCollectionFence(fence)) {
+      Lists.partition(markers, DELETE_BATCH_SIZE).forEach(store::delete);
+    }
     return Result.EMPTY;
+  }
+
+  private static boolean isMarker(String name) {
+    return name.equals(ObjectNames.getMarkerName(ObjectNames.parseStamp(name)));
   }
 
   /**
@@ -93,6 +105,7 @@ public record CollectionTask(UUID tableUuid, String head, long fence, List<Strin
       LOG.error(
           "{} is missing or truncated; keeping the files that it replaced",
           store.getLocation(name));
+      store.reportUnreadableChangelogFile(name);
       minStamp = Math.max(minStamp, ObjectNames.parseStamp(name));
     }
     return minStamp;

@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Reads the table's own changelog files that were committed after {@code minStamp}. The result has
- * the first few that are missing or damaged.
+ * the newest few that are missing or damaged.
  */
 public record VerifyTask(TableInfo table, long minStamp) implements MaintenanceTask {
   /** Bounds the length of the result. */
@@ -26,11 +26,11 @@ public record VerifyTask(TableInfo table, long minStamp) implements MaintenanceT
     TableStore store = index.getStore();
     List<ChangelogFile> unreadableFiles = new ArrayList<>();
     int rangeCount = 0;
-    for (Segment segment : index.getHead().segments()) {
+    for (Segment segment : index.getHead().segments().reversed()) {
       if (segment.manifest().sequence() <= minStamp) {
         continue;
       }
-      for (ChangelogFile file : store.readIndex(segment).getFiles()) {
+      for (ChangelogFile file : store.readIndex(segment).getFiles().reversed()) {
         if (file.sequence() > minStamp
             && !ObjectNames.isBorrowed(file.name())
             && rangeCount < MAX_RANGE_COUNT) {
@@ -43,6 +43,6 @@ public record VerifyTask(TableInfo table, long minStamp) implements MaintenanceT
         }
       }
     }
-    return new Result(unreadableFiles, List.of());
+    return new Result(unreadableFiles.reversed(), List.of());
   }
 }

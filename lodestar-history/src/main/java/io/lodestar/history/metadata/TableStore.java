@@ -34,6 +34,8 @@ import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes the objects in one table's directory, by relative name. Thread-safe and
@@ -43,6 +45,7 @@ public final class TableStore {
   /** A decoded object and its approximate size in memory. */
   record CachedObject(Object value, int memoryBytes) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(TableStore.class);
   private static final int FORMAT_VERSION = 4;
   public static final String TABLE_DIRECTORY = "tables";
   private static final String FENCE_NAME = "fence";
@@ -146,6 +149,11 @@ public final class TableStore {
   /** Asks for the repair of one base of each of some buckets, by its end offset. */
   public void reportUnreadableBases(SortedMap<Integer, Long> endOffsets) {
     damageListener.onUnreadableBases(tableUuid, endOffsets);
+  }
+
+  /** Asks for the repair of the table's own changelog file {@code name}. */
+  public void reportUnreadableChangelogFile(String name) {
+    damageListener.onUnreadableChangelogFile(tableUuid, name);
   }
 
   public Head readHead(String name) {
@@ -285,6 +293,17 @@ public final class TableStore {
   public void writeCollectionFence(long fence) {
     if (fence > tryReadCollectionFence()) {
       writeDocument(FENCE_NAME, fence);
+    }
+  }
+
+  /** Like {@link #writeCollectionFence}, but returns false if the store refuses the write. */
+  public boolean tryWriteCollectionFence(long fence) {
+    try {
+      writeCollectionFence(fence);
+      return true;
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot write {}: {}", getLocation(FENCE_NAME), e.toString());
+      return false;
     }
   }
 

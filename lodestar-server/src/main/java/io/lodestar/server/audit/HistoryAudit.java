@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 
 /**
  * The history view of an {@link AuditPass}. Besides the scan at its end offset, a full audit reads
- * each base, and the changelog files whose changes the stream takes from the hot log. The first of
- * these parts that fails or differs from the stream is the view.
+ * the stored metadata, each base, and the changelog files whose changes the stream takes from the
+ * hot log. The first of these parts that fails or differs from the stream is the view.
  */
 final class HistoryAudit {
   /**
@@ -35,6 +35,7 @@ final class HistoryAudit {
   private final ColdHistory history;
   private final Changelog changelog;
   private final long endOffset;
+  private final boolean isFull;
   private final ArrayDeque<Part> parts = new ArrayDeque<>();
   private final List<AuditPass.View> views = new ArrayList<>();
 
@@ -47,6 +48,7 @@ final class HistoryAudit {
       boolean isFull) {
     this.history = history;
     this.changelog = changelog;
+    this.isFull = isFull;
     RangeIndex index = range.index();
     endOffset =
         Math.clamp(
@@ -79,7 +81,24 @@ final class HistoryAudit {
 
   CompletableFuture<Empty> readParts() {
     return Futures.repeatWhile(
-        history.loop(), () -> !parts.isEmpty(), () -> readPart(parts.remove()));
+            history.loop(), () -> !parts.isEmpty(), () -> readPart(parts.remove()))
+        .thenCompose(done -> isFull ? verifyMetadata() : CompletableFuture.completedFuture(done));
+  }
+
+  private CompletableFuture<Empty> verifyMetadata() {
+    var audit =
+        new MetadataAudit(history.reader(), changelog.getTable().uuid(), changelog.getBucket());
+    return history
+        .callBlocking(
+            () -> {
+              audit.verifyNewestCommit();
+              return Empty.INSTANCE;
+            })
+        .exceptionally(
+            failure -> {
+              views.add(AuditPass.View.ofFailure(NodeInfo.NO_NODE, failure));
+              return Empty.INSTANCE;
+            });
   }
 
   AuditPass.View selectView(Map<Long, Digest> streamDigests) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,10 @@ final class ChangelogRepairer {
 
   private static final Logger LOG = LoggerFactory.getLogger(ChangelogRepairer.class);
   private static final int MAX_QUEUE_LENGTH = 10_000;
+  private static final long MIN_VERIFICATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The ratio of the delay after a verification to its duration. */
+  private static final int VERIFICATION_DELAY_FACTOR = 10;
 
   private record Job(String fileName, boolean verifiesLaterFiles) {}
 
@@ -58,6 +63,12 @@ final class ChangelogRepairer {
   private final Set<String> pendingNames = new HashSet<>();
 
   private boolean isVerifying;
+
+  /** The lowest stamp of the files whose repair failed since the last verification for them. */
+  private long minUnrepairedStamp = Long.MAX_VALUE;
+
+  /** Readers report such a file repeatedly, and most of the history may follow it. */
+  private long nextVerificationNanos;
 
   private boolean busy;
 
@@ -73,6 +84,7 @@ final class ChangelogRepairer {
     this.context = context;
     this.publisher = publisher;
     this.jobStamps = jobStamps;
+    nextVerificationNanos = context.getLoop().getNanoTime();
   }
 
   void addFile(String name) {
@@ -86,6 +98,12 @@ final class ChangelogRepairer {
   }
 
   void poll() {
+    if (minUnrepairedStamp != Long.MAX_VALUE
+        && !isVerifying
+        && context.getLoop().getNanoTime() - nextVerificationNanos >= 0) {
+      verifyFilesFrom(minUnrepairedStamp);
+      minUnrepairedStamp = Long.MAX_VALUE;
+    }
     if (!busy && !queue.isEmpty()) {
       busy = true;
       Futures.repeatWhile(
@@ -136,6 +154,9 @@ final class ChangelogRepairer {
                     "Cannot repair {}: {}",
                     store.getLocation(name),
                     RpcException.from(failure).getMessage());
+                if (job.verifiesLaterFiles()) {
+                  minUnrepairedStamp = Math.min(minUnrepairedStamp, ObjectNames.parseStamp(name));
+                }
               }
             });
     return written.exceptionally(_ -> List.of());
@@ -147,6 +168,7 @@ final class ChangelogRepairer {
    */
   private void verifyFilesFrom(long minStamp) {
     isVerifying = true;
+    long startNanos = context.getLoop().getNanoTime();
     dispatcher
         .submitTask(new VerifyTask(publisher.getTable(), minStamp))
         .thenAccept(
@@ -154,7 +176,16 @@ final class ChangelogRepairer {
                 result
                     .files()
                     .forEach(file -> addJob(new Job(file.name(), /* verifiesLaterFiles= */ false))))
-        .whenComplete((_, _) -> isVerifying = false);
+        .whenComplete(
+            (_, _) -> {
+              isVerifying = false;
+              long nowNanos = context.getLoop().getNanoTime();
+              nextVerificationNanos =
+                  nowNanos
+                      + Math.max(
+                          MIN_VERIFICATION_DELAY_NANOS,
+                          VERIFICATION_DELAY_FACTOR * (nowNanos - startNanos));
+            });
   }
 
   private CompletableFuture<List<ChangelogFile>> rewriteRanges(List<FileRange> ranges, Head head) {

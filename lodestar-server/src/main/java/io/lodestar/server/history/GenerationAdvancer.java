@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Until then, a fresh copy equals the original. The other replicas of the controller therefore
  * look for the new generation in their stores, and can outvote the leader. One that cannot use its
- * store abstains, because history must continue while a single node reaches the store.
+ * store abstains, because history must continue while a single node reaches the store, unless it
+ * has another location than the leader.
  */
 final class GenerationAdvancer {
   /** {@code generation} is null before the cluster's first commit. */
@@ -91,7 +92,8 @@ final class GenerationAdvancer {
                         margin -> {
                           isOutvoted = margin < 0;
                           return margin > 0
-                              ? proposeGeneration(successor)
+                              ? checkFirstGeneration(successor)
+                                  .thenCompose(_ -> proposeGeneration(successor))
                               : rejectGeneration(successor);
                         }));
   }
@@ -101,7 +103,9 @@ final class GenerationAdvancer {
    * majority or all have answered.
    */
   private CompletableFuture<Integer> collectVotes(StoreGeneration successor) {
-    var request = new GenerationVoter.VoteRequest(context.getState().findGeneration(), successor);
+    var request =
+        new GenerationVoter.VoteRequest(
+            context.getState().findGeneration(), successor, blobs.getLocation(""));
     List<CompletableFuture<GenerationVoter.Vote>> votes =
         List.copyOf(
             context
@@ -124,6 +128,31 @@ final class GenerationAdvancer {
     votes.forEach(vote -> vote.whenComplete((_, _) -> countVotes.run()));
     countVotes.run();
     return result;
+  }
+
+  /**
+   * Earlier releases wrote no generations, so only their commits tell the store from an outdated
+   * copy. This follows the vote, which makes a leader that alone has such a copy hand over.
+   */
+  private CompletableFuture<Empty> checkFirstGeneration(StoreGeneration generation) {
+    if (context.getState().findGeneration() != null) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    var requirements =
+        StoreRequirements.of(context.getController().getMetadata(), context.getState());
+    if (requirements.commits().isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.INSTANCE);
+    }
+    return context.runBlocking(
+        () -> {
+          try {
+            requirements.checkNotOutdated(blobs);
+          } catch (RuntimeException e) {
+            blobs.getGenerations().deleteGeneration(generation);
+            throw e;
+          }
+          return Empty.INSTANCE;
+        });
   }
 
   private CompletableFuture<Empty> proposeGeneration(StoreGeneration generation) {

@@ -11,6 +11,7 @@ import io.lodestar.server.concurrent.Futures;
 import io.lodestar.server.context.NodeContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +19,24 @@ import org.jspecify.annotations.Nullable;
  * because a late vote does not count. Used on the control loop.
  */
 final class GenerationVoter {
-  /** Asks whether a store that has {@code previous} also has {@code successor}. */
-  record VoteRequest(@Nullable StoreGeneration previous, StoreGeneration successor) {}
+  /**
+   * Asks whether a store that has {@code previous} also has {@code successor}. {@code location} is
+   * that of the leader's store.
+   */
+  record VoteRequest(
+      @Nullable StoreGeneration previous, StoreGeneration successor, String location) {}
 
   record Vote(boolean hasSuccessor) {}
 
-  /** Fails if the node's store is down or outdated. */
+  /** Fails if the node's store is down or outdated, and has the leader's location. */
   static final RpcMethod<VoteRequest, Vote> REQUEST_VOTE =
       RpcMethod.of("history.findGeneration", VoteRequest.class, Vote.class, Permission.NODE);
 
   /** Bounds the queue while the store hangs, and spares the leader its timeouts. */
   private static final int MAX_PENDING_COUNT = 4;
+
+  /** Below the leader's timeout, after which a vote is an abstention. */
+  private static final long OTHER_LOCATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final Executor executor;
@@ -36,12 +44,28 @@ final class GenerationVoter {
   private int pendingCount;
 
   GenerationVoter(NodeContext node, BlobStore blobs) {
+    this(node.controlLoop(), node.environment().newBlockingExecutor("history-vote", 1), blobs);
+  }
+
+  GenerationVoter(EventLoop loop, Executor executor, BlobStore blobs) {
+    this.loop = loop;
+    this.executor = executor;
     this.blobs = blobs;
-    loop = node.controlLoop();
-    executor = node.environment().newBlockingExecutor("history-vote", 1);
   }
 
   CompletableFuture<Vote> castVote(VoteRequest request) {
+    if (blobs.getLocation("").equals(request.location())) {
+      return findSuccessor(request);
+    }
+    // This node's store may be the right one, on a volume that is not mounted yet.
+    return Futures.withTimeout(
+            loop,
+            OTHER_LOCATION_TIMEOUT_NANOS,
+            CompletableFuture.completedFuture(request).thenCompose(this::findSuccessor))
+        .exceptionally(_ -> new Vote(/* hasSuccessor= */ false));
+  }
+
+  private CompletableFuture<Vote> findSuccessor(VoteRequest request) {
     if (pendingCount == MAX_PENDING_COUNT) {
       throw new RpcException(
           RpcError.UNAVAILABLE, pendingCount + " requests to " + blobs + " have no response yet");

@@ -50,6 +50,19 @@ record StoreRequirements(List<String> registrationNames, List<PublishedCommit> c
     commits.forEach(commit -> checkCommit(blobs, commit));
   }
 
+  /**
+   * Throws {@link RpcError#UNAVAILABLE} if {@code blobs} predates a table's newest commit. It reads
+   * no marker, so that one table's damaged commit does not stop the others. Blocks.
+   */
+  void checkNotOutdated(BlobStore blobs) {
+    for (PublishedCommit commit : commits) {
+      TableStore store = new HistoryStore(blobs, 0).getTable(commit.tableUuid());
+      if (!store.hasMarker(commit.sequence()) && store.findLatestSequence() < commit.sequence()) {
+        checkCommit(blobs, commit);
+      }
+    }
+  }
+
   void checkSharedByMajority(BlobStore blobs) {
     int requiredCount = registrationNames.size() / 2 + 1;
     long registeredCount =

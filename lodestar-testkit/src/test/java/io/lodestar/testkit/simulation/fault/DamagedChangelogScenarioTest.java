@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import io.lodestar.client.internal.routing.ClientContext;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.metadata.NodeInfo;
 import io.lodestar.core.metadata.TableInfo;
-import io.lodestar.core.runtime.Address;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.HistoryReader;
 import io.lodestar.history.metadata.Base;
@@ -152,6 +152,118 @@ class DamagedChangelogScenarioTest {
     new BlobChecker(scenario.cluster, table).checkHistory();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".head", ".index", ".bases", ".manifest.avro"})
+  void auditReportsLostMetadataThatIsCached(String suffix) {
+    startScenario(Map.of("history.base-interval", "1s", "history.base-min-changes", "1"));
+    waitUntilIdle();
+    scenario.runMillis(10_000);
+    assertThat(runAudit()).allMatch(view -> view.status() == AuditRpcs.Status.EQUAL);
+    objects.keySet().removeIf(location -> location.endsWith(suffix));
+
+    AuditRpcs.ViewReport history =
+        scenario.await(startAudit(scenario.awaitLeader(), table.getGroupId(0))).views().getLast();
+    assertThat(history.status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+    assertThat(history.error()).contains(suffix);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "audit-skips-data-of-outside-engines",
+      symptom = "expected: UNAVAILABLE\\s+but was: EQUAL")
+  void auditReportsDamagedManifest() {
+    startScenario(Map.of());
+    waitUntilIdle();
+    objects.replaceAll(
+        (location, bytes) -> location.endsWith(".manifest.avro") ? new byte[bytes.length] : bytes);
+
+    assertThat(runAudit().getLast().status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "audit-skips-data-of-outside-engines",
+      symptom = "expected: UNAVAILABLE\\s+but was: EQUAL")
+  void auditReportsDamagedBucketColumn() {
+    startScenario(Map.of());
+    waitUntilIdle();
+    int bucketColumnPosition = 10;
+    listChangelogFiles().forEach(location -> objects.get(location)[bucketColumnPosition] ^= 1);
+
+    assertThat(runAudit().getLast().status()).isEqualTo(AuditRpcs.Status.UNAVAILABLE);
+  }
+
+  @Test
+  void unrepairableFileCausesRepairOfLaterFiles() {
+    startScenario(Map.of("wal.retained-size", "256KiB"));
+    Set<String> oldestFiles = listChangelogFiles();
+    waitUntilHotLogsAreCut();
+    waitUntilIdle();
+    Set<String> oldFiles = listChangelogFiles();
+    scenario.workload.writeToEveryBucket();
+    scenario.runMillis(5000);
+    Set<String> recentFiles = Set.copyOf(Sets.difference(listChangelogFiles(), oldFiles));
+    assertThat(recentFiles).isNotEmpty();
+    objects.keySet().removeAll(recentFiles);
+    objects.keySet().removeAll(oldestFiles);
+    startAudit(scenario.awaitLeader());
+
+    waitUntilReplaced(recentFiles);
+    assertThat(listChangelogFiles()).containsAnyElementsOf(oldestFiles);
+  }
+
+  @Test
+  void collectionCausesRepairOfCompactedFile() {
+    startScenario(Map.of("history.compaction-interval", "30s", "history.plan-lifetime", "5s"));
+    waitUntilIdle();
+    List<String> expectedChanges = listChanges();
+
+    waitUntilReplaced(deleteCompactedFiles());
+    assertThat(listChanges()).isEqualTo(expectedChanges);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "kept-inputs-repair-no-compacted-file",
+      symptom = "\\[lost files in the head\\]")
+  void compactedFileIsRepairedFromItsInputs() {
+    startScenario(
+        Map.of(
+            "history.compaction-interval",
+            "30s",
+            "history.plan-lifetime",
+            "5s",
+            "wal.retained-size",
+            "0"));
+    waitUntilHotLogsAreCut();
+    waitUntilIdle();
+    Set<String> lostFiles = deleteCompactedFiles();
+    scenario.runMillis(30_000);
+
+    assertThat(Sets.intersection(listChangelogFiles(), lostFiles))
+        .as("lost files in the head")
+        .isEmpty();
+  }
+
+  /** Waits for the next compaction, and returns the locations of its outputs. */
+  private Set<String> deleteCompactedFiles() {
+    Set<String> inputs = listChangelogFiles();
+    scenario.cluster.pollUntil(
+        "a compaction is committed", () -> !listChangelogFiles().containsAll(inputs));
+    Set<String> outputs = Set.copyOf(Sets.difference(listChangelogFiles(), inputs));
+    assertThat(objects.keySet().removeAll(outputs)).isTrue();
+    return outputs;
+  }
+
+  private void waitUntilHotLogsAreCut() {
+    scenario.cluster.pollUntil(
+        "the hot logs of all nodes are cut",
+        () ->
+            scenario.cluster.getNodes().stream()
+                .flatMap(node -> node.listBuckets().stream())
+                .allMatch(bucket -> bucket.getChangelog().getHotStartOffset() > 0));
+  }
+
   private void startScenario(Map<String, String> settings) {
     scenario = new Scenario(Long.getLong("seed", 1), 3, settings);
     table = scenario.workload.getTable();
@@ -169,17 +281,21 @@ class DamagedChangelogScenarioTest {
   }
 
   private CompletableFuture<AuditRpcs.BucketReport> startAudit(SimulatedNode node) {
+    return startAudit(node, scenario.groupId);
+  }
+
+  private CompletableFuture<AuditRpcs.BucketReport> startAudit(SimulatedNode node, long groupId) {
     ClientContext client = getContext(scenario.workload.getAdminClient());
-    Address address = node.findMetadata().orElseThrow().getNode(node.getId()).address();
+    NodeInfo info = node.findMetadata().orElseThrow().getNode(node.getId());
     return CompletableFuture.completedFuture(
-            new AuditRpcs.AuditRequest(scenario.groupId, /* fromNewestBase= */ false))
+            new AuditRpcs.AuditRequest(groupId, /* fromNewestBase= */ false))
         .thenComposeAsync(
             request ->
                 client
                     .getRpc()
                     .call(
-                        address,
-                        0,
+                        info.address(),
+                        GroupIds.getShard(groupId, info.shardCount()),
                         AuditRpcs.AUDIT_BUCKET,
                         request,
                         SimulatedCluster.TIMEOUT.toNanos()),

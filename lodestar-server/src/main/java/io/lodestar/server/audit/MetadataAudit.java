@@ -1,0 +1,51 @@
+package io.lodestar.server.audit;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lodestar.history.HistoryReader;
+import io.lodestar.history.metadata.BasePage;
+import io.lodestar.history.metadata.Head;
+import io.lodestar.history.metadata.Marker;
+import io.lodestar.history.metadata.TableStore;
+import java.util.UUID;
+
+/** Reads a bucket's metadata from the blob store, since the node's cache hides damage. Blocking. */
+record MetadataAudit(HistoryReader reader, UUID tableUuid, int bucket) {
+  /** Throws if an object is missing or damaged. */
+  void verifyNewestCommit() {
+    Marker marker = reader.findMarker(tableUuid);
+    if (marker == null) {
+      return;
+    }
+    try {
+      verifyCommit(marker.sequence());
+    } catch (RuntimeException e) {
+      // The commit may have been collected meanwhile.
+      Marker newest = reader.findMarker(tableUuid);
+      if (newest == null || newest.sequence() <= marker.sequence()) {
+        throw e;
+      }
+      verifyCommit(newest.sequence());
+    }
+  }
+
+  private void verifyCommit(long sequence) {
+    TableStore store = reader.getStore().getTable(tableUuid).withPrivateCache(0);
+    Head head = store.readHead(store.readMarker(sequence).head());
+    head.segments().forEach(store::readIndex);
+    store.readBasePage(head, BasePage.getPageNumber(bucket));
+    if (bucket == 0) {
+      checkExistence(store, head);
+    }
+  }
+
+  /** Covers Iceberg's objects, which belong to no bucket. */
+  private static void checkExistence(TableStore store, Head head) {
+    for (String name : head.listMetadataNames()) {
+      checkState(
+          store.getBlobStore().exists(store.getBlobName(name)),
+          "%s is missing",
+          store.getLocation(name));
+    }
+  }
+}
