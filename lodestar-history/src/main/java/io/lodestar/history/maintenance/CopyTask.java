@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * Copies {@code files} and {@code bases} of a restored table into its own directory. Every copy is
  * read back and verified. A damaged base is recomputed.
  *
- * <p>If another cluster runs the source, nothing pins its files. The changes of one that it has
- * compacted and collected meanwhile are read through its newest head.
+ * <p>The source's files are pinned, but a cluster of an earlier release ignores another cluster's
+ * pins. The changes of a file that it has compacted and collected meanwhile are read through its
+ * newest head.
  *
  * @param maxBytesPerSecond the limit on writing, or {@link ChangelogFileWriter#NO_RATE_LIMIT}
  */
@@ -47,21 +48,31 @@ public record CopyTask(
   @Override
   public Result run(HistoryReader reader, long seed) throws IOException {
     TableStore store = reader.getStore().getTable(table.uuid());
-    var names = new ObjectNames(stamp, seed);
     return TaskCheckpoint.runOnce(
-        store,
-        stamp,
-        List.of(files, bases),
-        () -> {
-          var result = new Result(new ArrayList<>(), new ArrayList<>());
-          for (ChangelogFile file : files) {
-            result.files().addAll(copyChangelogFile(reader, store, file, names));
-          }
-          for (Base base : bases) {
-            result.bases().add(base.withFiles(copyBase(reader, store, base, names)));
-          }
-          return result;
-        });
+        store, stamp, List.of(files, bases), () -> copyFiles(reader, store, seed));
+  }
+
+  private Result copyFiles(HistoryReader reader, TableStore store, long seed) throws IOException {
+    List<String> targetNames = new ArrayList<>();
+    var names = new ObjectNames(stamp, seed, targetNames::add);
+    var result = new Result(new ArrayList<>(), new ArrayList<>());
+    try {
+      for (ChangelogFile file : files) {
+        result.files().addAll(copyChangelogFile(reader, store, file, names));
+      }
+      for (Base base : bases) {
+        result.bases().add(base.withFiles(copyBase(reader, store, base, names)));
+      }
+      return result;
+    } catch (IOException | RuntimeException failure) {
+      // A preparing restore has no collection, and each retry uses new names.
+      try {
+        store.delete(targetNames);
+      } catch (RuntimeException e) {
+        LOG.warn("Cannot delete the files of a failed copy of {}: {}", table.uuid(), e.toString());
+      }
+      throw failure;
+    }
   }
 
   private List<ChangelogFile> copyChangelogFile(

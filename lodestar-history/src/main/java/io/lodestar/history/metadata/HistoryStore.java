@@ -145,6 +145,11 @@ public final class HistoryStore {
     blobs.delete(List.of(getNameObject(tableName, tableUuid)));
     unregisterTable(tableUuid);
     blobs.deleteDirectory(getTable(tableUuid).getDirectory());
+    deleteTombstone(tableUuid);
+  }
+
+  /** Makes a table's markers valid again, once its purge has completed or has been undone. */
+  public void deleteTombstone(UUID tableUuid) {
     blobs.delete(List.of(getTombstoneName(tableUuid)));
   }
 

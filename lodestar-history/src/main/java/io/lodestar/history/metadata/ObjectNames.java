@@ -3,6 +3,7 @@ package io.lodestar.history.metadata;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,9 +28,16 @@ public final class ObjectNames {
 
   private final long stamp;
   private final RandomGenerator random;
+  private final Consumer<String> nameListener;
 
   /** Starts a sequence of names, which are unique if {@code seed} is random. */
   public ObjectNames(long stamp, long seed) {
+    this(stamp, seed, name -> {});
+  }
+
+  /** Also passes each generated name to {@code nameListener}. */
+  public ObjectNames(long stamp, long seed, Consumer<String> nameListener) {
+    this.nameListener = nameListener;
     this.stamp = stamp;
     random = new SplittableRandom(seed);
   }
@@ -82,7 +90,10 @@ public final class ObjectNames {
   }
 
   private String newName(String directory, String extension) {
-    return String.format(
-        Locale.ROOT, "%s/%012d-%016x.%s", directory, stamp, random.nextLong(), extension);
+    String name =
+        String.format(
+            Locale.ROOT, "%s/%012d-%016x.%s", directory, stamp, random.nextLong(), extension);
+    nameListener.accept(name);
+    return name;
   }
 }

@@ -59,6 +59,11 @@ final class ChangeVersions {
     return versions.containsKey(subject);
   }
 
+  /** Returns whether the last recorded change of {@code subject} created {@code version}. */
+  boolean wasChangedAt(String subject, long version) {
+    return Long.valueOf(version).equals(versions.get(subject));
+  }
+
   void recordChange(String subject, long version) {
     versions.putLast(subject, version);
     if (versions.size() > MAX_SUBJECT_COUNT) {

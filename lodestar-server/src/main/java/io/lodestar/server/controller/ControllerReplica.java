@@ -190,7 +190,10 @@ final class ControllerReplica implements StateMachine {
     ClusterMetadata newest =
         stored == null || cached.version() >= stored.version()
             ? cached
-            : ColumnRecovery.removeUnconfirmedColumn(stored, state.getChangeVersions());
+            : ColumnRecovery.removeUnconfirmedColumn(
+                DeletionRecovery.revertUnconfirmedDeletion(
+                    stored, cached, state.getChangeVersions()),
+                state.getChangeVersions());
     ClusterMetadata adopted =
         epoch == state.getEpoch() ? newest : MetadataEditor.skipVersions(newest);
     var command =

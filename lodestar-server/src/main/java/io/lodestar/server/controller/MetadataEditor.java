@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the next version of the {@link ClusterMetadata}. */
 public final class MetadataEditor {
@@ -111,6 +112,11 @@ public final class MetadataEditor {
             : new TableDrop(old.version(), old.timeMicros(), old.purge() || purge, old.fenced()));
   }
 
+  /** Removes a drop that may never have committed, in a forced recovery. */
+  void revertDrop(int tableId) {
+    setDrop(tableId, null);
+  }
+
   /** Frees the name of a dropped table. */
   public void markFenced(int tableId) {
     TableDrop old = requireNonNull(getTable(tableId).drop());
@@ -165,7 +171,7 @@ public final class MetadataEditor {
     return node != null && node.partial();
   }
 
-  private void setDrop(int tableId, TableDrop drop) {
+  private void setDrop(int tableId, @Nullable TableDrop drop) {
     TableMetadata old = getTable(tableId);
     tables.put(tableId, new TableMetadata(old.info(), old.buckets(), drop, version));
     changed = true;

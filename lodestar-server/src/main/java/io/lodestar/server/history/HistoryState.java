@@ -106,6 +106,7 @@ final class HistoryState {
           purges.addRequest(request.tableUuid(), request.name());
       case HistoryCommand.PurgeTable purge -> {
         purges.removeRequest(purge.tableUuid());
+        restores.recordPurge(purge.tableUuid());
         purgeRestore(purge.tableUuid());
         RetainedTable table = retainedTables.remove(purge.tableUuid());
         if (table != null) {

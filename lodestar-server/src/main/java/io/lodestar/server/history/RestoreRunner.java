@@ -213,6 +213,7 @@ final class RestoreRunner {
    * dropped table, and any other keeps its pin and is retried.
    */
   private CompletableFuture<Void> abortRestore(RpcException reason) {
+    String name = getRestore().name();
     PendingRestore.Progress progress = getRestore().progress();
     UUID sourceUuid = getRestore().point().table().uuid();
     return context
@@ -230,10 +231,20 @@ final class RestoreRunner {
                       reason.getError(),
                       "%s; the source was purged, so the copy is kept as the dropped table %s"
                           .formatted(reason.getMessage(), uuid)),
-                  () ->
-                      context.propose(
-                          new HistoryCommand.RetainRestore(uuid, context.getTimeMicros())));
+                  () -> retainCopy(name));
             });
+  }
+
+  /** The copy never had a {@link TablePublisher}, which registers the names of other tables. */
+  private CompletableFuture<Empty> retainCopy(String name) {
+    var retain = new HistoryCommand.RetainRestore(uuid, context.getTimeMicros());
+    return context
+        .runBlocking(
+            () -> {
+              histories.registerName(name, retain.tableUuid());
+              return Empty.INSTANCE;
+            })
+        .thenCompose(_ -> context.retryInTerm(() -> context.propose(retain)));
   }
 
   private boolean isPurged(UUID tableUuid) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of restores. Deterministic, and free of I/O. */
 final class RestoreState {
+  private static final int MAX_ENDED_REQUEST_COUNT = 1024;
+
   /**
    * Keeps a table from being purged, and what {@code head} reaches from being collected.
    *
@@ -38,13 +40,31 @@ final class RestoreState {
       SortedMap<UUID, PendingRestore> pending,
       SortedMap<UUID, List<Pin>> pins,
       @Nullable SortedSet<UUID> loading,
-      @Nullable SortedMap<UUID, Long> unneededAgeMicros) {}
+      @Nullable SortedMap<UUID, Long> unneededAgeMicros,
+      @Nullable List<UUID> endedRequestIds) {}
 
   private final SortedMap<UUID, PendingRestore> pending = new TreeMap<>();
   private final SortedMap<UUID, List<Pin>> pins = new TreeMap<>();
 
   private final SortedMap<UUID, Long> unneededAgeMicros = new TreeMap<>();
   private final SortedSet<UUID> loading = new TreeSet<>();
+  private final List<UUID> endedRequestIds = new ArrayList<>();
+
+  /** Returns whether the restore of {@code requestId} has ended with the purge of its copy. */
+  boolean hasEnded(UUID requestId) {
+    return endedRequestIds.contains(requestId);
+  }
+
+  /** Keeps later leaders from running the request of {@code tableUuid} again, if it is pending. */
+  void recordPurge(UUID tableUuid) {
+    PendingRestore restore = pending.get(tableUuid);
+    if (restore != null) {
+      endedRequestIds.add(restore.requestId());
+      if (endedRequestIds.size() > MAX_ENDED_REQUEST_COUNT) {
+        endedRequestIds.removeFirst();
+      }
+    }
+  }
 
   /** Returns the restored tables that are not yet recorded to have served in every bucket. */
   SortedSet<UUID> getLoading() {
@@ -180,7 +200,7 @@ final class RestoreState {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(pending, pins, loading, unneededAgeMicros);
+    return new Snapshot(pending, pins, loading, unneededAgeMicros, endedRequestIds);
   }
 
   /** {@code snapshot} is null before format version 3. */
@@ -189,7 +209,9 @@ final class RestoreState {
     pins.clear();
     loading.clear();
     unneededAgeMicros.clear();
+    endedRequestIds.clear();
     if (snapshot != null) {
+      endedRequestIds.addAll(Objects.requireNonNullElse(snapshot.endedRequestIds(), List.of()));
       pending.putAll(snapshot.pending());
       pins.putAll(snapshot.pins());
       unneededAgeMicros.putAll(Objects.requireNonNullElse(snapshot.unneededAgeMicros(), Map.of()));

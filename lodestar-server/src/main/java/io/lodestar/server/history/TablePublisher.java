@@ -292,6 +292,9 @@ final class TablePublisher {
                   .thenApply(_ -> newer.get());
             })
         .thenCompose(marker -> context.runBlocking(() -> loadCommit(marker, definition, nowMicros)))
+        .thenCompose(
+            commit ->
+                UndonePurges.deleteTombstone(context, definition.uuid()).thenApply(_ -> commit))
         .thenCompose(this::restoreColumns)
         .thenCompose(this::detectMove)
         .thenAccept(commit -> marked = commit);

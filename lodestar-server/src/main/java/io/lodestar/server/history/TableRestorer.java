@@ -150,6 +150,11 @@ final class TableRestorer {
         throw new RpcException(
             RpcError.ALREADY_EXISTS, "table '" + request.table() + "' already exists");
       }
+      if (restored == null && context.getState().getRestores().hasEnded(request.requestId())) {
+        throw new RpcException(
+            RpcError.FAILED_PRECONDITION,
+            "the restore of table '" + request.table() + "' was cancelled or has failed");
+      }
       if (restored == null && FindRestorePointTask.parseUuid(request.source()) == null) {
         context.getController().checkNameUnchanged(request.source(), request.baseVersion());
       }

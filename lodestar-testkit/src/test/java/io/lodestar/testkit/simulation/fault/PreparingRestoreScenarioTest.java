@@ -14,6 +14,7 @@ import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.admin.DroppedTable;
 import io.lodestar.core.admin.HealthProblem;
 import io.lodestar.core.admin.IncompleteRestore;
+import io.lodestar.core.admin.RestorableTable;
 import io.lodestar.core.metadata.TableInfo;
 import io.lodestar.core.rpc.Empty;
 import io.lodestar.core.schema.Schema;
@@ -25,6 +26,7 @@ import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,12 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
         .hasMessageContainingAll("already exists", "dropped table");
     simulation.runFor(Duration.ofSeconds(20));
     DroppedTable kept = Iterables.getOnlyElement(await(admin.listDroppedTablesAsync()));
+    assertThat(await(admin.listRestorableTablesAsync()))
+        .extracting(RestorableTable::name, RestorableTable::uuid)
+        .contains(tuple("copy", kept.uuid()));
+    await(admin.dropTableAsync("copy"));
+    assertThatThrownBy(() -> await(admin.restoreTableAsync("second", "copy", null, 0)))
+        .hasMessageContainingAll("several tables", kept.uuid().toString());
     TableInfo second = await(admin.restoreTableAsync("second", kept.uuid().toString(), null, 0));
     assertThat(newChecker(second).listChanges(endOffsets)).isEqualTo(expectedChanges);
   }
@@ -89,15 +97,48 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
   @Test
   void purgeCancelsPreparingRestore() {
     CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
-    IncompleteRestore listed = Iterables.getOnlyElement(await(admin.listIncompleteRestoresAsync()));
 
-    await(
-        getContext(client)
-            .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("copy", listed.uuid())));
+    cancelRestore();
 
     assertThatThrownBy(() -> await(restore)).hasMessageContaining("cancelled");
     cluster.pollUntil("the copy is deleted", () -> !hasRestoreObject(".head"));
     newChecker(source.getInfo()).checkHistory();
+  }
+
+  @Test
+  void cancelledRestoreDoesNotStartAgainAfterElection() {
+    SimulatedClient caller = cluster.startClient(SimulatedCluster.TIMEOUT);
+    CompletableFuture<TableInfo> restore = startStalledRestore(caller.client().getAdmin(), 0);
+    caller.process().pause();
+    cancelRestore();
+    repairStore();
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    caller.process().resume();
+
+    assertThatThrownBy(() -> await(restore)).hasMessageContaining("cancelled");
+    assertThat(findTable("copy")).isEmpty();
+  }
+
+  @Test
+  void failedAttemptsDeleteTheirUploads() {
+    CompletableFuture<TableInfo> restore = startStalledRestore(admin, 0);
+    String directory =
+        Iterables.getOnlyElement(await(admin.listIncompleteRestoresAsync())).uuid() + "/";
+    Predicate<String> isCopy =
+        location -> location.contains(directory) && location.endsWith(".parquet");
+    // Each attempt uploads a file, and fails to verify it.
+    cluster
+        .getBlobs()
+        .setFaultInjector(
+            (operation, location) -> operation == Operation.READ && isCopy.test(location));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertPreparing(admin, "injected READ failure");
+    assertThat(cluster.getBlobs().getObjects().keySet()).noneMatch(isCopy);
+    repairStore();
+    verifyCompletion(restore);
   }
 
   @ParameterizedTest
@@ -178,6 +219,13 @@ class PreparingRestoreScenarioTest extends RestoreScenario {
     for (int id = 0; id < 10; id++) {
       assertThat(await(copy.lookupRowAsync(Row.of("id", id)))).isPresent();
     }
+  }
+
+  private void cancelRestore() {
+    IncompleteRestore listed = Iterables.getOnlyElement(await(admin.listIncompleteRestoresAsync()));
+    await(
+        getContext(client)
+            .call(AdminRpcs.PURGE_TABLE, new AdminRpcs.PurgeTable("copy", listed.uuid())));
   }
 
   private void assertPreparing(Admin caller, String expectedError) {
