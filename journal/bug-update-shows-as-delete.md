@@ -7,7 +7,8 @@ Status: open.
 **Cause.** Without markers, the sink released a `DELETE` after one second.
 
 **Fix.** The reported case is fixed. A `DELETE` is held like an `UPDATE_BEFORE`: until the next checkpoint, and for `request-timeout`, after which a lookup fails the job.
-With aligned checkpoints, only Lodestar sources and no asynchronous operator, the barrier is a proof, and no timeout is involved.
+With aligned checkpoints, only Lodestar sources and only operators that hold no row across a barrier, the barrier is a proof, and no timeout is involved.
+Asynchronous and [event-time](bug-flink-temporal-join-update-shows-as-delete.md) operators do hold rows.
 
 What remains is a job without markers and without that proof, in which a new value is delayed beyond the sink's `request-timeout`. No signal then tells a final delete from a slow update.
 

@@ -14,4 +14,4 @@ An identity operator replaces Flink's assigner, so that most savepoints keep the
 **Tests.** `SourceIT.eventTimeWindowsCountTheRowsOfAllBuckets` fails without the fix. The reproduction counts 60,000 in every window, in both modes.
 
 **Cost.** Watermarks are a few hundred milliseconds later, and a subtask queries end offsets five times a second. The windows of a snapshot or an initial backlog stay in state until its end.
-A savepoint of a table with computed columns can need `'scan.watermark-pushdown' = 'false'`, which keeps the old behavior.
+A savepoint of a table with computed columns, or of one that is [read twice](bug-flink-shared-watermark-scan-refuses-savepoint.md), can need `'scan.watermark-pushdown' = 'false'`, which keeps the old behavior.

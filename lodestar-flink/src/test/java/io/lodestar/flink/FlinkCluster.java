@@ -51,6 +51,12 @@ public final class FlinkCluster implements AutoCloseable {
   }
 
   FlinkCluster(Path savepointDirectory, Map<String, String> settings) throws Exception {
+    this(savepointDirectory, settings, MiniCluster.HaServices.CONFIGURED);
+  }
+
+  FlinkCluster(
+      Path savepointDirectory, Map<String, String> settings, MiniCluster.HaServices haServices)
+      throws Exception {
     this.savepointDirectory = savepointDirectory.toUri().toString();
     miniCluster =
         new MiniCluster(
@@ -70,6 +76,7 @@ public final class FlinkCluster implements AutoCloseable {
                                     "taskmanager.memory.managed.size",
                                     "1g"))
                             .buildOrThrow()))
+                .setHaServices(haServices)
                 .setNumSlotsPerTaskManager(4)
                 .build());
     miniCluster.start();
@@ -122,6 +129,37 @@ public final class FlinkCluster implements AutoCloseable {
                   .allMatch(
                       state -> state == ExecutionState.RUNNING || state == ExecutionState.FINISHED);
         });
+  }
+
+  /** Waits for the tasks whose names contain {@code namePart}. */
+  void waitUntilTasksFinish(JobID job, String namePart) {
+    Polling.waitUntil(
+        "the tasks of " + namePart + " have finished",
+        TIMEOUT,
+        () ->
+            getGraph(job).getAllVertices().values().stream()
+                .filter(vertex -> vertex.getName().contains(namePart))
+                .allMatch(vertex -> vertex.getAggregateState() == ExecutionState.FINISHED));
+  }
+
+  /** Waits until the job has ended, and asserts that it has not failed. */
+  void waitUntilFinished(JobID job) {
+    Polling.waitUntil("the job has ended", TIMEOUT, () -> hasEnded(job));
+    AccessExecutionGraph graph = getGraph(job);
+    assertThat(graph.getState())
+        .as(() -> graph.getFailureInfo().getExceptionAsString())
+        .isEqualTo(JobStatus.FINISHED);
+  }
+
+  boolean hasEnded(JobID job) {
+    return getGraph(job).getState().isGloballyTerminalState();
+  }
+
+  /** Needs {@link MiniCluster.HaServices#WITH_LEADERSHIP_CONTROL}. */
+  void failOverJobManager(JobID job) {
+    var leadership = miniCluster.getHaLeadershipControl().orElseThrow();
+    leadership.revokeJobMasterLeadership(job).join();
+    leadership.grantJobMasterLeadership(job).join();
   }
 
   void completeCheckpoint(JobID job) {

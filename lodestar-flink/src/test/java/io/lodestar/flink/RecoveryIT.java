@@ -39,6 +39,8 @@ class RecoveryIT {
   private static final String COPY =
       "INSERT INTO stock_copy (id, units) SELECT * FROM stock WHERE units >= 0";
 
+  private static final String UNMAPPED_STATE = "Cannot map checkpoint/savepoint state";
+
   @TempDir private Path directory;
   private TestCluster cluster;
   private FlinkCluster flink;
@@ -201,6 +203,66 @@ class RecoveryIT {
     flink.waitUntilRunning(resumeFixture("aggregate", "", "", FlinkCluster.MANUAL_CHECKPOINTS));
 
     assertThat(cluster.scanRows("aggregate_result")).as("the rows after the rollback").isEmpty();
+  }
+
+  @Test
+  void resumesOwnSavepointAfterKeyFilteredSourcesHaveFinished() {
+    checkResumesWithFinishedSources("");
+  }
+
+  /** The option gives the first job the plan of one that has resumed from release 0.2.0. */
+  @Test
+  @ExpectedFailure(bug = "flink-unpruned-savepoint-with-finished-source", symptom = UNMAPPED_STATE)
+  void resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished() {
+    checkResumesWithFinishedSources(", 'scan.key-pruning' = 'false'");
+  }
+
+  /** The option gives the first job the plan of earlier releases. */
+  @Test
+  @ExpectedFailure(bug = "flink-shared-watermark-scan-refuses-savepoint", symptom = UNMAPPED_STATE)
+  void resumesSavepointOfSharedScanWithoutWatermarkPushdown() {
+    cluster.createTable("events", COLUMNS + ", created_at TIMESTAMP", "id");
+    String savepoint =
+        flink.stopWithSavepoint(
+            startSharedScan(", 'scan.watermark-pushdown' = 'false'", Map.of()), false);
+
+    flink.waitUntilRunning(startSharedScan("", Map.of("execution.state-recovery.path", savepoint)));
+  }
+
+  private JobID startSharedScan(String options, Map<String, String> settings) {
+    var environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.executeSql(
+        """
+        CREATE TEMPORARY TABLE timed_events (id INT PRIMARY KEY NOT ENFORCED, units BIGINT,
+          created_at TIMESTAMP(3), WATERMARK FOR created_at AS created_at - INTERVAL '5' SECOND)
+        WITH ('connector' = 'lodestar', 'table' = 'events', 'servers' = '%s' %s)"""
+            .formatted(cluster.processes.getServers(), options));
+    return FlinkCluster.submitJob(
+        environment,
+        """
+        INSERT INTO stock_copy SELECT id, units FROM timed_events WHERE units > 3
+        UNION ALL SELECT -id, 1 FROM timed_events ON CONFLICT DO DEDUPLICATE""");
+  }
+
+  private void checkResumesWithFinishedSources(String firstJobOptions) {
+    String statement =
+        """
+        INSERT INTO stock_copy SELECT s.id, s.units FROM stock s,
+          (SELECT units FROM thresholds /*+ OPTIONS('scan.bounded' = 'true') */ WHERE id = 1) l,
+          (SELECT units FROM thresholds /*+ OPTIONS('scan.bounded' = 'true') */ WHERE id = 2) u
+        WHERE s.units >= l.units AND s.units <= u.units ON CONFLICT DO DEDUPLICATE""";
+    createRows(5).forEach(cluster.createTable("thresholds", COLUMNS, "id")::upsertRow);
+    createRows(5).forEach(stock::upsertRow);
+    JobID job = startJob(statement.replace("'true'", "'true'" + firstJobOptions), CHECKPOINTS);
+    cluster.waitForRows("stock_copy", Set.of(createRow(1, 1), createRow(2, 2)));
+    flink.waitUntilTasksFinish(job, "thresholds");
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.state-recovery.path", flink.stopWithSavepoint(job, false));
+
+    flink.waitUntilRunning(startJob(statement, settings));
+
+    stock.deleteRow(Row.of("id", 1));
+    cluster.waitForRows("stock_copy", Set.of(createRow(2, 2)));
   }
 
   private void checkFixtureWrites(String fixture, String sinkHint, String lookupHint, Row expected)

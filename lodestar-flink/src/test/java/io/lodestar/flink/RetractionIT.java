@@ -296,6 +296,41 @@ class RetractionIT {
   }
 
   @Test
+  void temporalJoinUpdateAcrossAlignedCheckpointsDeletesNoRow() {
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(CHECKPOINTS));
+    environment.getConfig().set("parallelism.default", "1");
+    Table timedOrders = createTimedTable(environment, "timed_orders");
+    Table rates = createTimedTable(environment, "timed_rates");
+    IntStream.range(0, 3).forEach(id -> rates.upsertRow(createTimedRow(id, 0)));
+    rates.upsertRow(createTimedRow(99, 99));
+    timedOrders.upsertRow(createTimedRow(0, 10));
+    timedOrders.upsertRow(createTimedRow(1, 16));
+    timedOrders.upsertRow(createTimedRow(2, 20));
+    JobID job =
+        submitJob(
+            environment,
+            """
+            INSERT INTO %s /*+ OPTIONS('request-timeout' = '10min') */
+            SELECT o.id, o.sku + r.sku FROM timed_orders o
+            JOIN timed_rates FOR SYSTEM_TIME AS OF o.event_time r ON o.id = r.id
+            ON CONFLICT DO DEDUPLICATE"""
+                .formatted(sink));
+    waitForSinkRow(createTimedRow(0, 10));
+
+    // Each watermark releases one other order, and the first also the update's before-image.
+    timedOrders.upsertRow(createTimedRow(0, 24));
+    waitForSinkRow(createTimedRow(1, 16));
+    flink.completeCheckpoint(job);
+    timedOrders.upsertRow(createTimedRow(50, 26));
+    waitForSinkRow(createTimedRow(2, 20));
+    flink.completeCheckpoint(job);
+    timedOrders.upsertRow(createTimedRow(51, 40));
+
+    waitForSinkRow(createTimedRow(0, 24));
+    assertThat(readChangeTypes()).doesNotContain(ChangeType.DELETE);
+  }
+
+  @Test
   @ExpectedFailure(bug = "update-shows-as-delete", symptom = "a row vanished during its update")
   void inputWithoutMarkersOrCheckpointsHoldsDeleteBeyondRequestTimeout() throws Exception {
     startDelayedReplacement(Duration.ofSeconds(3));
@@ -468,6 +503,27 @@ class RetractionIT {
     assertThat(Sets.difference(cluster.scanRows(sink), later))
         .as("the rows of the deleted orders")
         .isEmpty();
+  }
+
+  /** The column {@code sku} is also the event time, in seconds. */
+  private static Table createTimedTable(TableEnvironment environment, String name) {
+    Table table = cluster.createTable(name + testIndex, "id INT, sku INT", "id");
+    environment.executeSql(
+        """
+        CREATE TEMPORARY TABLE %s (id INT PRIMARY KEY NOT ENFORCED, sku INT,
+          event_time AS TO_TIMESTAMP_LTZ(sku, 0), WATERMARK FOR event_time AS event_time - INTERVAL '5' SECOND)
+        WITH ('connector' = 'lodestar', 'table' = '%s', 'servers' = '%s')"""
+            .formatted(name, name + testIndex, cluster.processes.getServers()));
+    return table;
+  }
+
+  private static Row createTimedRow(int id, int epochSecond) {
+    return Row.of("id", id).withValue("sku", epochSecond);
+  }
+
+  private void waitForSinkRow(Row row) {
+    Polling.waitUntil(
+        "the sink has " + row, Duration.ofMinutes(2), () -> cluster.scanRows(sink).contains(row));
   }
 
   /** Updates the orders in a job that, like an outer join, emits a delete and a later insert. */

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
+import io.lodestar.client.Write;
 import io.lodestar.client.internal.BucketCommands;
+import io.lodestar.client.stream.ChangeStream;
+import io.lodestar.client.stream.StreamOptions;
+import io.lodestar.client.stream.StreamStart;
 import io.lodestar.core.protocol.WriterCommands;
 import io.lodestar.core.protocol.WriterToken;
 import io.lodestar.core.testing.ExpectedFailure;
@@ -16,6 +20,7 @@ import io.lodestar.flink.sink.Buffering;
 import io.lodestar.flink.sink.LodestarSink;
 import io.lodestar.flink.source.LodestarSource;
 import io.lodestar.flink.source.StartupMode;
+import io.lodestar.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -38,6 +44,7 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobmaster.JobMasterGateway;
+import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
 import org.apache.flink.runtime.taskmanager.TaskExecutionState;
@@ -84,6 +91,14 @@ class SinkRecoveryIT {
         pauseEnd.complete(true);
       }
       return "#".repeat(length);
+    }
+  }
+
+  /** Returns its argument when the test ends the pause. */
+  public static final class PauseValue extends ScalarFunction {
+    public Integer eval(Integer value) throws Exception {
+      pauseEnd.get();
+      return value;
     }
   }
 
@@ -237,6 +252,54 @@ class SinkRecoveryIT {
   }
 
   @Test
+  void fencedJobWithoutCheckpointCannotFenceItsSuccessor() throws Exception {
+    checkRestartKeepsSuccessor(job -> orders.upsertRow(createRow(0, 1)));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "flink-fenced-job-replaces-its-successor",
+      symptom = "the successor has failed")
+  void fencedJobWithoutCheckpointCannotFenceItsSuccessorAfterJobManagerFailover() throws Exception {
+    flink.close();
+    flink = new FlinkCluster(directory, Map.of(), MiniCluster.HaServices.WITH_LEADERSHIP_CONTROL);
+
+    checkRestartKeepsSuccessor(flink::failOverJobManager);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, IF(NOW() > TO_TIMESTAMP_LTZ(amount, 0), amount, 0) FROM bounded_orders",
+        "SELECT MOD(id, 100), MAX(amount) FROM bounded_orders GROUP BY MOD(id, 100)"
+      })
+  void boundedJobRecoversBesideAnotherWriter(String query) throws Exception {
+    checkBoundedJobRecovers(query);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "flink-bounded-job-fails-after-failover", symptom = "cannot be reverted")
+  void boundedLookupJoinRecoversBesideAnotherWriter() throws Exception {
+    createRows(0, 20, 1).forEach(payments::upsertRow);
+
+    checkBoundedJobRecovers(
+        "SELECT o.id, p.amount FROM bounded_orders o JOIN payments%d FOR SYSTEM_TIME AS OF o.now p ON p.id = o.id"
+            .formatted(testIndex));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id + RAND_INTEGER(1), amount FROM bounded_orders",
+        "SELECT id, amount FROM bounded_orders WHERE RAND() < amount"
+      })
+  void boundedJobWithRandomKeysIsRefusedBesideAnotherWriter(String query) throws Exception {
+    JobID job = failOverBoundedJob(query);
+
+    assertThat(flink.waitForFailure(job)).contains("cannot be reverted");
+  }
+
+  @Test
   void independentJobsDoNotFenceEachOther() throws Exception {
     LodestarSink shared = createSink();
     Map<String, String> settings = Map.of("restart-strategy.type", "none");
@@ -297,6 +360,32 @@ class SinkRecoveryIT {
     assertThat(flink.waitForFailure(startJoin("", settings))).contains("cannot be reverted");
     flink.waitUntilRunning(startJoin("/*+ OPTIONS('sink.rollback' = 'false') */", settings));
     assertThat(cluster.scanRows(sink)).isEqualTo(rows);
+  }
+
+  @Test
+  void rollbackKeepsRowsThatAnotherWriterAddsMeanwhile() {
+    int rowCount = 50_000;
+    String savepoint = flink.stopWithSavepoint(startJoin("", CHECKPOINTS), false);
+    var settings = new HashMap<>(CHECKPOINTS);
+    settings.put("execution.state-recovery.path", savepoint);
+    JobID job = startJoin("", settings);
+    upsertRows(orders, createRows(0, rowCount, 1));
+    Duration timeout = Duration.ofMinutes(2);
+    Polling.waitUntil(
+        "all rows are joined", timeout, () -> cluster.scanRows(sink).size() == rowCount);
+    flink.stopWithSavepoint(job, false);
+    Table table = cluster.client.openTable(sink);
+    Set<Row> addedRows = createRows(-20, 0, 1);
+
+    try (ChangeStream changes =
+        table.openStream(StreamOptions.DEFAULT.withStart(StreamStart.LATEST))) {
+      job = startJoin("", createResumeSettings(savepoint, 1));
+      Polling.waitUntil("the rollback has begun", timeout, () -> changes.poll(timeout).next());
+      upsertRows(table, addedRows);
+    }
+
+    flink.waitUntilRunning(job);
+    assertThat(cluster.scanRows(sink)).isEqualTo(addedRows);
   }
 
   @Test
@@ -366,6 +455,65 @@ class SinkRecoveryIT {
     assertThatThrownBy(() -> flink.stopWithSavepoint(job, false))
         .isInstanceOf(CompletionException.class);
     assertThat(flink.waitForFailure(job)).contains("failed during stopping");
+  }
+
+  private void checkRestartKeepsSuccessor(Consumer<JobID> restartJob) throws Exception {
+    String savepoint = flink.stopWithSavepoint(startCopy(createSink(), MANUAL_CHECKPOINTS), false);
+    JobID fenced = startCopy(createSink(), createResumeSettings(savepoint, 1));
+    flink.waitUntilRunning(fenced);
+    JobID successor = startCopy(createSink(), createResumeSettings(savepoint, 1));
+    flink.completeCheckpoint(successor);
+
+    restartJob.accept(fenced);
+
+    Polling.waitUntil(
+        "a write has failed one of the jobs",
+        Duration.ofMinutes(2),
+        () -> {
+          orders.deleteRow(Row.of("id", 0));
+          orders.upsertRow(createRow(0, 1));
+          return flink.hasEnded(fenced) || flink.hasEnded(successor);
+        });
+    assertThat(flink.hasEnded(successor)).as("the successor has failed").isFalse();
+    assertThat(flink.waitForFailure(fenced)).contains("has replaced it as the writer");
+  }
+
+  private void checkBoundedJobRecovers(String query) throws Exception {
+    JobID job = failOverBoundedJob(query);
+    flink.waitUntilFinished(job);
+    assertThat(cluster.scanRows(sink)).isEqualTo(createRows(0, 40, 1));
+  }
+
+  /** A second statement keeps the job running after {@code query} has written its result. */
+  private JobID failOverBoundedJob(String query) throws Exception {
+    createRows(0, 20, 1).forEach(orders::upsertRow);
+    cluster.createTable("paused" + testIndex, COLUMNS, "id").upsertRow(createRow(0, 1));
+    flink.close();
+    flink = new FlinkCluster(directory, Map.of("jobmanager.execution.failover-strategy", "full"));
+    var settings = new HashMap<>(MANUAL_CHECKPOINTS);
+    settings.put("parallelism.default", "1");
+    settings.put("execution.checkpointing.checkpoints-after-tasks-finish", "false");
+    settings.put("table.exec.sink.require-on-conflict", "false");
+    settings.put("table.exec.sink.upsert-materialize", "NONE");
+    TableEnvironment environment = cluster.createEnvironment(flink.getSettings(settings));
+    environment.createTemporarySystemFunction("pause_value", PauseValue.class);
+    environment.executeSql(
+        "CREATE TEMPORARY VIEW bounded_orders AS SELECT *, PROCTIME() now FROM orders%d /*+ OPTIONS('scan.bounded' = 'true') */"
+            .formatted(testIndex));
+    JobID job =
+        FlinkCluster.submitJob(
+            environment,
+            """
+            EXECUTE STATEMENT SET BEGIN
+            INSERT INTO %s %s;
+            INSERT INTO paused%d SELECT id, pause_value(amount) FROM paused%d /*+ OPTIONS('scan.bounded' = 'true') */;
+            END"""
+                .formatted(sink, query, testIndex, testIndex));
+    cluster.waitForRows(sink, createRows(0, 20, 1));
+    createRows(20, 40, 1).forEach(cluster.client.openTable(sink)::upsertRow);
+    flink.failOver();
+    pauseEnd.complete(true);
+    return job;
   }
 
   /** A job may stop before it has processed all changes, so each attempt runs longer. */
@@ -459,6 +607,13 @@ class SinkRecoveryIT {
     settings.put("execution.state-recovery.path", savepoint);
     settings.put("parallelism.default", String.valueOf(parallelism));
     return settings;
+  }
+
+  private static void upsertRows(Table table, Set<Row> rows) {
+    rows.stream()
+        .map(row -> table.writeAsync(Write.upsert(row)))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private static Set<Row> createRows(int firstId, int endId, int amount) {

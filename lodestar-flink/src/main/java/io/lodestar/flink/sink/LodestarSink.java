@@ -48,6 +48,9 @@ public final class LodestarSink
   /** Null until Flink adds the sink to a job graph. */
   private @Nullable Boolean hasCheckpointBuffer;
 
+  /** Whether a replay of any of the sink's inputs may end with other keys, or never end. */
+  private boolean needsRollbackOnFailover;
+
   /** Writes every field of the binding. They must include the primary key. */
   public LodestarSink(TableBinding binding) {
     this(binding, IntStream.range(0, binding.rowType().getFieldCount()).toArray());
@@ -124,6 +127,11 @@ public final class LodestarSink
         "the inputs of the sink of table '%s' need different buffering; create a LodestarSink for each",
         binding.tableName());
     hasCheckpointBuffer = needsCheckpointBuffer;
+    // An explicit level can stand for a nondeterministic function that the graph does not show.
+    needsRollbackOnFailover |=
+        buffering != Buffering.AUTO
+            || !new UpstreamGraph(input)
+                .endsWithDeterministicKeys(new PrimaryKeySelector(binding).getKeyFields());
     return BufferTopology.addBuffers(
         BufferTopology.partitionIfRescaled(input, this, binding), binding, writtenFields, resolved);
   }
@@ -182,7 +190,8 @@ public final class LodestarSink
       var writes = new FencedWrites(table, token, new WrittenOffsets(table, restored));
       if (rollsBack && Boolean.TRUE.equals(hasCheckpointBuffer)) {
         new TableRollback(table, task, writes)
-            .revertLaterChanges(task.getRestoredCheckpointId().orElse(0), restored);
+            .revertLaterChanges(
+                task.getRestoredCheckpointId().orElse(0), restored, needsRollbackOnFailover);
       }
       return writes;
     } catch (InterruptedException e) {

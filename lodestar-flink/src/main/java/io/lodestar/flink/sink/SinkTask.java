@@ -78,6 +78,14 @@ final class SinkTask {
         generation + "/" + scope);
   }
 
+  /** Returns the values that all generations of this sink share until a JobManager failover. */
+  SharedMaxima getJobMaxima() {
+    return new SharedMaxima(
+        runtime.getGlobalAggregateManager(),
+        "lodestar-job-" + runtime.getOperatorUniqueID(),
+        "job");
+  }
+
   /**
    * Throws unless the JobManager still runs this attempt. A request for an input split is the one
    * call without effects in which it verifies the caller's attempt; it does so before it finds that

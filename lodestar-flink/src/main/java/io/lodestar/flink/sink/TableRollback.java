@@ -10,6 +10,7 @@ import io.lodestar.client.stream.ChangeStream;
 import io.lodestar.client.stream.StreamEnd;
 import io.lodestar.client.stream.StreamOptions;
 import io.lodestar.client.stream.StreamStart;
+import io.lodestar.client.stream.TablePosition;
 import io.lodestar.core.change.ChangeType;
 import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.protocol.WriterCommands;
@@ -47,8 +48,11 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
    * together, so none has a higher attempt number than subtask 0.
    *
    * @param checkpointId 0 if none is restored
+   * @param revertsOnFailover false if a replay from the job's own state overwrites all later
+   *     changes
    */
-  void revertLaterChanges(long checkpointId, List<WriterProgress> restored)
+  void revertLaterChanges(
+      long checkpointId, List<WriterProgress> restored, boolean revertsOnFailover)
       throws IOException, InterruptedException {
     TaskInfo info = task.getInfo();
     SharedMaxima shared = task.getSharedMaxima("checkpoint" + checkpointId);
@@ -66,7 +70,9 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     long stateCount = countNames.stream().mapToLong(name -> state.getOrDefault(name, 0L)).sum();
     // A finished subtask leaves no offsets. The input had ended then, so the state has every
     // result.
-    if (checkpointId == 0 || stateCount == state.getOrDefault(PARALLELISM, -1L)) {
+    boolean hasAllOffsets = checkpointId == 0 || stateCount == state.getOrDefault(PARALLELISM, -1L);
+    boolean isOwnState = checkpointId == 0 || task.isOfThisJob(state.getOrDefault(GENERATION, 0L));
+    if (hasAllOffsets && (revertsOnFailover || !isOwnState)) {
       revertBuckets(checkpointId, state);
     }
     shared.publishValues(Map.of(FINISHED_ATTEMPT, (long) info.getAttemptNumber()));
@@ -87,6 +93,8 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
 
   private void revertBuckets(long checkpointId, Map<String, Long> state)
       throws IOException, InterruptedException {
+    // The check below does not cover what another writer adds after it, so the end precedes it.
+    TablePosition end = WrittenOffsets.findEndOffsets(table);
     List<BucketCommands.Result> results =
         BucketCommands.sendToAll(
             table,
@@ -104,7 +112,7 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
     try {
       for (int bucket = 0; bucket < results.size(); bucket++) {
         if (results.get(bucket).status() == WriteStatus.APPLIED) {
-          revertBucket(bucket, results.get(bucket).offset());
+          revertBucket(bucket, results.get(bucket).offset(), end.selectBuckets(List.of(bucket)));
         }
       }
     } catch (LodestarException e) {
@@ -114,13 +122,13 @@ record TableRollback(Table table, SinkTask task, FencedWrites writes) {
   }
 
   /** Restores the before-image of each key's first change. A repetition has the same result. */
-  private void revertBucket(int bucket, long startOffset) throws IOException {
+  private void revertBucket(int bucket, long startOffset, TablePosition end) throws IOException {
     Set<ByteBuffer> revertedKeys = new HashSet<>();
     try (ChangeStream stream =
         table.openStream(
             StreamOptions.DEFAULT
                 .withStart(new StreamStart.AtOffsets(Map.of(bucket, startOffset)))
-                .withEnd(StreamEnd.CURRENT))) {
+                .withEnd(new StreamEnd.AtOffsets(end)))) {
       while (!stream.isFinished()) {
         writes.checkNoFailure();
         for (ChangeCursor change = stream.poll(POLL_TIMEOUT); change.next(); ) {

@@ -13,6 +13,7 @@ import java.util.Map;
 /** Makes a starting subtask's token current in every bucket, which fences its predecessors. */
 final class TokenAcquisition {
   private static final String WRITER_ID = "writerId";
+  private static final String ACQUIRED = "acquired";
 
   private TokenAcquisition() {}
 
@@ -24,11 +25,14 @@ final class TokenAcquisition {
   static WriterToken acquireToken(Table table, SinkTask task, List<WriterProgress> restored)
       throws IOException, InterruptedException {
     WriterToken token = task.createToken(findWriterId(task, restored));
-    boolean hasOwnState = restored.stream().anyMatch(state -> task.isOfThisJob(state.generation()));
+    // Before the job's first checkpoint, only the JobManager has a record of an acquisition.
+    boolean hasAcquiredBefore =
+        task.getJobMaxima().publishValues(Map.of()).containsKey(ACQUIRED)
+            || restored.stream().anyMatch(state -> task.isOfThisJob(state.generation()));
     long[] generations = new long[table.getInfo().bucketCount()];
     while (true) {
       task.checkNotReplaced();
-      if (hasOwnState
+      if (hasAcquiredBefore
           && Arrays.stream(generations)
               .anyMatch(other -> other != WriterToken.NO_GENERATION && !task.isOfThisJob(other))) {
         throw new InvalidJobStateException(
@@ -43,6 +47,7 @@ final class TokenAcquisition {
                   WriterCommands.writeAcquire(output, bucket, token, generations[bucket]));
       Arrays.setAll(generations, bucket -> results.get(bucket).offset());
       if (Arrays.stream(generations).allMatch(current -> current == token.generation())) {
+        task.getJobMaxima().publishValues(Map.of(ACQUIRED, 1L));
         return token;
       }
     }

@@ -39,6 +39,24 @@ final class UpstreamGraph {
           "\\b(LookupJoin|NOW|CURRENT_(DATE|TIME|TIMESTAMP|ROW_TIMESTAMP)|LOCALTIME|LOCALTIMESTAMP"
               + "|PROCTIME_MATERIALIZE|UNIX_TIMESTAMP(?=\\(\\))|UUID|RAND|RAND_INTEGER)\\(");
 
+  /** The nodes that change neither the columns nor the set of rows. */
+  private static final Set<String> FORWARDING_OPERATORS =
+      Set.of(
+          "ConstraintEnforcer",
+          "PartitionTransformation",
+          "StreamRecordTimestampInserter",
+          "UnionTransformation");
+
+  /** Further operators that hold no result across a checkpoint barrier, by class name. */
+  private static final Pattern BARRIER_ORDERED_CLASS =
+      Pattern.compile(
+          "Stream(Map|FlatMap|Filter)|TimestampsAndWatermarksTransformation|SinkUpsertMaterializer(V2)?");
+
+  /** Likewise by the planner's description, for SQL operators whose class is a generic one. */
+  private static final Pattern BARRIER_ORDERED_DESCRIPTION =
+      Pattern.compile(
+          "^(\\[\\d+]:)?(Join|LookupJoin|(Local|Global|Incremental)?GroupAggregate|ChangelogNormalize|MiniBatchAssigner|Rank)\\(");
+
   private final DataStream<?> input;
   private final List<Transformation<?>> nodes;
 
@@ -88,8 +106,8 @@ final class UpstreamGraph {
 
   /**
    * Returns whether no checkpoint barrier can arrive between the results of one change. Lodestar's
-   * sources emit both images at once, and only an asynchronous operator or an unaligned checkpoint
-   * lets a barrier overtake a record.
+   * sources emit both images at once, but a barrier overtakes a record in an unaligned checkpoint,
+   * in an asynchronous operator, and in one that holds it for a watermark or timer.
    */
   boolean keepsUpdatesBetweenBarriers() {
     CheckpointConfig config = input.getExecutionEnvironment().getCheckpointConfig();
@@ -102,22 +120,58 @@ final class UpstreamGraph {
                     node.getInputs().isEmpty()
                         ? node instanceof SourceTransformation<?, ?, ?> source
                             && source.getSource() instanceof LodestarSource
-                        : !getOperatorName(node).contains("Async"));
+                        : emitsResultsBeforeBarrier(node));
+  }
+
+  private static boolean emitsResultsBeforeBarrier(Transformation<?> node) {
+    String name = getOperatorName(node);
+    return SYNCHRONOUS_OPERATORS.contains(name)
+        || FORWARDING_OPERATORS.contains(name)
+        || BARRIER_ORDERED_CLASS.matcher(name).matches()
+        || (!name.contains("Async") && hasDescription(node, BARRIER_ORDERED_DESCRIPTION));
   }
 
   /** Returns whether a replay of the same input can have other keys in its result. */
   boolean isNondeterministic() {
+    return hasNondeterministicCall(input.getTransformation());
+  }
+
+  /** Returns whether the input ends, and no nondeterministic call affects its final set of keys. */
+  boolean endsWithDeterministicKeys(int[] keyFields) {
     return nodes.stream()
-        .anyMatch(
-            node ->
-                node.getDescription() != null
-                    && NONDETERMINISTIC_CALL.matcher(node.getDescription()).find());
+            .filter(node -> node.getInputs().isEmpty())
+            .allMatch(UpstreamGraph::isBounded)
+        && hasDeterministicKeys(input.getTransformation(), keyFields);
+  }
+
+  /** Only the last projection has the sink's field indexes, so any earlier call counts. */
+  private static boolean hasDeterministicKeys(Transformation<?> node, int[] keyFields) {
+    if (FORWARDING_OPERATORS.contains(getOperatorName(node))) {
+      return node.getInputs().stream().allMatch(branch -> hasDeterministicKeys(branch, keyFields));
+    }
+    return node.getInputs().stream().noneMatch(UpstreamGraph::hasNondeterministicCall)
+        && (!hasDescription(node, NONDETERMINISTIC_CALL)
+            || !NONDETERMINISTIC_CALL
+                .matcher(CalcDescriptions.removeValueColumns(node.getDescription(), keyFields))
+                .find());
+  }
+
+  private static boolean hasNondeterministicCall(Transformation<?> lastNode) {
+    return lastNode.getTransitivePredecessors().stream()
+        .anyMatch(node -> hasDescription(node, NONDETERMINISTIC_CALL));
+  }
+
+  private static boolean hasDescription(Transformation<?> node, Pattern pattern) {
+    return node.getDescription() != null && pattern.matcher(node.getDescription()).find();
+  }
+
+  private static boolean isBounded(Transformation<?> node) {
+    return node instanceof WithBoundedness source && source.getBoundedness() == Boundedness.BOUNDED;
   }
 
   /** A bounded source emits only the final watermark. */
   private static boolean reportsProgress(Transformation<?> node) {
-    return (node instanceof WithBoundedness bounded
-            && bounded.getBoundedness() == Boundedness.BOUNDED)
+    return isBounded(node)
         || (node instanceof SourceTransformation<?, ?, ?> source
             && source.getSource() instanceof LodestarSource lodestar
             && lodestar.emitsProgressMarkers());

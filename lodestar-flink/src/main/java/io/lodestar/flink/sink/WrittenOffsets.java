@@ -41,8 +41,7 @@ final class WrittenOffsets {
     table = ClientInternals.getContext(opened);
     endOffsets = new long[opened.getInfo().bucketCount()];
     buckets = IntStream.range(0, endOffsets.length).boxed().toList();
-    TablePosition start =
-        table.getClient().await(() -> new OffsetFinder(table).findEndOffsets(buckets));
+    TablePosition start = findEndOffsets(opened);
     start.forEach(this::advanceOffset);
     epochs = new HashMap<>(start.getEpochs());
     for (WriterProgress progress : restored) {
@@ -51,6 +50,12 @@ final class WrittenOffsets {
       verified.getEpochs().forEach((bucket, epoch) -> epochs.merge(bucket, epoch, Math::min));
     }
     checkNoLoss();
+  }
+
+  static TablePosition findEndOffsets(Table opened) {
+    TableContext context = ClientInternals.getContext(opened);
+    List<Integer> allBuckets = IntStream.range(0, opened.getInfo().bucketCount()).boxed().toList();
+    return context.getClient().await(() -> new OffsetFinder(context).findEndOffsets(allBuckets));
   }
 
   synchronized void advanceOffset(int bucket, long endOffset) {

@@ -11,6 +11,9 @@ final class CheckpointSerializers {
   private static final int SPLIT_VERSION = 2;
   private static final int ENUMERATOR_VERSION = 3;
 
+  /** The first enumerator version of a connector with key pruning. */
+  static final int KEY_DIGEST_VERSION = 3;
+
   static final SimpleVersionedSerializer<BucketSplit> SPLIT =
       new StateSerializer<>(
           SPLIT_VERSION, CheckpointSerializers::writeSplit, CheckpointSerializers::readSplit);
@@ -30,7 +33,7 @@ final class CheckpointSerializers {
                   Stream.generate(() -> readSplit(version, input))
                       .limit(input.readCount())
                       .toList(),
-                  version < 3 ? "" : input.readString()));
+                  version < KEY_DIGEST_VERSION ? "" : input.readString()));
 
   private CheckpointSerializers() {}
 

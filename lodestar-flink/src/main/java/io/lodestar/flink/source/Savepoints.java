@@ -2,7 +2,10 @@ package io.lodestar.flink.source;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
@@ -12,33 +15,47 @@ import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
 public final class Savepoints {
   private Savepoints() {}
 
-  /** Returns whether a source in the savepoint reads only the buckets of a filter on its key. */
-  public static boolean hasKeyFilter(String path, ClassLoader classLoader) throws IOException {
+  /**
+   * Returns whether the savepoint shows that no source selected buckets by a key filter. A finished
+   * source has no state, so it may have had one.
+   */
+  public static boolean lacksKeyFilters(String path, ClassLoader classLoader) throws IOException {
     try (var input =
         new DataInputStream(
             AbstractFsCheckpointStorageAccess.resolveCheckpointPointer(path)
                 .getMetadataHandle()
                 .openInputStream())) {
-      return Checkpoints.loadCheckpointMetadata(input, classLoader, path)
-          .getOperatorStates()
-          .stream()
-          .map(OperatorState::getCoordinatorState)
-          .filter(Objects::nonNull)
-          .anyMatch(Savepoints::hasKeyFilter);
+      Collection<OperatorState> operators =
+          Checkpoints.loadCheckpointMetadata(input, classLoader, path).getOperatorStates();
+      List<SourceState> sources =
+          operators.stream()
+              .map(OperatorState::getCoordinatorState)
+              .filter(Objects::nonNull)
+              .flatMap(state -> readSourceState(state).stream())
+              .toList();
+      // Another connector's state can parse as an early version, so one such state is no evidence.
+      boolean predatesPruning =
+          !sources.isEmpty()
+              && sources.stream()
+                  .allMatch(source -> source.version() < CheckpointSerializers.KEY_DIGEST_VERSION);
+      return sources.stream().noneMatch(SourceState::hasKeyFilter)
+          && (predatesPruning || operators.stream().noneMatch(OperatorState::isFullyFinished));
     }
   }
 
   /** Flink stores its own version, and then the version, length and bytes of an enumerator. */
-  private static boolean hasKeyFilter(ByteStreamStateHandle coordinatorState) {
+  private static Optional<SourceState> readSourceState(ByteStreamStateHandle coordinatorState) {
     try (var input = new DataInputStream(coordinatorState.openInputStream())) {
       input.readInt();
-      return !CheckpointSerializers.ENUMERATOR
-          .deserialize(input.readInt(), input.readNBytes(input.readInt()))
-          .keyDigest()
-          .isEmpty();
+      int version = input.readInt();
+      EnumeratorState state =
+          CheckpointSerializers.ENUMERATOR.deserialize(version, input.readNBytes(input.readInt()));
+      return Optional.of(new SourceState(version, !state.keyDigest().isEmpty()));
     } catch (IOException | RuntimeException e) {
       // The state belongs to another connector.
-      return false;
+      return Optional.empty();
     }
   }
+
+  private record SourceState(int version, boolean hasKeyFilter) {}
 }

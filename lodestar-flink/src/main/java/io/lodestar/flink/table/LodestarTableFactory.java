@@ -91,7 +91,7 @@ public final class LodestarTableFactory
   private static boolean resumesWithoutKeyFilters(Context context) {
     String path = context.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH);
     try {
-      return path != null && !Savepoints.hasKeyFilter(path, context.getClassLoader());
+      return path != null && Savepoints.lacksKeyFilters(path, context.getClassLoader());
     } catch (IOException e) {
       LoggerFactory.getLogger(LodestarTableFactory.class)
           .warn(

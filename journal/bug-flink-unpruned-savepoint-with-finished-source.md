@@ -1,0 +1,11 @@
+# A savepoint without key pruning can be refused if a source has finished
+
+Status: open.
+
+**Found** by a developer (a model) while fixing [the opposite case](bug-flink-own-savepoint-loses-key-pruning.md). It concerns a job with a key filter and a finished source that descends from a savepoint of 0.2.0: its later savepoints, and the first if all its Lodestar sources have finished.
+
+**Cause.** A finished source leaves no state, so the savepoint does not show that the job was planned without pruning. The job is planned with it, and the savepoint is refused.
+
+**Fix.** None yet. It needs a flag in the state of the remaining operators. `'scan.key-pruning' = 'false'` restores the plan.
+
+**Tests.** `RecoveryIT.resumesUnprunedSavepointAfterKeyFilteredSourcesHaveFinished` is the expected failure.
