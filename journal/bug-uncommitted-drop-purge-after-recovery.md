@@ -13,4 +13,4 @@ A reverted drop that has fenced a bucket starts again without its purge. Clearin
 
 **Test.** `UndonePurgeScenarioTest.forcedRecoveryDiscardsUncommittedDropWithPurge` and `forcedRecoveryDiscardsUncommittedShorterRetention` failed before the fix. The reproduction passes.
 
-**Cost.** Such an edit that committed just before the loss may have to be repeated.
+**Cost.** Such an edit that committed just before the loss may have to be repeated. A survivor that does not know the previous options sets the retention to `forever`, and logs a warning (`DeletionRecoveryTest`).
