@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +141,28 @@ class HttpResourcesIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "http-cold-streams-are-cut", symptom = "chunked transfer encoding")
+  void streamOfHistoryWithAFinishedBucketContinuesAfterItsTimeSlice() throws Exception {
+    Table table = createTable(Schema.parse("id INT, value BYTES", "id"), 2);
+    runAll(100, id -> table.writeAsync(Write.upsert(Row.of("id", id))));
+    waitForColdChanges(100);
+    Row largeRow = Row.of("id", 0).withValue("value", new byte[20_000]);
+    runAll(2000, _ -> table.writeAsync(Write.upsert(largeRow)));
+    waitForColdChanges(2100);
+    HttpRequest request = newRequest("/v1/tables/items/changes").build();
+
+    try (InputStream stalled = http.send(request, BodyHandlers.ofInputStream()).body()) {
+      var reader = new BufferedReader(new InputStreamReader(stalled, UTF_8));
+      assertThat(reader.lines().filter(HttpResourcesIT::isChange).limit(200).count())
+          .isEqualTo(200);
+      try (var lines = http.send(request, BodyHandlers.ofLines()).body()) {
+        assertThat(lines.filter(HttpResourcesIT::isChange).count()).isEqualTo(2100);
+      }
+      assertThat(reader.lines().filter(HttpResourcesIT::isChange).count()).isEqualTo(1900);
+    }
+  }
+
+  @Test
   void gracefulStopCompletesARequestInProgress() throws Exception {
     var unused = createTable(Schema.parse("id INT", "id"), 1);
     String body = "{\"op\":\"upsert\",\"row\":{\"id\":1}}";
@@ -178,6 +201,24 @@ class HttpResourcesIT {
 
       assertThat(lines.toList().getLast()).startsWith("{\"position\"");
     }
+  }
+
+  private void waitForColdChanges(long changeCount) {
+    Polling.waitUntil(
+        "the changes are only in history", TIMEOUT, () -> countColdChanges() == changeCount);
+  }
+
+  private long countColdChanges() {
+    String server = "--server=" + cluster.getServers();
+    return Pattern.compile("\"hot_start_offset\":(\\d+)")
+        .matcher(CliRun.run("", "table", "buckets", "items", "--format=jsonl", server).out())
+        .results()
+        .mapToLong(match -> Long.parseLong(match.group(1)))
+        .sum();
+  }
+
+  private static boolean isChange(String line) {
+    return line.startsWith("{\"bucket\"");
   }
 
   private static void checkOffsets(InputStream body, int changeCount) throws IOException {

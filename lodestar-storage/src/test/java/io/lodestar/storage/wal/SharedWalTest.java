@@ -3,6 +3,7 @@ package io.lodestar.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.storage.disk.DiskScheduler;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -130,6 +131,26 @@ class SharedWalTest {
     fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
     fixture.open();
     assertThat(fixture.wal.isCurrent()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "temporary-wal-read-error-loses-writes",
+      symptom = "groups after the read error has ended")
+  void keepsEntriesOfASegmentThatBecomesReadableAgain() throws IOException {
+    failReads(fillThreeSegments().get(1), _ -> true);
+    try {
+      fixture.open();
+      fixture.sync();
+    } catch (IOException e) {
+      // A refusal to start is correct too.
+      assertThat(e).hasMessageContaining("Input/output error");
+    }
+
+    fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
+    fixture.open();
+
+    assertThat(fixture.readGroups()).as("groups after the read error has ended").containsKey(1L);
   }
 
   private List<Path> fillThreeSegments() {
