@@ -56,9 +56,9 @@ final class SoleControllerVerifier {
       node.controlLoop().schedule(RETRY_DELAY_NANOS, this::verifyMetadata);
       return;
     }
-    // A cluster without tables may have stopped before it wrote the store's identity.
+    // A cluster without tables, or of release 0.2.0, may not have written the store's identity.
     CompletableFuture<Empty> mounted =
-        cache.getMetadata().tables().isEmpty()
+        cache.getMetadata().tables().isEmpty() || cache.mayBeRolledBack()
             ? completedFuture(Empty.INSTANCE)
             : registry.checkMounted(cache.getMetadata().clusterId());
     mounted

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.AdminRpcs;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.replication.Replica;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -62,18 +63,29 @@ class FormerSoleVoterScenarioTest {
       assertThat(first.findReplica(GroupIds.CONTROLLER)).isEmpty();
       return;
     }
-    if (otherFault.equals("unmounted blob store")) {
+    if (otherFault.equals("both")) {
+      backup.deleteFile(Path.of("/data/metadata-version"));
+    }
+    if (!otherFault.equals("none")) {
       first.mountBlobs(new MemoryFileIO());
     }
     cluster.partitionFromNodes(first);
     first.start();
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(first.findReplica(GroupIds.CONTROLLER).orElseThrow().isLeader()).isFalse();
+    assertThat(first.findReplica(GroupIds.CONTROLLER).orElseThrow().isLeader())
+        .as("the old disk leads")
+        .isFalse();
     assertThat(first.findReplica(workload.getGroupId(0)).orElseThrow().isLeader()).isFalse();
 
     first.mountBlobs(cluster.getBlobs());
     simulation.getNetwork().heal();
     workload.verify();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sole-voter-trusts-empty-registry", symptom = "the old disk leads")
+  void backupOfEarlierReleaseLeadsNothingWithoutBlobStore() throws IOException {
+    backupFromBeforeTheClusterGrewLeadsNothing("both");
   }
 
   @Test
