@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.admin.ClusterHealth;
 import io.lodestar.core.metadata.GroupIds;
+import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.server.bucket.Bucket;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -13,6 +14,9 @@ import io.lodestar.testkit.simulation.check.Operation;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import io.lodestar.testkit.simulation.cluster.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,51 @@ class HealthScenarioTest {
     node.start();
 
     scenario.waitForStatusText("restore --tiered-only");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "intact-sole-replica-reported-as-lost",
+      symptom = "the status of an intact replica.*Node 3 has lost the only replica")
+  void intactSoleReplicaIsNotReportedAsLost() throws IOException {
+    var cluster = new SimulatedCluster(new Simulation(1), 3, Map.of());
+    var scenario = new Scenario(cluster, Workload.createOnHealthyCluster(cluster, 3, 1));
+    scenario.stopLoad();
+    scenario.workload.writeToEveryBucket();
+    scenario.runMillis(3000);
+    cluster.getNode(2).kill();
+    SimulatedNode rebooted = cluster.getNode(3);
+    rebooted.cutPower(/* keepsWitness= */ false);
+    rebooted.getDisk().flipBit(Path.of("/data/controller/0000000001.wal"), 8 * 200);
+    rebooted.start();
+    scenario.runMillis(25_000);
+
+    scenario.waitForStatusText("Start node 2");
+    assertThat(scenario.fetchStatus().toString())
+        .as("the status of an intact replica")
+        .doesNotContain("has lost the only replica");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "sole-node-waits-for-unwritten-identity",
+      symptom = "the sole controller has no leader")
+  void soleNodeServesAfterRebootIfItsFirstTableWasCreatedDuringBlobOutage() {
+    var simulation = new Simulation(1);
+    var cluster = new SimulatedCluster(simulation, 1, Map.of());
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getBlobs().setFaultInjector((_, _) -> true);
+    var workload = new Workload(cluster, 1, 1);
+    workload.writeToEveryBucket();
+
+    cluster.getNode(1).cutPower(/* keepsWitness= */ false);
+    cluster.getBlobs().setFaultInjector(MemoryFileIO.FaultInjector.NONE);
+    cluster.getNode(1).start();
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(cluster.findLeader(GroupIds.CONTROLLER))
+        .as("the sole controller has no leader")
+        .isPresent();
+    workload.verify();
   }
 
   @Test

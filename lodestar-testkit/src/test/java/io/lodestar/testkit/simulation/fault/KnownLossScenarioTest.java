@@ -43,6 +43,30 @@ class KnownLossScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "replaced-disk-returns-hides-loss",
+      symptom = "the bucket serves from outdated disks")
+  void formerDisksDoNotServeAfterTheirReplacementsAcknowledgedWrites() {
+    Workload workload = Workload.createOnHealthyCluster(cluster, 1, 3);
+    workload.writeToEveryBucket();
+    List<MemoryDisk> formerDisks = majority.stream().map(SimulatedNode::getDisk).toList();
+    for (SimulatedNode node : majority) {
+      node.replaceDisk(new MemoryDisk());
+      node.start();
+      cluster.awaitHealthy();
+    }
+    third.kill();
+    workload.writeToEveryBucket();
+
+    majority.forEach(node -> node.replaceDisk(formerDisks.get(node.getId() - 1)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.findLeader(workload.getGroupId(0)))
+        .as("the bucket serves from outdated disks")
+        .isEmpty();
+  }
+
+  @Test
   void emptyDisksDoNotStartBucketThatOutdatedMetadataCallsNew() {
     stopThirdOnceItHasTheBucket();
     Workload workload = new Workload(cluster, 1, 3);
