@@ -127,6 +127,15 @@ class EngineResultsIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "python-like-misreads-backslash", symptom = "wrong ids: \\[\\]")
+  void pythonLikeMatchesEscapedBackslash() throws IOException {
+    for (String scan : listPythonScans("items", "state like '%\\\\'")) {
+      List<Long> ids = fetchIds(scan);
+      assertThat(ids).withFailMessage("wrong ids: %s", ids).containsExactly(3L);
+    }
+  }
+
+  @Test
   void pyIcebergScansPruneCountAndLimitExactly() throws IOException {
     String scan = "catalog.load_table('default.items_changelog').scan";
     assertThat(

@@ -283,6 +283,18 @@ class SqlAndImportIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "sql-group-by-rounds-literal", symptom = "wrong group sizes: \\[2, 1\\]")
+  void comparesAQuotedLiteralInGroupByExactly() {
+    String query =
+        "SELECT stock > '1.5' AS holds, count(*) AS total FROM (VALUES (1), (2), (3)) v(stock)"
+            + " GROUP BY stock > '1.5' ORDER BY holds";
+    List<String> groupSizes = runQuery(query).getField("total");
+    assertThat(groupSizes)
+        .withFailMessage("wrong group sizes: %s", groupSizes)
+        .containsExactly("1", "2");
+  }
+
+  @Test
   void splitsAScriptOnlyBetweenStatements() {
     String script =
         """
@@ -312,6 +324,18 @@ class SqlAndImportIT {
             runQuery("SELECT count(*) AS total FROM read_parquet(" + file + ") WHERE signbit(zero)")
                 .getField("total"))
         .containsExactly("5");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "sql-export-to-variable-merges-zeros",
+      symptom = "expected: \"5\"\\s+but was: \"(0|10)\"")
+  void exportsNegativeZeroToAPathInAVariable() {
+    String file = "'" + directory.resolve("variable.parquet") + "'";
+    String zeros = "SELECT if(i % 2 = 0, '0.0', '-0.0')::DOUBLE AS zero FROM range(10) t(i)";
+    runQuery("SET VARIABLE p = %s; COPY (%s) TO (getvariable('p'))".formatted(file, zeros));
+    CliRun run = runQuery("SELECT count(*) AS total FROM " + file + " WHERE signbit(zero)");
+    assertThat(run.getField("total").getFirst()).isEqualTo("5");
   }
 
   @Test
@@ -385,6 +409,14 @@ class SqlAndImportIT {
         runCommand(
             "sql", "SELECT price FROM read_parquet(%s) JOIN '%s' USING (id)".formatted(path, csv));
     assertThat(run.out()).withFailMessage("wrong price: %s", run.out()).matches("(?s)|.*19\\.99.*");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sql-parquet-check-misses-columns", symptom = "wrong rows: .*1\\.44043")
+  void refusesAWideParquetDecimalWithAColumnAlias() {
+    CliRun run = runCommand("sql", "FROM " + WIDE_FILE + " f(a, b, c, d, e)");
+    assertThat(run.out()).withFailMessage("wrong rows: %s", run.out()).isEmpty();
+    assertThat(run.expectExitCode(2).err()).contains("more than 38 digits");
   }
 
   @Test
