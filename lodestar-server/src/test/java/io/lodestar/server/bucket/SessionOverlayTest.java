@@ -61,8 +61,8 @@ class SessionOverlayTest {
 
   @Test
   void otherFingerprintIsRefusedBeforeAndAfterCommit() {
-    var first = new WriteRun(0, 0, 0, 1, 500, 7, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
-    var other = new WriteRun(0, 0, 0, 1, 500, 9, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var first = new WriteRun(0, 0, 0, 1, 500, 6, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
+    var other = new WriteRun(0, 0, 0, 1, 500, 10, 0, 0, 0, 0, 0, 1, new byte[0], 0, 0);
     SessionOverlay.ActiveSession active = sessions.admit(first, entry);
     assertThat(checkRun(other, NOW_MICROS)).isEqualTo(Refusal.INVALID);
     commitWrite(first);

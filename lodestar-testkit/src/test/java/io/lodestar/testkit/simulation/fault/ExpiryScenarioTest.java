@@ -1,24 +1,33 @@
 package io.lodestar.testkit.simulation.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.Field;
+import io.lodestar.client.LodestarException;
 import io.lodestar.client.NumericField;
 import io.lodestar.client.OutcomeUnknownException;
+import io.lodestar.client.RequestBuffer;
 import io.lodestar.client.Row;
 import io.lodestar.client.Table;
 import io.lodestar.client.TableSpec;
 import io.lodestar.client.Write;
+import io.lodestar.client.WriteCallback;
 import io.lodestar.client.WriteResult;
+import io.lodestar.core.json.JsonRequestParser;
+import io.lodestar.core.protocol.WriteStatus;
 import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.testkit.simulation.Simulation;
 import io.lodestar.testkit.simulation.cluster.SimulatedClient;
 import io.lodestar.testkit.simulation.cluster.SimulatedCluster;
 import io.lodestar.testkit.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -160,6 +169,120 @@ class ExpiryScenarioTest {
     runSeconds(5);
 
     assertThat(increment("last").isApplied()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "paused-majority-expires-keys",
+      symptom = "repetition after the pause.*offset=0.*but was.*offset=1")
+  void repetitionThatFailsWhileMajorityIsPausedKeepsItsKey() {
+    startCluster(3);
+    WriteResult original = increment("key");
+    runSeconds(20);
+    SimulatedNode leader = cluster.findLeader(table.getInfo().getGroupId(0)).orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    followers.forEach(node -> node.getProcess().pause());
+    // The leader steps down first, so that it logs no renewal of the key.
+    runSeconds(10);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThatThrownBy(() -> increment("key")).hasStackTraceContaining("timed out");
+    }
+    leader.kill();
+    followers.forEach(node -> node.getProcess().resume());
+    runSeconds(20);
+
+    assertThat(increment("key")).as("repetition after the pause").isEqualTo(original);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "small-window-fails-bulk-writes",
+      symptom = "writes after clients were killed.*timed out")
+  void resultsOfKilledClientsDoNotFailBulkWrites() {
+    settings = Map.of("memory.budget", "1MiB");
+    startCluster(1);
+    writeBurstsAndKillClients();
+    // At 32 writes per round trip, 20,000 writes then exceed the request timeout of 30 s.
+    simulation.getNetwork().setLatency(Duration.ofMillis(100));
+
+    assertThatCode(() -> writeBurst(table, 20_000))
+        .as("writes after clients were killed")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "delayed-http-repetition-applies-twice",
+      symptom = "offset of the repetition.*OptionalLong\\[1\\]")
+  void repetitionThroughPausedGatewayDoesNotApplyTwice() {
+    startCluster(3);
+    String json = "{\"op\": \"update\", \"key\": {\"id\": 1}, \"add\": {\"total\": 1}}";
+    OptionalLong original = forwardWrite(table, json);
+    runSeconds(55);
+    // The repetition arrives now, and the gateway reads it after the pause.
+    client.process().pause();
+    runSeconds(20);
+    client.process().resume();
+
+    assertThat(forwardWrite(table, json))
+        .as("offset of the repetition")
+        .isIn(original, OptionalLong.empty());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "upgrade-rejects-applied-repetition",
+      symptom = "123456789Z, which is more precise than microseconds")
+  void repetitionOfWriteWithTruncatedTimestampIsNotRejected() {
+    startCluster(1);
+    TableSpec spec =
+        TableSpec.of("events", ID, Field.ofTimestamp("created"))
+            .withPrimaryKey(ID)
+            .withBucketCount(1)
+            .withReplicaCount(1);
+    Table events = await(client.client().createTableAsync(spec));
+    String json =
+        """
+        {"op": "update", "key": {"id": 1}, "set": {"created": "2026-01-01T00:00:00.123456789Z"}}
+        """;
+    // Release 0.2.0 truncated the timestamp to microseconds.
+    OptionalLong original = forwardWrite(events, json.replace("789Z", "Z"));
+
+    assertThat(forwardWrite(events, json)).isIn(original, OptionalLong.empty());
+  }
+
+  /**
+   * Submits {@code json} with an idempotency key, as the HTTP gateway does. Returns the offset, or
+   * an empty value for an unknown outcome.
+   */
+  private OptionalLong forwardWrite(Table target, String json) {
+    byte[] body = json.getBytes(UTF_8);
+    var result = new CompletableFuture<OptionalLong>();
+    RequestBuffer buffer = target.newRequestBuffer();
+    buffer.addForwardedWrite(
+        new JsonRequestParser(target.getSchema())
+            .parseOperation(body, 0, body.length)
+            .toByteArray(),
+        "caller",
+        "key",
+        new WriteCallback() {
+          @Override
+          public void onResult(WriteStatus status, int bucket, long offset) {
+            result.complete(OptionalLong.of(offset));
+          }
+
+          @Override
+          public void onFailure(LodestarException failure) {
+            if (failure instanceof OutcomeUnknownException) {
+              result.complete(OptionalLong.empty());
+            } else {
+              result.completeExceptionally(failure);
+            }
+          }
+        });
+    buffer.submit();
+    return await(result);
   }
 
   private void writeBurstsAndKillClients() {
