@@ -184,6 +184,7 @@ final class RowGroupWriter implements AutoCloseable {
   }
 
   private void writeGroup() throws IOException {
+    appendCount = 0;
     if (builder.getRowCount() > 0) {
       writtenRowCount += builder.getRowCount();
       groups.add(builder.finishGroup(writtenLength, pending, chunkChecksums));
