@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
+import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,37 @@ class ForeignFileTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "import-later-header-with-other-columns", symptom = "b\\|acme\\|eggs")
+  void recognizesRepeatedHeaderWithUnknownColumn() throws IOException {
+    assertRowsOrRefusal(
+        "id,name,brand\na,milk,X\nid,supplier,name\nb,acme,eggs\n",
+        List.of("a|milk|X", "b|eggs|null"),
+        "import each file separately");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name,brand\na,milk,X\nid,brand,name,\nb,Y,eggs,\n",
+        "id,name,brand,\na,milk,X,\nid,brand,name\nb,Y,eggs\n"
+      })
+  @ExpectedFailure(bug = "import-later-header-with-other-columns", symptom = "b\\|Y\\|eggs")
+  void recognizesReorderedHeaderWithOtherTrailingDelimiters(String text) throws IOException {
+    assertRowsOrRefusal(text, List.of("a|milk|X", "b|eggs|Y"), "import each file separately");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "import-later-header-with-other-columns",
+      symptom = "a\\|milk\\|X\\s+b\\teggs")
+  void doesNotJoinRecordsWithQuotesAndTrailingTabs() throws IOException {
+    assertRowsOrRefusal(
+        "id\tname\tbrand\na\tmilk\t\"X\t\nb\teggs\t5\"\t\n",
+        List.of("a|milk|\"X", "b|eggs|5\""),
+        "--dialect");
+  }
+
+  @Test
   void readsDecimalsOfMoreThan38DigitsExactly() throws IOException {
     options.ignoresUnknownColumns = true;
     Path file = FILES.resolve("wide-decimals.parquet");
@@ -120,6 +152,15 @@ class ForeignFileTest {
         .map(String::length)
         .hasSize(100)
         .containsOnly(200_002);
+  }
+
+  private void assertRowsOrRefusal(String text, List<String> expectedRows, String expectedMessage)
+      throws IOException {
+    try {
+      assertThat(readText(TEXT_COLUMNS, text)).isEqualTo(expectedRows);
+    } catch (IllegalArgumentException refusal) {
+      assertThat(refusal).hasMessageContaining(expectedMessage);
+    }
   }
 
   private List<String> readText(String columns, String text) throws IOException {
