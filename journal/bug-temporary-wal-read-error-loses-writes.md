@@ -1,9 +1,9 @@
 # A temporary read error at startup discards intact replicas
 
-Status: open.
+Status: fixed.
 
 - **Found by** an independent tester (a model) of the [start with an unreadable WAL](bug-unreadable-wal-sector-blocks-start.md), which introduced it.
 - **Symptom:** Two or all of three nodes started once while reads of one segment failed with `EIO`. After a restart without the fault, the buckets had no leader. With three, no replica of 4,000 acknowledged, untiered writes remained. Build 4e0750cc refuses the first start, and serves every row after the second.
 - **Cause:** `RecoveryReader` counts two failed reads in immediate succession as damage. `WalRecovery.recordDamage` then drops the groups durably, without knowing whether another replica has them.
-- **Possible fix:** Keep the segments, and record the drop only once a leader has supplied the group. It is untried.
-- **Test:** `SharedWalTest.keepsEntriesOfASegmentThatBecomesReadableAgain` is expected to fail.
+- **Fix:** That change is undone, so the node refuses to start again.
+- **Test:** `SharedWalTest.keepsEntriesOfASegmentThatBecomesReadableAgain` fails without the fix.

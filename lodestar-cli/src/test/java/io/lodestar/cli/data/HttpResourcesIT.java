@@ -141,7 +141,6 @@ class HttpResourcesIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "http-cold-streams-are-cut", symptom = "chunked transfer encoding")
   void streamOfHistoryWithAFinishedBucketContinuesAfterItsTimeSlice() throws Exception {
     Table table = createTable(Schema.parse("id INT, value BYTES", "id"), 2);
     runAll(100, id -> table.writeAsync(Write.upsert(Row.of("id", id))));

@@ -2,10 +2,7 @@ package io.lodestar.server.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.lodestar.core.admin.BucketPlacement;
-import io.lodestar.core.memory.MemoryAccount;
 import io.lodestar.core.memory.MemoryPool;
-import io.lodestar.core.metadata.GroupIds;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import io.lodestar.core.runtime.Network;
@@ -28,7 +25,6 @@ import io.lodestar.storage.wal.WalConfig;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Opens the WALs, indexes and replica hosts of a node, in parallel. */
 final class StorageOpener {
@@ -80,11 +76,7 @@ final class StorageOpener {
     Path directory = config.get(Settings.DATA_DIRECTORY).resolve(Node.CONTROLLER_DIRECTORY);
     var walConfig =
         new WalConfig(
-            directory,
-            CONTROLLER_SEGMENT_BYTES,
-            CONTROLLER_WAL_MAX_BYTES,
-            MemoryAccount.withFixedLimit(CONTROLLER_CACHE_BYTES),
-            isSoleHost(node.metadata().get().findPlacement(GroupIds.CONTROLLER)));
+            directory, CONTROLLER_SEGMENT_BYTES, CONTROLLER_WAL_MAX_BYTES, CONTROLLER_CACHE_BYTES);
     return openLog(
         node.controlLoop(),
         Network.CONTROL_ENDPOINT,
@@ -109,10 +101,7 @@ final class StorageOpener {
             directory.resolve("wal"),
             (int) Math.min(MAX_SEGMENT_BYTES, config.get(Settings.WAL_SEGMENT_SIZE)),
             options.maxWalBytes(),
-            node.memory().openAccount(MemoryPool.WAL_CACHE, shardCount),
-            node.metadata().get().tables().values().stream()
-                .flatMap(table -> table.buckets().stream())
-                .anyMatch(this::isSoleHost));
+            node.memory().openAccount(MemoryPool.WAL_CACHE, shardCount));
 
     return Futures.callBlocking(
             executor, loop, () -> indexFactory.open(loop, directory.resolve("index")))
@@ -125,12 +114,6 @@ final class StorageOpener {
                         ReplicationMemory.ofShard(node.memory(), shardCount))
                     .thenApply(log -> new ShardStorage(loop, shardIndex, log, index, options)),
             loop);
-  }
-
-  private boolean isSoleHost(@Nullable BucketPlacement placement) {
-    return placement != null
-        && placement.replicas().size() == 1
-        && placement.isHostedBy(node.self().id());
   }
 
   /** Precedes the replica host, whose new witness would hide the loss from the next start. */

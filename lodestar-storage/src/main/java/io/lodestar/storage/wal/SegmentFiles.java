@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,7 +49,6 @@ final class SegmentFiles {
   private final Deque<Path> spareFiles = new ConcurrentLinkedDeque<>();
   private final AtomicInteger lastSpareId = new AtomicInteger();
 
-  private final Set<Integer> unreadableSequences = ConcurrentHashMap.newKeySet();
   private final FileDeleter deleter;
   private final Executor executor;
 
@@ -137,16 +134,7 @@ final class SegmentFiles {
     Path spare = newSparePath();
     disk.renameFile(getSegmentPath(segment.header.sequence()), spare);
     syncDirectory();
-    if (unreadableSequences.remove(segment.header.sequence())) {
-      deleter.deleteFile(spare);
-    } else {
-      adoptSpare(spare);
-    }
-  }
-
-  /** Keeps a segment's file from being reused. Returns false if it was marked before. */
-  boolean markUnreadable(int sequence) {
-    return unreadableSequences.add(sequence);
+    adoptSpare(spare);
   }
 
   /** Deletes the spare files beyond {@code keptCount}. */

@@ -7,22 +7,17 @@ import java.io.IOException;
 final class SegmentScanner {
   private static final int WINDOW_BYTES = 1 << 20;
 
-  private final RecoveryReader reader;
-  private final int sequence;
   private final DiskFile file;
   private final long salt;
   private final int limit;
   private byte[] window = new byte[0];
   private int windowOffset;
   private int windowEnd;
-  private int unreadableEnd;
   private int offset;
   private int endOffset = SegmentHeader.SIZE;
 
   /** Scans no further than {@code maxLength} and the end of the file. */
-  SegmentScanner(RecoveryReader reader, WalSegment segment, int maxLength) throws IOException {
-    this.reader = reader;
-    this.sequence = segment.header.sequence();
+  SegmentScanner(WalSegment segment, int maxLength) throws IOException {
     this.file = segment.getFile();
     this.salt = segment.salt;
     this.limit = (int) Math.min(maxLength, file.getSize());
@@ -65,19 +60,13 @@ final class SegmentScanner {
     return endOffset;
   }
 
-  /** Returns the end offset of the last block that could not be read, or 0. */
-  int getUnreadableEnd() {
-    return unreadableEnd;
-  }
-
   private void loadWindow(int length) throws IOException {
     if (offset + length > windowEnd) {
       int windowLength = Math.min(Math.max(length, WINDOW_BYTES), limit - offset);
       if (windowLength > window.length) {
         window = new byte[windowLength];
       }
-      unreadableEnd =
-          Math.max(unreadableEnd, reader.readRange(sequence, file, offset, window, windowLength));
+      file.read(offset, window, 0, windowLength);
       windowOffset = offset;
       windowEnd = offset + windowLength;
     }

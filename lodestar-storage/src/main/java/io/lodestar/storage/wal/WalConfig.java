@@ -12,14 +12,8 @@ import java.nio.file.Path;
  * @param segmentSize reduced to an eighth of {@code maxSize}, since only whole segments are freed
  * @param maxSize the size above which {@link Wal#isFull} is true
  * @param cacheMemory the memory for recent entries
- * @param hasSoleReplica whether a group may have no replica from which it could be rebuilt
  */
-public record WalConfig(
-    Path directory,
-    int segmentSize,
-    long maxSize,
-    MemoryAccount cacheMemory,
-    boolean hasSoleReplica) {
+public record WalConfig(Path directory, int segmentSize, long maxSize, MemoryAccount cacheMemory) {
   private static final int MIN_SEGMENT_SIZE = 4096;
   private static final int MAX_SEGMENT_SIZE = 1 << 30;
 
@@ -37,11 +31,6 @@ public record WalConfig(
   }
 
   public WalConfig(Path directory, int segmentSize, long maxSize, long cacheSize) {
-    this(
-        directory,
-        segmentSize,
-        maxSize,
-        MemoryAccount.withFixedLimit(cacheSize),
-        /* hasSoleReplica= */ false);
+    this(directory, segmentSize, maxSize, MemoryAccount.withFixedLimit(cacheSize));
   }
 }

@@ -27,7 +27,6 @@ final class WalRecovery {
 
   private final WalConfig config;
   private final SegmentFiles files;
-  private final RecoveryReader reader;
   private final List<WalSegment> segments = new ArrayList<>();
   private final RecordReplayer replayer = new RecordReplayer();
   private final List<Damage> damages = new ArrayList<>();
@@ -37,7 +36,6 @@ final class WalRecovery {
   WalRecovery(WalConfig config, SegmentFiles files) {
     this.config = config;
     this.files = files;
-    reader = new RecoveryReader(config, files);
   }
 
   /** Returns the recovered log. It continues in a new segment, so old tails are never rewritten. */
@@ -114,9 +112,7 @@ final class WalRecovery {
         return null;
       }
       byte[] bytes = new byte[SegmentHeader.SIZE];
-      if (reader.readRange(sequence, file, 0, bytes, bytes.length) > 0) {
-        return null;
-      }
+      file.read(0, bytes, 0, bytes.length);
       SegmentHeader header = SegmentHeader.decode(bytes);
       return header != null && header.sequence() == sequence ? header : null;
     }
@@ -132,7 +128,7 @@ final class WalRecovery {
     }
     // Only the successor's header says where a segment ends. Without one, the tail may be torn.
     int length = successor != null ? successor.previousLength() : findTailEnd(segment);
-    var scanner = new SegmentScanner(reader, segment, length);
+    var scanner = new SegmentScanner(segment, length);
     while (scanner.findNextRecord()) {
       long position = WalSegment.toPosition(sequence, scanner.getOffset());
       addDamage(segment.getEndPosition(), position);
@@ -156,8 +152,8 @@ final class WalRecovery {
    * previous one is durable, so an earlier gap is corruption, and only this one can be a torn
    * write.
    */
-  private int findTailEnd(WalSegment segment) throws IOException {
-    var scanner = new SegmentScanner(reader, segment, Integer.MAX_VALUE);
+  private static int findTailEnd(WalSegment segment) throws IOException {
+    var scanner = new SegmentScanner(segment, Integer.MAX_VALUE);
     int lastFlushStart = SegmentHeader.SIZE;
     int tailEnd = SegmentHeader.SIZE;
     while (scanner.findNextRecord()) {
@@ -170,8 +166,7 @@ final class WalRecovery {
       }
     }
     rewriteRange(segment.getFile(), lastFlushStart, tailEnd);
-    // An unreadable block may hold synced records, so it is damage and not a torn write.
-    return Math.max(tailEnd, scanner.getUnreadableEnd());
+    return tailEnd;
   }
 
   /**
@@ -180,10 +175,8 @@ final class WalRecovery {
    */
   private static void rewriteRange(DiskFile file, int start, int end) throws IOException {
     byte[] content = new byte[end - start];
-    if (content.length > 0) {
-      file.read(start, content, 0, content.length);
-      file.write(start, content, 0, content.length);
-    }
+    file.read(start, content, 0, content.length);
+    file.write(start, content, 0, content.length);
     SegmentFiles.syncFile(file);
   }
 

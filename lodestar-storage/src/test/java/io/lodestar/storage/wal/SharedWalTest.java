@@ -14,12 +14,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedWalTest {
   private static final int SEGMENT_SIZE = 16384;
@@ -76,11 +73,10 @@ class SharedWalTest {
     assertThat(fixture.witnessDisk.listAllFiles()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "1, 2", "2, 0", "2, 2"})
-  void readErrorCountsAsDamage(int segmentIndex, int successfulReadCount) throws IOException {
-    // The first two reads of a segment are those of its header.
-    failReads(fillThreeSegments().get(segmentIndex), index -> index >= successfulReadCount);
+  @Test
+  @ExpectedFailure(bug = "unreadable-wal-sector-blocks-start", symptom = "Input/output error")
+  void startsDespitePersistentReadError() throws IOException {
+    failReads(fillThreeSegments().get(1));
 
     fixture.open();
 
@@ -95,50 +91,8 @@ class SharedWalTest {
   }
 
   @Test
-  void unreadableTailIsNoTornWriteWithoutAWitness() throws IOException {
-    failReads(fillThreeSegments().getLast(), index -> index >= 2);
-    fixture.witnessDisk = new MemoryDisk();
-
-    fixture.open();
-
-    assertThat(fixture.wal.hasLostData()).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0", "1", "2"})
-  void transientReadErrorLosesNothing(int failingIndex) throws IOException {
-    failReads(fillThreeSegments().get(1), index -> index == failingIndex);
-
-    fixture.open();
-
-    assertThat(fixture.wal.isCurrent()).isTrue();
-  }
-
-  @Test
-  void readErrorDiscardsNothingOfASoleReplica() throws IOException {
-    Path segment = fillThreeSegments().get(1);
-    failReads(segment, _ -> true);
-    fixture.config =
-        new WalConfig(
-            WalFixture.DIRECTORY,
-            SEGMENT_SIZE,
-            1 << 30,
-            fixture.config.cacheMemory(),
-            /* hasSoleReplica= */ true);
-
-    assertThatThrownBy(fixture::open).hasMessageContaining(segment + ": Input/output error");
-
-    fixture.disk.setFaultInjector(MemoryDisk.FaultInjector.NONE);
-    fixture.open();
-    assertThat(fixture.wal.isCurrent()).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "temporary-wal-read-error-loses-writes",
-      symptom = "groups after the read error has ended")
   void keepsEntriesOfASegmentThatBecomesReadableAgain() throws IOException {
-    failReads(fillThreeSegments().get(1), _ -> true);
+    failReads(fillThreeSegments().get(1));
     try {
       fixture.open();
       fixture.sync();
@@ -161,13 +115,10 @@ class SharedWalTest {
     return fixture.listSegments();
   }
 
-  private void failReads(Path segment, IntPredicate isFailingIndex) {
-    int[] readCount = {0};
+  private void failReads(Path segment) {
     fixture.disk.setFaultInjector(
         (operation, path) -> {
-          if (operation == Operation.READ
-              && path.equals(segment)
-              && isFailingIndex.test(readCount[0]++)) {
+          if (operation == Operation.READ && path.equals(segment)) {
             throw new IOException("Input/output error");
           }
         });

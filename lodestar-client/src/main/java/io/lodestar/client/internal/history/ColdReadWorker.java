@@ -108,6 +108,7 @@ final class ColdReadWorker {
     }
     if (reservation.isExpired()) {
       closeReader();
+      removeFinishedRanges();
     }
     if (closed || failure != null || remaining.isEmpty()) {
       closeReader();
