@@ -2,7 +2,6 @@ package io.lodestar.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.history.blob.BlobStore;
 import io.lodestar.history.blob.MemoryFileIO;
 import io.lodestar.history.commit.Commit;
@@ -52,9 +51,6 @@ class MovedStoreTest {
 
   /** A Spark stream reads the files that each listed {@code append} snapshot added. */
   @Test
-  @ExpectedFailure(
-      bug = "spark-stream-omits-history-after-move",
-      symptom = "the streamed change count.*but was: 0L")
   void streamReadsEveryChangeOrFailsAfterRelocation() throws IOException {
     BlobStore oldBlobs = new MemoryFileIO().openStore();
     var table = new TestTable(oldBlobs, 4, 1, Map.of());

@@ -99,8 +99,7 @@ public final class IcebergTables {
     while (firstIndex > 0 && snapshots.get(firstIndex).timestampMillis() > supersededAfterMillis) {
       firstIndex--;
     }
-    if (kind == TableKind.CHANGELOG
-        && (firstIndex > 0 || snapshots.size() >= IcebergWriter.MAX_SNAPSHOT_COUNT)) {
+    if (kind == TableKind.CHANGELOG && (firstIndex > 0 || mayLackEarlierSnapshots(snapshots))) {
       snapshotNodes.add(
           createSnapshot(
               createUnreadableParent(store, snapshots, firstIndex), UNREADABLE_LOCATION));
@@ -142,6 +141,14 @@ public final class IcebergTables {
 
   static JsonNode parseJson(String json) {
     return Json.decode(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+  }
+
+  /** A relocation replaces all snapshots with one that has their rows, but that streams skip. */
+  private static boolean mayLackEarlierSnapshots(List<IcebergState.Snapshot> snapshots) {
+    return snapshots.size() >= IcebergWriter.MAX_SNAPSHOT_COUNT
+        || (!snapshots.isEmpty()
+            && snapshots.getFirst().rowCount() > 0
+            && !snapshots.getFirst().operation().equals(DataOperations.APPEND));
   }
 
   /**
