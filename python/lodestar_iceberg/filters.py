@@ -6,6 +6,7 @@ NaN and -0.0 to Arrow. It therefore only gets to prune files, with constants of 
 
 import math
 import operator
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -68,7 +69,7 @@ class RowFilter:
                 return combine(left[0], right[0]), combine(left[1], right[1])
             case Like():
                 matches = _match_text(
-                    pc.match_like, self._bind_column(expression.column), expression.pattern
+                    _match_like, self._bind_column(expression.column), expression.pattern
                 )
                 return ~matches if expression.is_negated else matches, ex.AlwaysTrue()
             case ex.UnboundPredicate(term=ex.Reference(name=name)):
@@ -114,6 +115,18 @@ def _match_text(function: Callable[..., Any], field: pa.Field, pattern: object) 
     if not pa.types.is_large_string(field.type):
         raise ValueError(f"LIKE needs a string; column '{field.name}' has the type {field.type}")
     return function(pc.field(field.name), pattern=pattern)
+
+
+def _match_like(column: pc.Expression, pattern: object) -> pc.Expression:
+    """Arrow's `match_like` does not unescape a prefix, suffix or substring pattern."""
+    if not isinstance(pattern, str):
+        raise TypeError(f"LIKE needs a string as its pattern, not {pattern!r}")
+    tokens = re.findall(r"\\?.", pattern, re.DOTALL)
+    if tokens[-1:] == ["\\"]:
+        raise ValueError(f"the LIKE pattern '{pattern}' ends with an escape character; double it")
+    wildcards = {"%": ".*", "_": "."}
+    regex = "".join(wildcards.get(token, rf"\x{{{ord(token[-1]):x}}}") for token in tokens)
+    return pc.match_substring_regex(column, pattern=rf"(?s)\A{regex}\z")
 
 
 def _translate_list(field: pa.Field, values: list[Any]) -> _Translation:

@@ -104,6 +104,9 @@ class EngineResultsIT {
           state not in ('open', 'paid')                   | [3]
           state = 'a\tb\\'                                | [3]
           state like '_p%'                                | [1]
+          state like '%b\\\\%' and state like 'a_b\\\\%'  | [3]
+          state not like '%\\\\' and state like '\\o%'    | [1]
+          state like 'op.n' or state like 'ope\\_'        | []
           state not like 'p%'                             | [1, 3]
           score in (0.0, 0.25)                            | [1, 2]
           score > 0.1                                     | [1, 3]
@@ -127,7 +130,6 @@ class EngineResultsIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "python-like-misreads-backslash", symptom = "wrong ids: \\[\\]")
   void pythonLikeMatchesEscapedBackslash() throws IOException {
     for (String scan : listPythonScans("items", "state like '%\\\\'")) {
       List<Long> ids = fetchIds(scan);
