@@ -78,6 +78,15 @@ record CsvHeader(
     return best;
   }
 
+  /** Returns the number of fields up to the last named one. */
+  int countRequiredFields() {
+    int count = names.size();
+    while (names.get(count - 1).isBlank()) {
+      count--;
+    }
+    return count;
+  }
+
   private static List<String> splitLine(String line, char delimiter) throws IOException {
     try {
       List<@Nullable String> fields =

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of delimited text with a header. It skips empty rows and repetitions of the header. */
@@ -24,7 +23,6 @@ final class CsvSource implements FieldSource {
   private final CsvHeader header;
   private final int[] columns;
 
-  /** The number of fields up to the last named one. */
   private final int requiredFieldCount;
 
   private final boolean isPostgres;
@@ -58,12 +56,7 @@ final class CsvSource implements FieldSource {
       throw new IllegalArgumentException(
           "line " + (header.lineIndex() + 1) + ": " + e.getMessage(), e);
     }
-    requiredFieldCount =
-        IntStream.range(0, columns.length)
-                .filter(field -> !header.names().get(field).isBlank())
-                .max()
-                .orElseThrow()
-            + 1;
+    requiredFieldCount = header.countRequiredFields();
     InputOptions.Dialect dialect =
         knownDialect != null
             ? knownDialect
@@ -169,7 +162,9 @@ final class CsvSource implements FieldSource {
     List<@Nullable String> fields;
     do {
       fields = records.readRecord();
-    } while (fields != null && (isEmptyRecord(fields) || repeatedHeaders.isHeader(fields)));
+    } while (fields != null
+        && (isEmptyRecord(fields)
+            || (!options.hasSingleHeader && repeatedHeaders.isHeader(fields))));
     return fields;
   }
 

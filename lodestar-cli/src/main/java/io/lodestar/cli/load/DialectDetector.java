@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class DialectDetector {
   private static final int MAX_QUOTED_LENGTH = 40;
   private static final List<String> BACKSLASH = List.of("\\");
+  private static final List<String> BACKSLASH_OR_QUOTE = List.of("\\", "\"");
   private static final List<String> BACKSLASH_QUOTE_OR_EMPTY_FIELD =
       List.of("\\", "\"", "\t\t", "\t\n", "\t\r", "\n\t");
 
@@ -62,8 +63,12 @@ final class DialectDetector {
   /** Throws {@link IllegalArgumentException} if the dialect is ambiguous and changes a value. */
   Dialect detectDialect(Path file, InputOptions options) throws IOException {
     boolean hasTabs = header.delimiter() == '\t';
+    boolean mayLackQuoting = hasTabs || header.delimiter() == '|';
     try (TextInput input = TextInput.open(file, options.encoding)) {
-      if (!input.skipPast(hasTabs ? BACKSLASH_QUOTE_OR_EMPTY_FIELD : BACKSLASH)) {
+      if (!input.skipPast(
+          hasTabs
+              ? BACKSLASH_QUOTE_OR_EMPTY_FIELD
+              : mayLackQuoting ? BACKSLASH_OR_QUOTE : BACKSLASH)) {
         return Dialect.CSV;
       }
     }
@@ -79,13 +84,13 @@ final class DialectDetector {
         && firstQuotedField == null) {
       return Dialect.POSTGRES;
     }
-    if (hasTabs && !header.isQuoted()) {
+    if (mayLackQuoting && !header.isQuoted()) {
       refuseField(firstQuoteAcrossRecords);
     }
     if (options.nullText == null) {
       refuseField(firstNullMarker);
     }
-    if (hasPostgresSyntax || (!hasCsvSyntax && (hasTabs || header.delimiter() == '|'))) {
+    if (hasPostgresSyntax || (!hasCsvSyntax && mayLackQuoting)) {
       refuseField(firstEscape);
     }
     if (hasPostgresSyntax && !hasCsvSyntax) {
@@ -141,7 +146,8 @@ final class DialectDetector {
   }
 
   private void inspectQuotes(List<String> fields, long line) {
-    if (fields.size() != columns.length) {
+    if (fields.size() < header.countRequiredFields()
+        || !fields.stream().skip(columns.length).allMatch(String::isBlank)) {
       openQuoteLine = 0;
       return;
     }

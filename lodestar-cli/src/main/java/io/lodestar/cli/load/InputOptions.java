@@ -103,6 +103,11 @@ final class InputOptions {
   @Nullable TotalRow totalRow;
 
   @Option(
+      names = "--single-header",
+      description = "Imports CSV rows that look like a later header.")
+  boolean hasSingleHeader;
+
+  @Option(
       names = "--ignore-unknown-columns",
       description = "Skips columns that the table does not have, instead of failing.")
   boolean ignoresUnknownColumns;

@@ -5,9 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import io.lodestar.core.schema.DataType;
 import io.lodestar.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,6 @@ final class RepeatedHeaders {
   private final ColumnMatcher matcher;
   private final int[] columns;
   private final long importedCount;
-  private final int[] recordColumns;
 
   /** {@code columns} has the table column of each field of {@code header}. */
   RepeatedHeaders(CsvHeader header, Schema schema, ColumnMatcher matcher, int[] columns) {
@@ -31,49 +33,71 @@ final class RepeatedHeaders {
     this.matcher = matcher;
     this.columns = columns;
     importedCount = countDistinctColumns(columns);
-    recordColumns = new int[columns.length];
   }
 
   /** Throws {@link IllegalArgumentException} for a header with other columns or another order. */
   boolean isHeader(List<@Nullable String> fields) {
-    if (fields.size() != columns.length) {
+    if (hasTypedValue(fields)) {
       return false;
     }
-    int unknownCount = 0;
-    for (int index = 0; index < columns.length; index++) {
-      recordColumns[index] = matcher.findColumn(trimField(fields.get(index)));
-      if (recordColumns[index] == ColumnMatcher.NO_COLUMN
-          && ++unknownCount > columns.length - importedCount) {
+    int[] recordColumns = new int[Math.max(fields.size(), columns.length)];
+    int nameCount = 0;
+    for (int index = 0; index < recordColumns.length; index++) {
+      recordColumns[index] = matcher.findColumn(getField(fields, index));
+      nameCount += recordColumns[index] == ColumnMatcher.NO_COLUMN ? 0 : 1;
+    }
+    if (nameCount == 0 || countDistinctColumns(recordColumns) < nameCount) {
+      return false;
+    }
+    if (nameCount == 1) {
+      // With one name, a value that equals it is more likely.
+      Set<String> names = normalizeNames(header.names());
+      if (names.size() == 1 || !names.equals(normalizeNames(fields))) {
         return false;
       }
     }
-    if (importedCount == 1) {
-      // With one name, a value that equals it is more likely.
-      return header.names().stream().filter(name -> !name.isBlank()).count() > 1
-          && IntStream.range(0, columns.length)
-              .allMatch(index -> hasHeaderName(index, fields.get(index)));
+    boolean hasOtherColumn =
+        IntStream.range(0, recordColumns.length)
+            .filter(index -> recordColumns[index] != ColumnMatcher.NO_COLUMN)
+            .anyMatch(index -> index >= columns.length || recordColumns[index] != columns[index]);
+    if (!hasOtherColumn && nameCount == importedCount) {
+      return true;
     }
-    if (countDistinctColumns(recordColumns) < importedCount
-        || !IntStream.range(0, schema.getColumnCount())
+    boolean namesKey =
+        IntStream.range(0, schema.getColumnCount())
             .filter(schema::isKeyColumn)
-            .allMatch(column -> Ints.contains(recordColumns, column))) {
-      return false;
-    }
+            .allMatch(column -> Ints.contains(recordColumns, column));
     checkArgument(
-        Arrays.equals(recordColumns, columns),
-        "the row %s looks like the header of a file with other columns or another order than %s; import each file separately",
+        !namesKey && !(hasOtherColumn && 2 * nameCount > normalizeNames(fields).size()),
+        "the row %s looks like the header of a file with other columns or another order than %s; import each file separately, or pass --single-header if it is data",
         fields,
         header.names());
-    return true;
+    return false;
   }
 
-  private boolean hasHeaderName(int index, @Nullable String field) {
-    return ColumnMatcher.normalizeName(trimField(field))
-        .equals(ColumnMatcher.normalizeName(header.names().get(index)));
+  /** Returns whether a column that is no string has a number or a time, which a header lacks. */
+  private boolean hasTypedValue(List<@Nullable String> fields) {
+    for (int index = 0; index < Math.min(fields.size(), columns.length); index++) {
+      if (columns[index] != ColumnMatcher.NO_COLUMN
+          && !schema.getColumn(columns[index]).type().equals(DataType.STRING)) {
+        String field = getField(fields, index);
+        if (!field.isEmpty() && (Character.isDigit(field.charAt(0)) || field.charAt(0) == '-')) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
-  private static String trimField(@Nullable String field) {
-    return PADDING.trimFrom(Strings.nullToEmpty(field));
+  private static Set<String> normalizeNames(List<? extends @Nullable String> fields) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(index -> ColumnMatcher.normalizeName(getField(fields, index)))
+        .filter(name -> !name.isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  private static String getField(List<? extends @Nullable String> fields, int index) {
+    return index < fields.size() ? PADDING.trimFrom(Strings.nullToEmpty(fields.get(index))) : "";
   }
 
   private static long countDistinctColumns(int[] columns) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lodestar.core.row.RowBuilder;
 import io.lodestar.core.row.RowReader;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +79,6 @@ class ForeignFileTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "import-later-header-with-other-columns", symptom = "b\\|acme\\|eggs")
   void recognizesRepeatedHeaderWithUnknownColumn() throws IOException {
     assertRowsOrRefusal(
         "id,name,brand\na,milk,X\nid,supplier,name\nb,acme,eggs\n",
@@ -94,20 +92,44 @@ class ForeignFileTest {
         "id,name,brand\na,milk,X\nid,brand,name,\nb,Y,eggs,\n",
         "id,name,brand,\na,milk,X,\nid,brand,name\nb,Y,eggs\n"
       })
-  @ExpectedFailure(bug = "import-later-header-with-other-columns", symptom = "b\\|Y\\|eggs")
   void recognizesReorderedHeaderWithOtherTrailingDelimiters(String text) throws IOException {
     assertRowsOrRefusal(text, List.of("a|milk|X", "b|eggs|Y"), "import each file separately");
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "import-later-header-with-other-columns",
-      symptom = "a\\|milk\\|X\\s+b\\teggs")
   void doesNotJoinRecordsWithQuotesAndTrailingTabs() throws IOException {
     assertRowsOrRefusal(
         "id\tname\tbrand\na\tmilk\t\"X\t\nb\teggs\t5\"\t\n",
         List.of("a|milk|\"X", "b|eggs|5\""),
         "--dialect");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,name,supplier", "sku,brand,name", "name,id,"})
+  void requiresOptionForRowThatResemblesHeader(String row) throws IOException {
+    String text = "id,name,brand\n" + row + "\n";
+    assertThatThrownBy(() -> readText(TEXT_COLUMNS, text)).hasMessageContaining("--single-header");
+    options.hasSingleHeader = true;
+    assertThat(readText(TEXT_COLUMNS, text))
+        .singleElement()
+        .asString()
+        .startsWith(row.replace(',', '|'));
+  }
+
+  @Test
+  void readsValuesThatEqualColumnNames() throws IOException {
+    assertThat(readText(TEXT_COLUMNS, "id,name,brand\nid,milk,X\nid,name,brand,\na,name,brand\n"))
+        .containsExactly("id|milk|X", "a|name|brand");
+    assertThat(readText("id INT, name STRING, brand STRING", "id,name,brand\n7,id,name\n"))
+        .containsExactly("7|id|name");
+  }
+
+  @Test
+  void refusesQuotesThatWouldJoinRecordsWithVerticalBars() throws IOException {
+    assertThatThrownBy(() -> readText(TEXT_COLUMNS, "id|name|brand\na|\"Big|X\nb|12\"|Y\n"))
+        .hasMessageContainingAll("line 2", "line 3", "--dialect");
+    assertThat(readText(TEXT_COLUMNS, "id|name|brand\na|\"b|c\"|\"d\ne\"\n"))
+        .containsExactly("a|b|c|d\ne");
   }
 
   @Test
