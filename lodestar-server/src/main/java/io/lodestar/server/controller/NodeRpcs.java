@@ -62,8 +62,12 @@ public final class NodeRpcs {
   public static final RpcMethod<NodeInfo, Description> DESCRIBE_PEER =
       RpcMethod.of("node.describePeer", NodeInfo.class, Description.class, Permission.NODE);
 
-  public static final RpcMethod<Empty, ControllerRpcs.FullReport> GET_REPORT =
-      RpcMethod.of("node.getReport", Empty.class, ControllerRpcs.FullReport.class, Permission.NODE);
+  public static final RpcMethod<ReportPages.Request, ControllerRpcs.FullReport> GET_REPORT =
+      RpcMethod.of(
+          "node.getReport",
+          ReportPages.Request.class,
+          ControllerRpcs.FullReport.class,
+          Permission.NODE);
 
   public static final RpcMethod<MarkLost, Empty> MARK_LOST =
       RpcMethod.of("node.markLost", MarkLost.class, Empty.class, Permission.NODE);

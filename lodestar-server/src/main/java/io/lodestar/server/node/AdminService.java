@@ -22,6 +22,7 @@ import io.lodestar.server.context.NodeContext;
 import io.lodestar.server.controller.ControllerRpcs;
 import io.lodestar.server.controller.NodeRpcs;
 import io.lodestar.server.controller.NodeTracker;
+import io.lodestar.server.controller.ReportPages;
 import io.lodestar.server.controller.StatusBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,7 +78,10 @@ final class AdminService {
     server.register(
         AdminRpcs.GET_CLUSTER_STATUS,
         (_, context) -> getStatus().thenApply(status -> status.restrictTo(context.caller())));
-    server.register(NodeRpcs.GET_REPORT, (_, _) -> reporter.collectReport());
+    server.register(
+        NodeRpcs.GET_REPORT,
+        (request, _) ->
+            reporter.collectReport().thenApply(full -> ReportPages.selectPage(full, request)));
   }
 
   private CompletableFuture<TableRouting> getRouting(
@@ -193,12 +197,14 @@ final class AdminService {
         metadata.getMembers().stream()
             .map(
                 member ->
-                    node.rpcClient()
-                        .call(
-                            member.info().address(),
-                            NodeRpcs.GET_REPORT,
-                            Empty.INSTANCE,
-                            NodeRpcs.TIMEOUT_NANOS))
+                    ReportPages.fetchReport(
+                        request ->
+                            node.rpcClient()
+                                .call(
+                                    member.info().address(),
+                                    NodeRpcs.GET_REPORT,
+                                    request,
+                                    NodeRpcs.TIMEOUT_NANOS)))
             .toList();
     return Futures.collectSuccessful(calls)
         .thenCombine(

@@ -11,14 +11,14 @@ import io.lodestar.core.runtime.Network;
 import io.lodestar.core.schema.Column;
 import io.lodestar.core.schema.Limits;
 import io.lodestar.core.schema.Schema;
-import io.lodestar.core.testing.ExpectedFailure;
 import io.lodestar.server.placement.BucketLoad;
 import io.lodestar.server.replication.Replica;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -86,31 +86,35 @@ class MetadataSizeTest {
   }
 
   @Test
-  void reportOfOneOfTwoNodesThatLeadAllBucketsFitsIntoFrame() {
-    assertThat(measureReportBytes(TableAdmin.MAX_TOTAL_BUCKET_COUNT / 2))
-        .isLessThan(Network.MAX_FRAME_BYTES - (8 << 20));
+  void reportOfNodeThatLeadsAllBucketsArrivesInPagesThatFitIntoFrame() {
+    List<ControllerRpcs.LeaderReport> leaders =
+        IntStream.range(0, TableAdmin.MAX_TOTAL_BUCKET_COUNT)
+            .mapToObj(MetadataSizeTest::createLeaderReport)
+            .toList();
+    var full = new ControllerRpcs.FullReport(null, leaders.reversed());
+
+    var fetched =
+        ReportPages.fetchReport(
+            request -> {
+              var page = ReportPages.selectPage(full, request);
+              assertThat(Json.encode(page.leaders()).length)
+                  .isLessThan(Network.MAX_FRAME_BYTES - (8 << 20));
+              return CompletableFuture.completedFuture(page);
+            });
+
+    assertThat(fetched.join().leaders().equals(leaders)).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "node-report-exceeds-frame", symptom = "the bytes of the report")
-  void reportOfNodeThatLeadsAllBucketsFitsIntoFrame() {
-    assertThat(measureReportBytes(TableAdmin.MAX_TOTAL_BUCKET_COUNT))
-        .as("the bytes of the report")
-        .isLessThan(Network.MAX_FRAME_BYTES);
-  }
-
-  private static int measureReportBytes(int leaderCount) {
-    var leader =
-        new ControllerRpcs.LeaderReport(
-            GroupIds.of(1_000_000, 65_535),
-            100_000,
-            List.of(1, 2, 3),
-            List.of(1, 2, 3),
-            1L << 33,
-            ControllerRpcs.DropPhase.NONE,
-            new BucketLoad(50L << 30, 100_000),
-            /* serving= */ true);
-    return Json.encode(Collections.nCopies(leaderCount, leader)).length;
+  private static ControllerRpcs.LeaderReport createLeaderReport(int index) {
+    return new ControllerRpcs.LeaderReport(
+        GroupIds.of(1_000_000 + index / 65_536, index % 65_536),
+        100_000,
+        List.of(1, 2, 3),
+        List.of(1, 2, 3),
+        1L << 33,
+        ControllerRpcs.DropPhase.NONE,
+        new BucketLoad(50L << 30, 100_000),
+        /* serving= */ true);
   }
 
   private Schema createWidestSchema() {
