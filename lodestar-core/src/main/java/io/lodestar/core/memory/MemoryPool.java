@@ -28,6 +28,8 @@ public enum MemoryPool {
   INDEX_READS(MemoryClass.REQUESTS, 0, 2, 2, 256),
   /** Rows that were read from disk for writes that are not evaluated yet. */
   LOADED_ROWS(MemoryClass.REQUESTS, 0, 1, 1, 64),
+  /** The copies of unflushed rows that audits and index transfers read. */
+  SNAPSHOT_ROWS(MemoryClass.REQUESTS, 0, 50, 0, Integer.MAX_VALUE),
   /** Accepted lookups that are not answered yet. */
   LOOKUPS(MemoryClass.REQUESTS, 1, 2, 2, 96),
   /** The buffers that connections keep for their next responses. */

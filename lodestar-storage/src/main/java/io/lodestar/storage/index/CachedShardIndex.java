@@ -247,6 +247,10 @@ final class CachedShardIndex implements ShardIndex {
     return purpose == BucketIndex.ReadPurpose.LOOKUP ? lookupReads : writeReads;
   }
 
+  void addSnapshotBytes(long byteCount) {
+    memory.addSnapshotBytes(byteCount);
+  }
+
   MemoryGate getScanGate() {
     return scanGate;
   }

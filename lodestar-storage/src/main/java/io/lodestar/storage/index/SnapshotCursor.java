@@ -51,6 +51,7 @@ final class SnapshotCursor implements IndexCursor {
   /** Whether the current row of {@link #rows} belongs to the next batch. */
   private boolean hasPendingRow;
 
+  private long copiedBytes;
   private Runnable memoryRelease = () -> {};
   private boolean isTaskRunning;
   private boolean isClosed;
@@ -79,7 +80,16 @@ final class SnapshotCursor implements IndexCursor {
     RecordLog log = shard.getCache().getLog();
     long pinnedGeneration = log.pinDirtyGenerations();
     if (prefix.length == 0) {
-      openRows(newestFirst, SnapshotCursor::copyRows, () -> log.unpinGeneration(pinnedGeneration));
+      openRows(
+          newestFirst,
+          this::copyRows,
+          () -> {
+            log.unpinGeneration(pinnedGeneration);
+            if (!isClosed) {
+              shard.addSnapshotBytes(copiedBytes);
+              memoryRelease = () -> shard.addSnapshotBytes(-copiedBytes);
+            }
+          });
       return;
     }
     memoryRelease =
@@ -217,7 +227,7 @@ final class SnapshotCursor implements IndexCursor {
     }
   }
 
-  private static RowIterator copyRows(DirtyRowIterator source) {
+  private RowIterator copyRows(DirtyRowIterator source) {
     ArrayDeque<ByteWriter> segments = new ArrayDeque<>();
     while (source.advance()) {
       if (segments.isEmpty()) {
@@ -226,6 +236,7 @@ final class SnapshotCursor implements IndexCursor {
         segments.add(new ByteWriter(COPY_SEGMENT_LENGTH));
       }
       segments.getLast().writeBytes(source.getArray(), source.getOffset(), source.getLength());
+      copiedBytes += source.getLength();
     }
     return new RowIterator() {
       private int nextOffset;

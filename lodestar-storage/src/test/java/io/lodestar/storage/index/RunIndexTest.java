@@ -3,6 +3,8 @@ package io.lodestar.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lodestar.core.memory.MemoryBudget;
+import io.lodestar.core.memory.MemoryPool;
 import io.lodestar.storage.disk.Disk;
 import io.lodestar.storage.disk.LocalDisk;
 import io.lodestar.storage.disk.MemoryDisk;
@@ -69,6 +71,24 @@ final class RunIndexTest extends IndexContract {
       harness.getEnvironment().runUntilIdle();
       buckets.forEach(bucket -> assertThat(bucket.corruption).isNull());
     }
+  }
+
+  @Test
+  void snapshotChargesItsCopyOfUnflushedRowsUntilItCloses() throws IOException {
+    var budget = new MemoryBudget(64 << 20);
+    var harness =
+        new IndexHarness(
+            disk, directory, new IndexOptions(budget, 1, 32 << 20, false), new SplittableRandom(1));
+    ModelBucket bucket = openBuckets(harness, 1).getFirst();
+    bucket.putRow(new RowKey(1, 1), 20_000);
+
+    IndexCursor cursor = bucket.index.openSnapshot(Long.MIN_VALUE);
+    bucket.index.openSnapshot(Long.MIN_VALUE).close();
+    harness.getEnvironment().runUntilIdle();
+    assertThat(budget.getUsedBytes(MemoryPool.SNAPSHOT_ROWS)).isBetween(20_000L, 21_000L);
+
+    cursor.close();
+    assertThat(budget.getUsedBytes(MemoryPool.SNAPSHOT_ROWS)).isZero();
   }
 
   @Test

@@ -27,6 +27,7 @@ public final class IndexMemory {
   private final MemoryAccount writeBuffers;
   private final MemoryAccount filters;
   private final MemoryAccount rows;
+  private final MemoryAccount snapshotRows;
   private long reportedCacheBytes;
 
   /**
@@ -41,6 +42,12 @@ public final class IndexMemory {
     writeBuffers = budget.openAccount(MemoryPool.WRITE_BUFFERS, shardCount);
     filters = budget.openAccount(MemoryPool.FILTERS, shardCount, maxBytes / 8);
     rows = budget.openAccount(MemoryPool.ROWS, shardCount);
+    snapshotRows = budget.openAccount(MemoryPool.SNAPSHOT_ROWS, shardCount);
+  }
+
+  /** Charges a copy of unflushed rows, or releases it if {@code byteCount} is negative. */
+  public void addSnapshotBytes(long byteCount) {
+    snapshotRows.reportUsage(snapshotRows.getUsedBytes() + byteCount);
   }
 
   public MemoryAccount getBlockIndexes() {
