@@ -1,5 +1,7 @@
 package io.lodestar.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.lodestar.client.internal.dispatch.Dispatcher;
 import io.lodestar.client.internal.routing.ClientContext;
@@ -7,6 +9,7 @@ import io.lodestar.core.net.NettyEnvironment;
 import io.lodestar.core.runtime.Environment;
 import io.lodestar.core.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +84,10 @@ public final class Lodestar implements AutoCloseable {
         .thenCompose(
             info ->
                 openTableAsync(info.name())
+                    .exceptionally(
+                        failure -> {
+                          throw describeOpenFailure(info.name(), failure);
+                        })
                     .thenApply(
                         table -> {
                           if (!table.getInfo().uuid().equals(info.uuid())) {
@@ -90,6 +97,17 @@ public final class Lodestar implements AutoCloseable {
                           }
                           return table;
                         }));
+  }
+
+  /** Any other exception would say that the call had no effect, although the table exists. */
+  private static LodestarException describeOpenFailure(String name, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+    return cause instanceof LodestarException e && e.getCode() == ErrorCode.NOT_FOUND
+        ? e
+        : new OutcomeUnknownException(
+            "table '" + name + "' was created, but opening it failed: " + cause.getMessage(),
+            cause);
   }
 
   public Admin getAdmin() {
