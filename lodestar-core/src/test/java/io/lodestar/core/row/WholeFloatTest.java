@@ -3,7 +3,6 @@ package io.lodestar.core.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lodestar.core.schema.Column;
-import io.lodestar.core.testing.ExpectedFailure;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 
@@ -21,19 +20,23 @@ class WholeFloatTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "exact-float-fraction-is-rounded", symptom = "but was: 2500000\\.20")
   void storesExactFractionOfLargeFloat() {
     assertThat(Values.convert(Column.parse("value DECIMAL(20,2)"), 2_500_000f + 0.25f))
         .isEqualTo(new BigDecimal("2500000.25"));
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "exact-float-fraction-is-rounded",
-      symptom = "but was: 1125899906842624\\.20")
   void storesExactFractionOfLargeDouble() {
     assertThat(Values.convert(Column.parse("value DECIMAL(20,2)"), 0x1p50 + 0.25))
         .isEqualTo(new BigDecimal("1125899906842624.25"));
+  }
+
+  @Test
+  void storesApproximateFractionAsItPrintsInAnyScale() {
+    assertThat(Values.convert(Column.parse("value DECIMAL(38,18)"), 1234.56f))
+        .isEqualTo(new BigDecimal("1234.560000000000000000"));
+    assertThat(Values.convert(Column.parse("value DECIMAL(20,1)"), 2_500_000.2f))
+        .isEqualTo(new BigDecimal("2500000.2"));
   }
 
   @Test
